@@ -1,0 +1,122 @@
+// Package contract is what a service on a Ferry ledger is written against.
+//
+// Handlers run inside blocks, on every validator, and perhaps again after a reorg or a restart. They
+// must be deterministic: no clock but Context.Now, no I/O, goroutines, randomness or map order, and
+// no memory but their state. A handler that returns an error or panics leaves no trace: its writes,
+// sends and logs are discarded together.
+package contract
+
+import (
+	"errors"
+	"time"
+)
+
+// Contract is a service's handlers. Each is optional.
+type Contract struct {
+	// Send runs on the source when an app calls as this service, atomically with saving the call.
+	// It is the place to lock escrow. An error refuses the call. Without it every call is allowed.
+	Send func(Context, Call) error
+	// Execute runs on the destination, in index order, and succeeds at most once for a call.
+	// ErrNotReady holds the pair and asks again in a later block. Any other error rolls the call
+	// back, and its text goes to the caller. Without it every call is refused.
+	Execute func(Context, Call) (result []byte, err error)
+	// Callback runs on the source for an executed call. Outcomes come in index order. After an
+	// error the pair's outcomes wait, and the handler is retried until it succeeds or is waived.
+	Callback func(Context, Outcome) error
+	// Rollback is Callback for a call that was rolled back. It is the place to refund escrow.
+	Rollback func(Context, Outcome) error
+	// Query answers a read of the service's finalized state.
+	Query func(state Reader, input []byte) (output []byte, err error)
+}
+
+// ErrNotReady, or an error that wraps it, asks for the handler to be run again later.
+var ErrNotReady = errors.New("not ready")
+
+// Reader reads a service's own state.
+type Reader interface {
+	// Get returns a copy of the key's value, or nil if it has none.
+	Get(key string) []byte
+}
+
+// Context is a handler's transaction. It is valid until the handler returns.
+type Context interface {
+	Reader
+	// Set stores a copy of value. An empty value deletes the key.
+	Set(key string, value []byte)
+	Delete(key string)
+	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
+	// not run for it. Backpressure gives an error that wraps ErrNotReady.
+	Send(Request) (Call, error)
+	// Log adds a copy of data to the block's history, if the handler succeeds.
+	Log(data []byte)
+	// Now is the block's time.
+	Now() time.Time
+	Height() uint64
+}
+
+// Address names a service.
+type Address struct{ Ledger, Service string }
+
+func (a Address) String() string { return a.Ledger + "/" + a.Service }
+
+// Pair is the unit of order.
+type Pair struct {
+	From, To Address
+	Lane     uint8
+}
+
+// Request is a call that a handler wants to make.
+type Request struct {
+	To      Address
+	Lane    uint8
+	Payload []byte
+	// Timeout is 10 minutes if zero, and 7 days at most.
+	Timeout time.Duration
+}
+
+// Call is a request with its place on a pair.
+type Call struct {
+	Pair
+	Index uint64
+	// Key is known on the source only. The call's Outcome carries it again.
+	Key string
+	// Payload must not be changed.
+	Payload  []byte
+	Deadline time.Time
+	// Waited is, in Execute, the block time since the call was first answered with ErrNotReady.
+	Waited time.Duration
+}
+
+// Outcome is the destination's verdict, proven to the source.
+type Outcome struct {
+	Pair
+	Index uint64
+	Key   string
+	// Reason is Executed, or why the call was rolled back.
+	Reason Reason
+	// Result is what Execute returned, or text that explains the rollback. It must not be changed.
+	Result []byte
+}
+
+// Reason is a verdict: Executed, or a cause of rollback.
+type Reason uint8
+
+// The values are part of the route format.
+const (
+	Executed Reason = iota
+	Refused
+	Expired
+	Cancelled
+	Stalled
+	UnknownService
+	NotAllowed
+	Failed
+)
+
+func (r Reason) String() string {
+	names := [...]string{"executed", "refused", "expired", "cancelled", "stalled", "unknown service", "not allowed", "failed"}
+	if int(r) >= len(names) {
+		return "invalid"
+	}
+	return names[r]
+}

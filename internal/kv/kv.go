@@ -1,0 +1,39 @@
+// Package kv is the state that a broker runs on: point reads and writes, with no scans and no errors.
+//
+// A store that cannot read its disk must stop the process's ledger by panicking with a Failure,
+// because a broker that went on would compute a wrong block.
+package kv
+
+// Reader reads one consistent state.
+type Reader interface {
+	// Get returns nil if the key is absent. The value never changes afterwards, and the caller
+	// must not change it. The store does not keep key.
+	Get(key []byte) []byte
+}
+
+// Store is the state of the block being made.
+type Store interface {
+	Reader
+	// Set keeps value, which is not empty and which the caller never changes again. It does not keep key.
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
+// Failure is the panic of a store that cannot read. The broker never takes it for a contract's panic.
+type Failure struct{ Err error }
+
+func (f Failure) Error() string { return "state is unreadable: " + f.Err.Error() }
+
+func (f Failure) Unwrap() error { return f.Err }
+
+// Memory is a Store for tests and simulations. maps.Clone takes a snapshot.
+type Memory map[string][]byte
+
+// Get implements Reader.
+func (m Memory) Get(key []byte) []byte { return m[string(key)] }
+
+// Set implements Store.
+func (m Memory) Set(key, value []byte) { m[string(key)] = value }
+
+// Delete implements Store.
+func (m Memory) Delete(key []byte) { delete(m, string(key)) }
