@@ -1,0 +1,120 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tidewater.example/ferry/internal/identity"
+)
+
+// ClientConfig describes a link to one server.
+type ClientConfig struct {
+	// Address is host:port.
+	Address string
+	// Server is the key that the server must hold.
+	Server identity.PublicKey
+	// Key is who the client is. It is nil for apps, which show a token.
+	Key ed25519.PrivateKey
+	// Ping is the silence after which the server's process is probed; one that stays silent as long
+	// again, or 5 s at most, is dropped. Zero means 10 s, which suits a process with many links.
+	Ping time.Duration
+	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
+	MaxMessageBytes int
+	// Options follow the standard ones, and so override them.
+	Options      []connecthttp.Option
+	Interceptors []connect.ClientInterceptor
+}
+
+// Client is a link to one server, for the constructor of a generated service client. It connects
+// when first used, and again when used after a failure. It is safe for concurrent use.
+type Client struct {
+	*connect.Client
+
+	mu     sync.Mutex
+	conns  map[*clientConn]struct{}
+	closed bool
+}
+
+// NewClient returns a client. It does no I/O.
+func NewClient(config ClientConfig) (*Client, error) {
+	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{conns: map[*clientConn]struct{}{}}
+	ping := cmp.Or(config.Ping, defaultPing)
+	transport := &http.Transport{
+		DialContext:         client.dial,
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: handshakeTimeout,
+		DisableCompression:  true,
+		Protocols:           new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize:          frameBytes,
+			MaxReceiveBufferPerStream: streamWindowBytes,
+			SendPingTimeout:           ping,
+			PingTimeout:               min(ping, cutTimeout),
+		},
+	}
+	transport.Protocols.SetHTTP2(true)
+	options := append([]connecthttp.Option{
+		connecthttp.WithCompressors(),
+		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
+	}, config.Options...)
+	client.Client = connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...), config.Interceptors...)
+	return client, nil
+}
+
+// Close breaks the client's connections, which fails its calls in progress, and makes no more.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for conn := range c.conns {
+		_ = conn.Conn.Close()
+	}
+	clear(c.conns)
+}
+
+func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: boundSilence}
+	raw, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		_ = raw.Close()
+		return nil, net.ErrClosed
+	}
+	conn := &clientConn{raw, c}
+	c.conns[conn] = struct{}{}
+	return conn, nil
+}
+
+// clientConn is tracked by its client, because a transport can close only its idle connections.
+type clientConn struct {
+	net.Conn
+	client *Client
+}
+
+func (c *clientConn) Close() error {
+	c.client.mu.Lock()
+	delete(c.client.conns, c)
+	c.client.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// direct sends requests without http.Client, which would follow redirects and copy every header.
+type direct struct{ http.RoundTripper }
+
+func (d direct) Do(request *http.Request) (*http.Response, error) { return d.RoundTrip(request) }

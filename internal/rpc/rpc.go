@@ -1,0 +1,36 @@
+// Package rpc makes every Connect server and client, so that all links share one set of guarantees:
+// HTTP/2 over TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that
+// outlives a silent peer.
+//
+// Silence is found at two levels. The kernel probes idle connections and gives up on unacknowledged
+// data, which finds a cut network within seconds and wakes no process. HTTP/2 pings find a peer whose
+// kernel answers though its process does not; each wakes both ends, so they are rare unless a client
+// with few connections asks for more.
+package rpc
+
+import (
+	"net"
+	"time"
+)
+
+// DefaultMaxMessageBytes holds the largest delivery several times over.
+const DefaultMaxMessageBytes = 32 << 20
+
+const (
+	// Every open request stream keeps a buffer of one frame, and a relay has a stream to each ledger.
+	frameBytes = 64 << 10
+	// A stream's window holds a whole delivery, and one blocked stream cannot fill its connection's.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 4 * streamWindowBytes
+
+	dialTimeout = 3 * time.Second
+	// A handshake may wait behind those of every other process that has just started.
+	handshakeTimeout = 10 * time.Second
+	// cutTimeout is how long data or probes may go unacknowledged.
+	cutTimeout  = 5 * time.Second
+	defaultPing = 10 * time.Second
+	// Clients ping first, so a server pings only those that have gone quiet.
+	serverPing = 3 * defaultPing
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 2}
