@@ -1,0 +1,43 @@
+package decide
+
+import "time"
+
+// Watchers is the number of relays that follow each route: its owner and two
+// standbys. A relay of this rank or a later one is an adopter.
+const Watchers = 3
+
+const (
+	// baseWait covers the owner's own work and its share of a busy machine.
+	// Each millisecond here makes a takeover 0.1% likelier to miss a 1 s block.
+	baseWait = 20 * time.Millisecond
+	// waitPerKiB lets a delivery cross two links at 400 Mbit/s.
+	waitPerKiB = 40 * time.Microsecond
+
+	// lossesToYield is more than a healthy owner loses after a false alarm:
+	// the late segment, and the race for the next one.
+	lossesToYield = 3
+	minHoldOff    = 10 * time.Second
+	maxHoldOff    = 160 * time.Second
+
+	// baseTimeout is how long a request may go unanswered, beyond round trips.
+	baseTimeout = 2 * time.Second
+	minBackoff  = 10 * time.Millisecond
+	maxBackoff  = time.Second
+	// failuresToGiveUp makes an adopter leave, after some seconds, a route that
+	// it cannot move. Otherwise every relay would come to retry it for ever.
+	failuresToGiveUp = 8
+
+	// maxFlightBytes bounds unanswered deliveries: 80 MiB/s over a 200 ms link.
+	maxFlightBytes = 16 << 20
+	// maxHeldBytes and maxHeldParcels bound what waits for its turn. The rest
+	// is dropped, and read from the source again.
+	maxHeldBytes   = 8 << 20
+	maxHeldParcels = 256
+)
+
+// Wait returns how long the first standby lets a delivery of this size take,
+// given the sum of its own round trips to the two ledgers. If all links are
+// alike, the cursor's notice follows the head by half of that sum.
+func Wait(roundTrips time.Duration, bytes int) time.Duration {
+	return baseWait + roundTrips + waitPerKiB*time.Duration(bytes>>10)
+}

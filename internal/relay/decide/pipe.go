@@ -1,0 +1,117 @@
+package decide
+
+import (
+	"slices"
+	"time"
+)
+
+// pipe is the route's deliveries on their way through the relay.
+type pipe struct {
+	// held waits to be sent, in order of Last.
+	held      []Parcel
+	heldBytes int
+	// flights were sent and not answered, in order. Their bytes are not kept.
+	flights     []flight
+	flightBytes int
+	// heardAt is the last answer, or the start of the oldest flight if later.
+	heardAt time.Duration
+	// spoiled means that the flights no longer continue the cursor. Nothing
+	// more is sent until all are answered, so answers cannot be mistaken.
+	spoiled bool
+}
+
+type flight struct {
+	last  uint64
+	bytes int
+}
+
+func (p *pipe) reset() { *p = pipe{} }
+
+func (p *pipe) idle() bool { return len(p.flights) == 0 }
+
+func (p *pipe) spoil() { p.spoiled = !p.idle() }
+
+// sent returns the segment that the next parcel must continue.
+func (p *pipe) sent(pending uint64) uint64 {
+	if p.idle() {
+		return pending
+	}
+	return max(pending, p.flights[len(p.flights)-1].last)
+}
+
+// hasRoom lets large deliveries and long links fill the pipe, but keeps small
+// deliveries on a short link to two at a time: a relay that wakes from a pause
+// then hears the cursor before it has forwarded every stale push.
+func (p *pipe) hasRoom(roundTrips time.Duration) bool {
+	window := 2 + int(roundTrips/(5*time.Millisecond)) + p.flightBytes>>16
+	return !p.spoiled && p.flightBytes < maxFlightBytes && len(p.flights) < window
+}
+
+// hold keeps a parcel. Past the limits it drops the latest, which are needed last.
+func (p *pipe) hold(parcel Parcel) {
+	at := len(p.held)
+	for at > 0 && p.held[at-1].Last > parcel.Last {
+		at--
+	}
+	p.held = slices.Insert(p.held, at, parcel)
+	p.heldBytes += len(parcel.Bytes)
+	for len(p.held) > 1 && (p.heldBytes > maxHeldBytes || len(p.held) > maxHeldParcels) {
+		p.drop(len(p.held) - 1)
+	}
+}
+
+func (p *pipe) drop(at int) {
+	p.heldBytes -= len(p.held[at].Bytes)
+	p.held = slices.Delete(p.held, at, at+1)
+}
+
+// dropThrough forgets the parcels that bring nothing after the segment.
+func (p *pipe) dropThrough(segment uint64) {
+	for len(p.held) > 0 && p.held[0].Last <= segment {
+		p.drop(0)
+	}
+}
+
+// find returns the place of a held parcel that continues the segment, or -1.
+func (p *pipe) find(segment uint64) int {
+	return slices.IndexFunc(p.held, func(h Parcel) bool { return h.After <= segment && segment < h.Last })
+}
+
+// send moves a held parcel into flight.
+func (p *pipe) send(now time.Duration, at int) Parcel {
+	parcel := p.held[at]
+	p.drop(at)
+	if p.idle() {
+		p.heardAt = now
+	}
+	p.flights = append(p.flights, flight{last: parcel.Last, bytes: len(parcel.Bytes)})
+	p.flightBytes += len(parcel.Bytes)
+	return parcel
+}
+
+// answer ends the flight that ended at the segment, and any before it, whose
+// answers were lost. It reports whether there was one.
+func (p *pipe) answer(now time.Duration, segment uint64) bool {
+	at := slices.IndexFunc(p.flights, func(f flight) bool { return f.last == segment })
+	if at < 0 {
+		return false
+	}
+	p.heardAt = now
+	p.end(0, at+1)
+	return true
+}
+
+// unsend takes back the flight that ends at the segment, and those after it.
+func (p *pipe) unsend(segment uint64) {
+	if at := slices.IndexFunc(p.flights, func(f flight) bool { return f.last == segment }); at >= 0 {
+		p.end(at, len(p.flights))
+	}
+}
+
+func (p *pipe) end(from, to int) {
+	for _, f := range p.flights[from:to] {
+		p.flightBytes -= f.bytes
+	}
+	p.flights = slices.Delete(p.flights, from, to)
+	p.spoiled = p.spoiled && !p.idle()
+}

@@ -1,0 +1,45 @@
+package decide
+
+import "time"
+
+// role says whether this relay carries the route or waits.
+type role struct {
+	rank     int
+	carrying bool
+	// losses counts the races in a row that another relay won.
+	losses int
+	// After a yield, the relay does not reclaim the route before reclaimAt.
+	holdOff, reclaimAt time.Duration
+}
+
+func (r *role) adopter() bool { return r.rank >= Watchers }
+
+// turn is the multiple of the wait that this relay lets pass.
+func (r *role) turn() time.Duration { return time.Duration(min(max(r.rank, 1), Watchers)) }
+
+func (r *role) stepIn() {
+	if !r.carrying {
+		r.carrying, r.losses = true, 0
+	}
+}
+
+func (r *role) standDown() { r.carrying = false }
+
+func (r *role) won() { r.losses, r.holdOff = 0, 0 }
+
+func (r *role) lost(now time.Duration) {
+	if r.losses++; r.losses < lossesToYield || !r.carrying {
+		return
+	}
+	r.carrying = false
+	r.holdOff = min(max(2*r.holdOff, minHoldOff), maxHoldOff)
+	r.reclaimAt = now + r.holdOff
+}
+
+// reclaim allows for two races: the other relay stands down only once it has
+// seen the first.
+func (r *role) reclaim(now time.Duration) {
+	if !r.carrying && !r.adopter() && now >= r.reclaimAt {
+		r.carrying, r.losses = true, lossesToYield-2
+	}
+}

@@ -1,0 +1,246 @@
+package decide
+
+import (
+	"math"
+	"time"
+)
+
+// A Route is one relay's state for one route. It is not safe for concurrent use.
+type Route struct {
+	role       role
+	pipe       pipe
+	roundTrips time.Duration
+
+	sourceUp, destinationUp bool
+	// source and destination are the watches, whose answers are a head and a cursor.
+	source, destination, fetch request
+	interest                   Interest
+	fetchAfter                 uint64
+
+	head   Head
+	headAt time.Duration
+	cursor Cursor
+	// accused is the link of the last fork that was shown to the destination.
+	accused [32]byte
+
+	// behind means that the cursor has rested behind the head since behindAt.
+	behind   bool
+	behindAt time.Duration
+	// steppingIn means that the wait is over, and lasts until the relay
+	// delivers or the cursor moves without it.
+	steppingIn bool
+	restingAt  uint64
+
+	failures int
+	retryAt  time.Duration
+
+	deliver []Parcel
+}
+
+// request is one exchange with a ledger.
+type request struct {
+	wanted, open bool
+	sentAt       time.Duration
+}
+
+func (q *request) start(now time.Duration) { *q = request{open: true, sentAt: now} }
+
+// New returns the route as seen by the relay of this rank, 0 being the owner.
+// Both ledgers start out disconnected. Tell an adopter [Route.Neglected]
+// before the first Next, or it is done at once.
+func New(rank int) *Route {
+	return &Route{role: role{rank: rank, carrying: rank == 0}}
+}
+
+// Status is a route's state, for metrics and tests.
+type Status struct {
+	Rank int
+	// Carrying is false while the relay waits for others to deliver.
+	Carrying      bool
+	Head, Pending uint64
+	// HeldBytes is the memory that waiting parcels take.
+	HeldBytes int
+}
+
+// Status returns the route's present state.
+func (r *Route) Status() Status {
+	return Status{
+		Rank: r.role.rank, Carrying: r.role.carrying,
+		Head: r.head.Segment, Pending: r.cursor.Pending, HeldBytes: r.pipe.heldBytes,
+	}
+}
+
+// Next returns what to do now.
+func (r *Route) Next(now time.Duration) Effects {
+	clear(r.deliver)
+	fx := Effects{Deliver: r.deliver[:0]}
+	r.expire(now, &fx)
+	if r.sourceUp && r.destinationUp {
+		r.watchProgress(now, &fx)
+		r.forward(now, &fx)
+	}
+	if r.finished() {
+		return Effects{Done: true}
+	}
+	r.watch(now, &fx)
+	r.awaitAnswers(&fx)
+	r.deliver = fx.Deliver
+	return fx
+}
+
+func (r *Route) finished() bool {
+	if !r.role.adopter() {
+		return false
+	}
+	return r.failures >= failuresToGiveUp || !r.role.carrying && !r.steppingIn && r.pipe.idle()
+}
+
+// expire gives up on requests that went unanswered.
+func (r *Route) expire(now time.Duration, fx *Effects) {
+	late := func(since time.Duration) bool { return now >= since+r.timeout() }
+	if r.source.open && late(r.source.sentAt) {
+		r.source = request{wanted: true}
+	}
+	if r.destination.open && late(r.destination.sentAt) {
+		r.destination = request{wanted: true}
+	}
+	if r.fetch.open && late(r.fetch.sentAt) {
+		r.fetch.open = false
+		r.source.wanted = true
+		r.fail(now)
+	}
+	if !r.pipe.idle() && late(r.pipe.heardAt) {
+		r.pipe.reset()
+		r.fail(now)
+	}
+	if now < r.retryAt {
+		fx.wake(r.retryAt)
+	}
+}
+
+// watchProgress runs a waiting relay's clock.
+func (r *Route) watchProgress(now time.Duration, fx *Effects) {
+	if !r.cursorKnown() {
+		return
+	}
+	lagging := r.head.Segment > r.cursor.Pending && !r.cursor.Blocked
+	if !lagging || r.steppingIn && r.cursor.Pending > r.restingAt {
+		r.behind, r.steppingIn = false, false
+	}
+	if r.steppingIn {
+		r.restingAt = r.cursor.Pending
+	}
+	if !lagging || r.role.carrying || r.steppingIn {
+		return
+	}
+	if !r.behind {
+		r.behind, r.behindAt = true, now
+	}
+	if due := r.behindAt + r.role.turn()*Wait(r.roundTrips, r.head.Size); now < due {
+		fx.wake(due)
+		return
+	}
+	// The question queues behind the owner's delivery, if there is one. So a
+	// busy destination, or a pause of this relay, makes no duplicate.
+	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
+	r.fetchFrom(now, r.cursor.Pending, fx)
+}
+
+// forward sends what continues the cursor, and fetches what is missing.
+func (r *Route) forward(now time.Duration, fx *Effects) {
+	forked := r.forked()
+	pending := r.cursor.Pending
+	if forked {
+		pending--
+	}
+	if r.cursor.Blocked || !forked && !r.role.carrying && !r.steppingIn {
+		r.pipe.dropThrough(math.MaxUint64)
+		return
+	}
+	r.pipe.dropThrough(r.pipe.sent(pending))
+	if !r.cursorKnown() || now < r.retryAt {
+		return
+	}
+	for r.pipe.hasRoom(r.roundTrips) && r.pipe.sent(pending) < r.head.Segment {
+		at := r.pipe.find(r.pipe.sent(pending))
+		if at < 0 {
+			r.fetchFrom(now, r.pipe.sent(pending), fx)
+			return
+		}
+		fx.Deliver = append(fx.Deliver, r.pipe.send(now, at))
+		r.steppingIn = false
+		r.role.stepIn()
+		if forked {
+			r.accused = r.head.Link
+		}
+	}
+}
+
+// forked reports that the two ledgers disagree about one segment's link, and
+// that the destination has yet to see the evidence (R15).
+func (r *Route) forked() bool {
+	var unknown [32]byte
+	return r.head.Segment == r.cursor.Pending && r.head.Segment > 0 && r.head.Link != r.cursor.Link &&
+		r.head.Link != unknown && r.cursor.Link != unknown && r.head.Link != r.accused
+}
+
+func (r *Route) fetchFrom(now time.Duration, after uint64, fx *Effects) {
+	if r.fetch.open || now < r.retryAt {
+		return
+	}
+	r.fetch.start(now)
+	r.fetchAfter = after
+	fx.Fetch, fx.FetchAfter = true, after
+}
+
+// watch renews the watches that are new, changed or in doubt.
+func (r *Route) watch(now time.Duration, fx *Effects) {
+	interest := Heads
+	if r.role.carrying && r.destinationUp {
+		interest = Deliveries
+	}
+	if r.sourceUp && (r.source.wanted || interest != r.interest) {
+		r.source.start(now)
+		r.interest, fx.WatchSource = interest, interest
+	}
+	if r.destinationUp && r.destination.wanted {
+		r.destination.start(now)
+		fx.WatchDestination = true
+	}
+}
+
+func (r *Route) awaitAnswers(fx *Effects) {
+	for _, q := range [...]*request{&r.source, &r.destination, &r.fetch} {
+		if q.open {
+			fx.wake(q.sentAt + r.timeout())
+		}
+	}
+	if !r.pipe.idle() {
+		fx.wake(r.pipe.heardAt + r.timeout())
+	}
+}
+
+func (r *Route) cursorKnown() bool { return !r.destination.wanted && !r.destination.open }
+
+// fail delays the next attempt, and has it start from a fresh cursor.
+func (r *Route) fail(now time.Duration) {
+	r.backOff(now)
+	r.destination.wanted = true
+}
+
+func (r *Route) backOff(now time.Duration) {
+	r.retryAt = now + min(minBackoff<<min(r.failures, 16), maxBackoff)
+	r.failures++
+}
+
+func (r *Route) timeout() time.Duration { return baseTimeout + 4*r.roundTrips }
+
+// inTime is stricter than the wait, so that a relay on the edge of it does not
+// gain and lose the route by turns.
+func (r *Route) inTime() time.Duration { return Wait(r.roundTrips, r.head.Size) * 3 / 4 }
+
+func (fx *Effects) wake(at time.Duration) {
+	if fx.Deadline == 0 || at < fx.Deadline {
+		fx.Deadline = at
+	}
+}

@@ -1,0 +1,88 @@
+// Package sweep finds the routes that no relay carries (R16).
+//
+// In one [Round] a relay surveys every ledger's heads and cursors. A cursor
+// behind its head proves little, since a delivery may be on its way, so the
+// destination is surveyed again after the standbys have had their turns. A
+// cursor that has not moved by then is neglected.
+//
+// The package has no clock, goroutine or I/O. Surveys may come in any order,
+// and a ledger that never answers hides only its own routes.
+package sweep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// fleetInterval is the mean time between rounds by any relay. It bounds how
+// long a route that lost all its watchers waits, and sets each ledger's load
+// of surveys, whatever the size of the roster.
+const fleetInterval = 250 * time.Millisecond
+
+// minPeriod keeps a very small fleet from doing nothing but sweep.
+const minPeriod = time.Second
+
+// Period returns the time between one relay's rounds.
+func Period(relays int) time.Duration {
+	return max(time.Duration(relays)*fleetInterval, minPeriod)
+}
+
+// Turn returns the time from now until the next round of the relay at this
+// place among so many. Now is Unix time: where clocks agree, the fleet's rounds
+// are evenly spaced, and where they do not, the rate is still the same.
+func Turn(now time.Duration, place, relays int) time.Duration {
+	period := Period(relays)
+	phase := period / time.Duration(max(relays, 1)) * time.Duration(place)
+	return period - (now+period-phase)%period
+}
+
+// A Survey is one ledger's answer, by peer.
+type Survey struct {
+	Heads map[string]uint64
+	// Cursors leaves out routes that are frozen or whose mempool is full: no
+	// relay could move them.
+	Cursors map[string]uint64
+}
+
+// A Lag is a route whose cursor was seen behind its head.
+type Lag struct {
+	Source, Destination string
+	Head, Cursor        uint64
+}
+
+// A Round collects one survey of each ledger. The zero value is ready to use.
+type Round struct {
+	surveys map[string]Survey
+}
+
+// Add records a ledger's survey, and returns the lags on its routes with the
+// ledgers added before it, sorted by destination and source.
+func (r *Round) Add(ledger string, survey Survey) []Lag {
+	var lags []Lag
+	compare := func(source, destination string, from, to Survey) {
+		head := from.Heads[destination]
+		if cursor, ok := to.Cursors[source]; ok && cursor < head {
+			lags = append(lags, Lag{Source: source, Destination: destination, Head: head, Cursor: cursor})
+		}
+	}
+	for peer, other := range r.surveys {
+		compare(ledger, peer, survey, other)
+		compare(peer, ledger, other, survey)
+	}
+	if r.surveys == nil {
+		r.surveys = make(map[string]Survey)
+	}
+	r.surveys[ledger] = survey
+	slices.SortFunc(lags, func(a, b Lag) int {
+		return cmp.Or(cmp.Compare(a.Destination, b.Destination), cmp.Compare(a.Source, b.Source))
+	})
+	return lags
+}
+
+// Neglected reports whether a later survey of the destination shows that the
+// cursor has not advanced.
+func (l Lag) Neglected(destination Survey) bool {
+	cursor, ok := destination.Cursors[l.Source]
+	return ok && cursor <= l.Cursor
+}
