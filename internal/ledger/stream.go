@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+)
+
+const (
+	firstRetry = 5 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+)
+
+// A lease ties one stream to the node on which it was opened.
+type lease struct {
+	client *Client
+	stay   *stay
+	caller context.Context
+	// ctx ends with the caller's, with the stay, or at release.
+	ctx     context.Context
+	release func()
+}
+
+func (c *Client) lease(caller context.Context) *lease {
+	stay := c.stay.Load()
+	ctx, cancel := context.WithCancel(caller)
+	untie := context.AfterFunc(stay.ctx, cancel)
+	c.streams.Add(1)
+	return &lease{c, stay, caller, ctx, sync.OnceFunc(func() {
+		untie()
+		cancel()
+		c.streams.Add(-1)
+	})}
+}
+
+func (l *lease) service() service { return l.client.nodes[l.stay.index].service }
+
+// failed leaves the node if err is its fault, and returns the error for the caller.
+func (l *lease) failed(err error) error {
+	switch {
+	case l.caller.Err() != nil, Refusal(err):
+	case l.stay.ctx.Err() != nil:
+		err = connect.NewError(connect.CodeUnavailable, "the client has left this node")
+	case l.ctx.Err() == nil:
+		l.client.leave(l.stay, err)
+	}
+	return l.client.wrap(err)
+}
+
+// Carry is a relay's stream to one node. One goroutine may send while another receives. After an
+// error from Receive, close it, open another, and send the watches again.
+type Carry struct {
+	lease  *lease
+	stream ledgerv1connect.LedgerServiceCarryClientStream
+}
+
+// Carry opens a relay's stream. A refusal, or a node that cannot be reached, shows at the first Receive.
+func (c *Client) Carry(ctx context.Context) (*Carry, error) {
+	lease := c.lease(ctx)
+	stream, err := lease.service().Carry(lease.ctx)
+	if err != nil {
+		defer lease.release()
+		return nil, lease.failed(err)
+	}
+	return &Carry{lease, stream}, nil
+}
+
+// Send blocks while the node does not read. If the stream has ended it returns io.EOF, and Receive
+// returns the reason.
+func (s *Carry) Send(request *ledgerv1.CarryRequest) error { return s.stream.Send(request) }
+
+// Receive returns the next heads and cursors.
+func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
+	response, err := s.stream.Receive()
+	if err != nil {
+		return nil, s.lease.failed(err)
+	}
+	s.lease.client.heard.Store(true)
+	return response, nil
+}
+
+// Close ends the stream, and unblocks Send and Receive.
+func (s *Carry) Close() {
+	s.lease.release()
+	_ = s.stream.Close()
+}
+
+// Follow passes finalized blocks to handle, each once and in order of height, through any number of
+// broken streams and moves. It returns nil after the block at request.To, and otherwise only handle's
+// error, a Refusal, or the end of ctx or of the client.
+func (c *Client) Follow(ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
+	rest := &ledgerv1.FollowRequest{From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections()}
+	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		before := rest.From
+		over, err := c.follow(ctx, rest, handle)
+		if over || Refusal(err) {
+			return err
+		}
+		if rest.From != before {
+			wait = firstRetry
+		}
+		select {
+		case <-ctx.Done():
+			return c.wrap(ctx.Err())
+		case <-c.life.Done():
+			return c.wrap(connect.NewError(connect.CodeCanceled, "the client is closed"))
+		case <-time.After(wait/2 + rand.N(wait/2)):
+		}
+	}
+}
+
+// follow runs one stream, advancing rest.From, and reports whether the whole job is over.
+func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) (over bool, err error) {
+	if rest.From == 0 {
+		// Fixing the height first means that a stream which breaks before its first block loses none.
+		info, err := c.Info(ctx, &ledgerv1.InfoRequest{})
+		if err != nil {
+			return false, err
+		}
+		rest.From = info.GetHeight() + 1
+	}
+	if rest.To != 0 && rest.From > rest.To {
+		return true, nil
+	}
+	lease := c.lease(ctx)
+	defer lease.release()
+	stream, err := lease.service().Follow(lease.ctx, rest)
+	if err != nil {
+		return false, lease.failed(err)
+	}
+	defer stream.Close()
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return false, lease.failed(err)
+		}
+		c.heard.Store(true)
+		height := response.GetBlock().GetHeight()
+		if height != rest.From {
+			return false, lease.failed(fmt.Errorf("got block %d in place of %d", height, rest.From))
+		}
+		if err := handle(response); err != nil || height == rest.To {
+			return true, err
+		}
+		rest.From++
+	}
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+const (
+	watchEvery = time.Second
+	// A node whose streams bring messages is still compared with the others once in so many periods.
+	busyPeriods = 5
+	// Healthy nodes differ by a block, and by another while the probes travel.
+	maxLagBlocks = 2
+)
+
+var errSilent = errors.New("no answer")
+
+// watch guards the open streams, on which a paused or lagging node looks like a quiet ledger.
+func (c *Client) watch() {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for period := 1; ; period++ {
+		select {
+		case <-c.life.Done():
+			return
+		case <-ticker.C:
+		}
+		if busy := c.heard.Swap(false); c.streams.Load() == 0 || (busy && period%busyPeriods != 0) {
+			continue
+		}
+		from := c.stay.Load()
+		heights := c.probe()
+		c.moveTo(from, choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
+	}
+}
+
+// probe returns each node's height, or -1 for one that does not answer in time.
+func (c *Client) probe() []int64 {
+	ctx, cancel := context.WithTimeout(c.life, patience)
+	defer cancel()
+	heights := make([]int64, len(c.nodes))
+	var probes sync.WaitGroup
+	for i, n := range c.nodes {
+		probes.Go(func() {
+			heights[i] = -1
+			if info, err := n.service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
+				heights[i] = int64(min(info.GetHeight(), 1<<62))
+			}
+		})
+	}
+	probes.Wait()
+	return heights
+}
+
+// choose returns the node to use. The bar is a height that over a third of the nodes report, so nodes
+// that are too few to break consensus cannot draw clients by claiming to be ahead.
+func choose(current int, heights []int64) int {
+	sorted := slices.Sorted(slices.Values(heights))
+	bar := max(0, sorted[len(sorted)-1-(len(sorted)-1)/3]-maxLagBlocks)
+	for step := range heights {
+		if index := (current + step) % len(heights); heights[index] >= bar {
+			return index
+		}
+	}
+	return current
+}
