@@ -950,6 +950,7 @@ func (x *CallStreamRequest) GetCalls() []*Call {
 	return nil
 }
 
+// CallStreamResponse answers calls. The first comes at once, empty, to say that the stream is accepted.
 type CallStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For any calls sent so far. The gateway's own refusals overtake earlier calls' answers.
@@ -997,12 +998,16 @@ func (x *CallStreamResponse) GetAnswers() []*Answer {
 
 // LookupRequest names a call by its service and key, or by its pair and index.
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Pair          *Pair                  `protobuf:"bytes,3,opt,name=pair,proto3" json:"pair,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Encoding      Encoding               `protobuf:"varint,5,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Pair     *Pair                  `protobuf:"bytes,3,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index    uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Encoding Encoding               `protobuf:"varint,5,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	// If the call is saved, answer only once it is settled.
+	Wait bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Answer from this block or a later one, such as the height that another gateway saved the call at.
+	MinHeight     uint64 `protobuf:"varint,7,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1075,20 @@ func (x *LookupRequest) GetEncoding() Encoding {
 		return x.Encoding
 	}
 	return Encoding_ENCODING_UNSPECIFIED
+}
+
+func (x *LookupRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+func (x *LookupRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
 }
 
 type LookupResponse struct {
@@ -1878,9 +1897,11 @@ func (x *InfoResponse) GetServices() []string {
 }
 
 type OffersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Encoding      Encoding               `protobuf:"varint,2,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Encoding Encoding               `protobuf:"varint,2,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	// Offer nothing that was decided in this block or before it.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,18 +1950,17 @@ func (x *OffersRequest) GetEncoding() Encoding {
 	return Encoding_ENCODING_UNSPECIFIED
 }
 
-// OffersResponse is a run of one pair's undecided calls. The first response comes at once, empty.
+func (x *OffersRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+// OffersResponse holds undecided calls. The first response comes at once, and may be empty.
 type OffersResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	// Votes on these calls must carry it.
-	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	// The run starts at the pair's first undecided call, and replaces all earlier offers on the pair:
-	// the stream is new, or the round has risen and the earlier votes are void.
-	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
-	// The finalized block that the run was read at.
-	Height        uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	Offers        []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1975,35 +1995,88 @@ func (*OffersResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *OffersResponse) GetPair() *Pair {
+func (x *OffersResponse) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// Run is consecutive undecided calls of one pair.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	// Votes on these calls must carry it.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The run starts at the pair's first undecided call, and replaces all earlier offers on the pair:
+	// the stream is new, or the round has risen and the earlier votes are void.
+	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The finalized block that the run was read at.
+	Height        uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Offers        []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Run) GetPair() *Pair {
 	if x != nil {
 		return x.Pair
 	}
 	return nil
 }
 
-func (x *OffersResponse) GetRound() uint64 {
+func (x *Run) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *OffersResponse) GetRestart() bool {
+func (x *Run) GetRestart() bool {
 	if x != nil {
 		return x.Restart
 	}
 	return false
 }
 
-func (x *OffersResponse) GetHeight() uint64 {
+func (x *Run) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
 	}
 	return 0
 }
 
-func (x *OffersResponse) GetOffers() []*Offer {
+func (x *Run) GetOffers() []*Offer {
 	if x != nil {
 		return x.Offers
 	}
@@ -2024,7 +2097,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2109,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2122,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -2103,7 +2176,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2188,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2201,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -2166,7 +2239,8 @@ func (x *Vote) GetJson() *structpb.Value {
 	return nil
 }
 
-type VoteRequest struct {
+// Ballot is a worker's votes on one run.
+type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
@@ -2175,9 +2249,67 @@ type VoteRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Ballot) Reset() {
+	*x = Ballot{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ballot) ProtoMessage() {}
+
+func (x *Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
+func (*Ballot) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Ballot) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *Ballot) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Ballot) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+type VoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ballots       []*Ballot              `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2321,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,26 +2334,12 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *VoteRequest) GetPair() *Pair {
+func (x *VoteRequest) GetBallots() []*Ballot {
 	if x != nil {
-		return x.Pair
-	}
-	return nil
-}
-
-func (x *VoteRequest) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *VoteRequest) GetVotes() []*Vote {
-	if x != nil {
-		return x.Votes
+		return x.Ballots
 	}
 	return nil
 }
@@ -2230,15 +2348,15 @@ func (x *VoteRequest) GetVotes() []*Vote {
 type VoteResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The indices whose votes had no effect, because the round is over or the call is decided.
-	Void          []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
+	// How many votes had no effect, because their round is over or their call is already answered.
+	Void          uint32 `protobuf:"varint,2,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2368,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2381,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -2273,11 +2391,11 @@ func (x *VoteResponse) GetHeight() uint64 {
 	return 0
 }
 
-func (x *VoteResponse) GetVoid() []uint64 {
+func (x *VoteResponse) GetVoid() uint32 {
 	if x != nil {
 		return x.Void
 	}
-	return nil
+	return 0
 }
 
 type VerdictsRequest struct {
@@ -2292,7 +2410,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2422,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2435,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -2354,7 +2472,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2484,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2497,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -2433,7 +2551,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2563,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2576,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -2595,13 +2713,16 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x11CallStreamRequest\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\"@\n" +
 	"\x12CallStreamResponse\x12*\n" +
-	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\"\xa5\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\"\xd8\x01\n" +
 	"\rLookupRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
 	"\x04pair\x18\x03 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12.\n" +
-	"\bencoding\x18\x05 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\"\x92\x01\n" +
+	"\bencoding\x18\x05 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x12\n" +
+	"\x04wait\x18\x06 \x01(\bR\x04wait\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\a \x01(\x04R\tminHeight\"\x92\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
 	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\x12\x12\n" +
@@ -2652,11 +2773,15 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bservices\x18\x03 \x03(\tR\bservices\"Y\n" +
+	"\bservices\x18\x03 \x03(\tR\bservices\"x\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
-	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\"\xa5\x01\n" +
-	"\x0eOffersResponse\x12\"\n" +
+	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"3\n" +
+	"\x0eOffersResponse\x12!\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\"\x9a\x01\n" +
+	"\x03Run\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
@@ -2673,14 +2798,16 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"m\n" +
-	"\vVoteRequest\x12\"\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"h\n" +
+	"\x06Ballot\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
-	"\x05votes\x18\x03 \x03(\v2\x0e.ferry.v1.VoteR\x05votes\":\n" +
+	"\x05votes\x18\x03 \x03(\v2\x0e.ferry.v1.VoteR\x05votes\"9\n" +
+	"\vVoteRequest\x12*\n" +
+	"\aballots\x18\x01 \x03(\v2\x10.ferry.v1.BallotR\aballots\":\n" +
 	"\fVoteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04void\x18\x02 \x03(\x04R\x04void\"\x85\x01\n" +
+	"\x04void\x18\x02 \x01(\rR\x04void\"\x85\x01\n" +
 	"\x0fVerdictsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12.\n" +
@@ -2766,7 +2893,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),              // 0: ferry.v1.Encoding
 	(Cause)(0),                 // 1: ferry.v1.Cause
@@ -2799,98 +2926,102 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*InfoResponse)(nil),       // 28: ferry.v1.InfoResponse
 	(*OffersRequest)(nil),      // 29: ferry.v1.OffersRequest
 	(*OffersResponse)(nil),     // 30: ferry.v1.OffersResponse
-	(*Offer)(nil),              // 31: ferry.v1.Offer
-	(*Vote)(nil),               // 32: ferry.v1.Vote
-	(*VoteRequest)(nil),        // 33: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),       // 34: ferry.v1.VoteResponse
-	(*VerdictsRequest)(nil),    // 35: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),   // 36: ferry.v1.VerdictsResponse
-	(*Decision)(nil),           // 37: ferry.v1.Decision
-	(*structpb.Value)(nil),     // 38: google.protobuf.Value
-	(*Pair)(nil),               // 39: ferry.v1.Pair
-	(Verdict)(0),               // 40: ferry.v1.Verdict
-	(Reason)(0),                // 41: ferry.v1.Reason
-	(*CallStatus)(nil),         // 42: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 43: ferry.v1.PairStatus
+	(*Run)(nil),                // 31: ferry.v1.Run
+	(*Offer)(nil),              // 32: ferry.v1.Offer
+	(*Vote)(nil),               // 33: ferry.v1.Vote
+	(*Ballot)(nil),             // 34: ferry.v1.Ballot
+	(*VoteRequest)(nil),        // 35: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),       // 36: ferry.v1.VoteResponse
+	(*VerdictsRequest)(nil),    // 37: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),   // 38: ferry.v1.VerdictsResponse
+	(*Decision)(nil),           // 39: ferry.v1.Decision
+	(*structpb.Value)(nil),     // 40: google.protobuf.Value
+	(*Pair)(nil),               // 41: ferry.v1.Pair
+	(Verdict)(0),               // 42: ferry.v1.Verdict
+	(Reason)(0),                // 43: ferry.v1.Reason
+	(*CallStatus)(nil),         // 44: ferry.v1.CallStatus
+	(*PairStatus)(nil),         // 45: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	38, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	40, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	39, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	40, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	41, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	38, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	41, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	42, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	43, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	40, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
 	4,  // 9: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	39, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	41, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 11: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 12: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 13: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
 	4,  // 14: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
 	6,  // 15: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	39, // 16: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	41, // 16: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,  // 17: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	42, // 18: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	38, // 19: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	42, // 20: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	42, // 21: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	44, // 18: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	40, // 19: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	44, // 20: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	44, // 21: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	20, // 22: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 23: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	7,  // 24: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	20, // 25: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	38, // 26: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	38, // 27: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	39, // 28: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	43, // 29: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	40, // 26: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	40, // 27: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	41, // 28: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	45, // 29: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,  // 30: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	39, // 31: ferry.v1.OffersResponse.pair:type_name -> ferry.v1.Pair
-	31, // 32: ferry.v1.OffersResponse.offers:type_name -> ferry.v1.Offer
-	38, // 33: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	38, // 34: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	39, // 35: ferry.v1.VoteRequest.pair:type_name -> ferry.v1.Pair
-	32, // 36: ferry.v1.VoteRequest.votes:type_name -> ferry.v1.Vote
-	20, // 37: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 38: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	37, // 39: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	20, // 40: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	39, // 41: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	40, // 42: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	41, // 43: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	38, // 44: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	38, // 45: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 46: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 47: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	12, // 48: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	14, // 49: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	16, // 50: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	18, // 51: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	21, // 52: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	23, // 53: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	25, // 54: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	27, // 55: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	29, // 56: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	33, // 57: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	35, // 58: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 59: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 60: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	13, // 61: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	15, // 62: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	17, // 63: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	19, // 64: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	22, // 65: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	24, // 66: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	26, // 67: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	28, // 68: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	30, // 69: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	34, // 70: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	36, // 71: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	59, // [59:72] is the sub-list for method output_type
-	46, // [46:59] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 31: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	41, // 32: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	32, // 33: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	40, // 34: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	40, // 35: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	41, // 36: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	33, // 37: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	34, // 38: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	20, // 39: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 40: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	39, // 41: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	20, // 42: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	41, // 43: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	42, // 44: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	43, // 45: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	40, // 46: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	40, // 47: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	8,  // 48: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	10, // 49: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	12, // 50: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	14, // 51: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	16, // 52: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	18, // 53: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	21, // 54: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	23, // 55: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	25, // 56: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	27, // 57: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	29, // 58: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	35, // 59: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	37, // 60: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	9,  // 61: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 62: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	13, // 63: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	15, // 64: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	17, // 65: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	19, // 66: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	22, // 67: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	24, // 68: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	26, // 69: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	28, // 70: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	30, // 71: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	36, // 72: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	38, // 73: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	61, // [61:74] is the sub-list for method output_type
+	48, // [48:61] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -2905,7 +3036,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

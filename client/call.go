@@ -1,0 +1,164 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"time"
+	"unicode/utf8"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// Call is a request to a service on another ledger.
+type Call struct {
+	// From is the calling service. It may be empty if the token has only one.
+	From string
+	// To is written `ledger/service`.
+	To   string
+	Lane uint8
+	// Key makes the call happen at most once. The client makes one if it is empty; an app that must
+	// survive its own crash derives it from its own records.
+	Key string
+	// Resent says that the key may have been sent before, by a process that never heard the answer.
+	// A refusal is then reported only after the key is withdrawn.
+	Resent bool
+	// After is the key of a call that must already be saved on the same pair. A Sender sets it.
+	After   string
+	Payload []byte
+	// Timeout is 10 minutes if zero, and 7 days at most.
+	Timeout time.Duration
+}
+
+// Saved is a call's place on its pair.
+type Saved struct {
+	Key   string
+	Index uint64
+	// Height is the finalized block that saved the call.
+	Height uint64
+	// Duplicate says that an earlier attempt had saved it.
+	Duplicate bool
+}
+
+// Send returns once the call is saved. Its error is a *CallError. If ctx ends first, the client stops
+// resending, and the error matches ErrUnknown if an attempt is still unanswered.
+func (c *Client) Send(ctx context.Context, call Call) (Saved, error) {
+	p, err := c.calls.add(ctx, call, nil)
+	if err != nil {
+		return Saved{}, err
+	}
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		c.calls.abandon(p, context.Cause(ctx))
+	}
+	return p.saved, p.err
+}
+
+// Call saves the call like Send, then waits until it is settled. A call that was rolled back is no
+// error: see the status's Verdict. If the wait fails, the error matches ErrUnknown and the call goes on.
+func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, error) {
+	saved, err := c.Send(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.Await(ctx, call.From, saved)
+	if err != nil {
+		return nil, &CallError{Key: saved.Key, Err: fmt.Errorf("saved as index %d, but not seen to settle: %w", saved.Index, err), unknown: true}
+	}
+	return status, nil
+}
+
+// Sender keeps the order of its calls on each pair, while many are in flight, through refusals and
+// failover. Once a call fails, the sender's later calls on that pair fail too.
+type Sender struct {
+	calls *pipeline
+	// chains is guarded by the pipeline's mutex.
+	chains map[pairName]*chain
+}
+
+type pairName struct {
+	from, to string
+	lane     uint32
+}
+
+// NewSender returns a sender, which needs no closing. Name each source service in one way only:
+// calls from "port/gate" are not ordered against calls from "gate".
+func (c *Client) NewSender() *Sender {
+	return &Sender{calls: c.calls, chains: map[pairName]*chain{}}
+}
+
+// Send queues the call behind the sender's earlier ones and returns. It blocks, until ctx ends, only
+// while the client holds all the unanswered calls that it may.
+func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
+	return s.calls.add(ctx, call, s)
+}
+
+// Pending is a call that the client is saving. It goes on until it is answered or the client closes.
+type Pending struct {
+	call *ferryv1.Call
+	done chan struct{}
+	// saved and err are set before done is closed.
+	saved Saved
+	err   error
+
+	// The rest is guarded by the pipeline's mutex.
+	chain *chain
+	// attempts counts those sent. Only the latest one's refusal is acted on.
+	attempts int
+	// open counts the attempts that may still save the call.
+	open     int
+	finished bool
+	// follows says that the call's After names the call before it on its chain.
+	follows bool
+	// withdrawing says that the call is refused and waits for its key to be withdrawn.
+	withdrawing bool
+}
+
+// Key returns the call's key.
+func (p *Pending) Key() string { return p.call.Key }
+
+// Wait returns the call's answer, as Client.Send does. If ctx ends first the error matches ErrUnknown,
+// and the call goes on.
+func (p *Pending) Wait(ctx context.Context) (Saved, error) {
+	select {
+	case <-p.done:
+		return p.saved, p.err
+	case <-ctx.Done():
+		return Saved{}, &CallError{Key: p.call.Key, Err: context.Cause(ctx), unknown: true}
+	}
+}
+
+// newPending checks only what would break the stream that other calls share. The gateway checks the rest.
+func newPending(call Call) (*Pending, error) {
+	if call.Key == "" {
+		call.Key = rand.Text()
+	}
+	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
+	p := &Pending{done: make(chan struct{}), call: &ferryv1.Call{
+		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
+		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
+	}}
+	if call.Resent {
+		p.open = 1
+	}
+	var problem string
+	switch {
+	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
+		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
+	case p.size() > maxRequestBytes:
+		problem = fmt.Sprintf("a call of %d bytes is too large", p.size())
+	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.Key) || !utf8.ValidString(call.After):
+		problem = "names and keys must be UTF-8"
+	default:
+		return p, nil
+	}
+	return nil, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}}
+}
+
+// size is about what the call takes in a request. It leaves After out, which a Sender sets later.
+func (p *Pending) size() int {
+	return len(p.call.From) + len(p.call.To) + len(p.call.Key) + len(p.call.Payload) + callOverheadBytes
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+)
+
+// flight is one attempt at a call.
+type flight struct {
+	call    *Pending
+	attempt int
+}
+
+// carrier is one stream's share of the pipeline's work.
+type carrier struct {
+	*pipeline
+	stream   ferryv1connect.GatewayServiceCallStreamClientStream
+	patience time.Duration
+
+	// The rest is guarded by the pipeline's mutex.
+	// flights holds the unanswered attempts by their position in the stream.
+	flights map[uint64]flight
+	sent    uint64
+	// silence fires when attempts are out and the ledger has answered none for too long.
+	silence *time.Timer
+}
+
+// carry sends the pipeline's calls to one gateway until that fails.
+func (l *pipeline) carry(ctx context.Context, a *attempt) (err error) {
+	defer func() { l.rewind(err) }()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := a.CallStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	// No call goes out before the gateway accepts the stream, so a refusal of it leaves none in doubt.
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	a.answered()
+
+	c := &carrier{pipeline: l, stream: stream, patience: a.patience, flights: map[uint64]flight{}}
+	c.silence = time.AfterFunc(a.patience, func() { cancel(errSilent) })
+	c.silence.Stop()
+	defer c.silence.Stop()
+	sending := make(chan struct{})
+	go func() {
+		defer close(sending)
+		c.send(ctx)
+	}()
+	err = c.receive()
+	if errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
+	}
+	cancel(nil)
+	<-sending
+	return err
+}
+
+func (c *carrier) send(ctx context.Context) {
+	for ctx.Err() == nil {
+		flights := c.take()
+		if len(flights) == 0 {
+			select {
+			case <-c.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights))}
+		c.mu.Lock()
+		if len(c.flights) == 0 {
+			c.silence.Reset(c.patience)
+		}
+		for i, f := range flights {
+			req.Calls[i] = f.call.call
+			c.flights[c.sent] = f
+			c.sent++
+		}
+		c.mu.Unlock()
+		if c.stream.Send(req) != nil {
+			return // Receive reports why.
+		}
+	}
+}
+
+func (c *carrier) receive() error {
+	for {
+		res, err := c.stream.Receive()
+		if err != nil {
+			return err
+		}
+		if err := c.settle(res.Answers); err != nil {
+			return err
+		}
+	}
+}
+
+// settle returns an error if the answers show that another gateway would do better.
+func (c *carrier) settle(answers []*ferryv1.Answer) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trouble = nil
+	progress := false
+	for _, a := range answers {
+		f, ok := c.flights[a.Position]
+		if !ok {
+			return fmt.Errorf("the gateway answered position %d, which is not in flight", a.Position)
+		}
+		delete(c.flights, a.Position)
+		c.answer(f, a)
+		progress = progress || a.Height > 0
+		if a.Fate == ferryv1.Fate_FATE_UNKNOWN || a.Failure.GetCause() == ferryv1.Cause_CAUSE_UNAVAILABLE {
+			err = errors.New(a.Failure.GetMessage())
+		}
+	}
+	if len(c.flights) == 0 {
+		c.silence.Stop()
+	} else if progress {
+		c.silence.Reset(c.patience)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+// Package client calls services through a ledger's gateways, and serves calls as a worker.
+//
+// Its defaults keep Ferry's promises. Every call has a key and is only ever resent under it. A gateway
+// that fails or falls silent is left for the next, backpressure is waited out, and streams resume from
+// their cursors. A call is reported as refused only when no attempt can still save it; if that cannot
+// be established, the error matches ErrUnknown.
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+)
+
+// Gateway is a gateway's address and the key that it must prove.
+type Gateway struct {
+	// Address is host:port.
+	Address string
+	Key     ed25519.PublicKey
+}
+
+// Config says which ledger to use, and as whom.
+type Config struct {
+	// Gateways are those of one ledger. The first is used until it fails.
+	Gateways []Gateway
+	Token    string
+	// Patience is how long a gateway may leave a request unanswered before the request goes to the
+	// next. It doubles while nothing is answered, so a ledger with slow finality still works.
+	// It is 10 seconds if zero.
+	Patience time.Duration
+}
+
+const (
+	defaultPatience = 10 * time.Second
+	maxPatience     = 2 * time.Minute
+	// The pause after a failure doubles between these bounds.
+	minPause = 10 * time.Millisecond
+	maxPause = time.Second
+)
+
+// Client is safe for concurrent use. Concurrent calls share one stream.
+type Client struct {
+	links    []*Link
+	patience time.Duration
+	// turn counts failovers. The gateway in use is links[turn%len(links)].
+	turn atomic.Uint64
+
+	// ctx ends when the client is closed.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+	calls *pipeline
+}
+
+// New returns a client. It connects when first used.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Gateways) == 0 {
+		return nil, errors.New("client: no gateway is given")
+	}
+	if cfg.Patience <= 0 {
+		cfg.Patience = defaultPatience
+	}
+	c := &Client{patience: cfg.Patience}
+	for _, gateway := range cfg.Gateways {
+		link, err := Dial(gateway, cfg.Token)
+		if err != nil {
+			return nil, err
+		}
+		c.links = append(c.links, link)
+	}
+	c.ctx, c.stop = context.WithCancelCause(context.Background())
+	c.calls = newPipeline(c)
+	c.tasks.Go(c.calls.run)
+	return c, nil
+}
+
+// Close ends every request and stream. Calls that are still unanswered fail with ErrUnknown.
+func (c *Client) Close() {
+	c.stop(ErrClosed)
+	c.tasks.Wait()
+	for _, link := range c.links {
+		link.Close()
+	}
+}
+
+// bind returns a context that also ends when the client is closed.
+func (c *Client) bind(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unhook := context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })
+	return ctx, func(cause error) { unhook(); cancel(cause) }
+}
+
+// attempt is one try at one gateway. The gateway must answer within the client's patience.
+type attempt struct {
+	ferryv1connect.GatewayServiceClient
+	patience time.Duration
+	silence  *time.Timer
+	heard    bool
+}
+
+// answered lifts the time limit and forgets earlier failures: for a stream that has opened, and for a
+// request that may rightly wait for long.
+func (a *attempt) answered() {
+	a.silence.Stop()
+	a.heard = true
+}
+
+// retry runs try against one gateway after another until it succeeds or fails for good, or ctx ends.
+func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) error) error {
+	ctx, release := c.bind(ctx)
+	defer release(nil)
+	patience, pause := c.patience, minPause
+	var last error
+	for ctx.Err() == nil {
+		turn, began := c.turn.Load(), time.Now()
+		tryCtx, cancel := context.WithCancelCause(ctx)
+		a := &attempt{
+			GatewayServiceClient: c.links[turn%uint64(len(c.links))],
+			patience:             patience,
+			silence:              time.AfterFunc(patience, func() { cancel(errSilent) }),
+		}
+		err := try(tryCtx, a)
+		a.silence.Stop()
+		silent := errors.Is(context.Cause(tryCtx), errSilent) || errors.Is(err, errSilent)
+		cancel(nil)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		failure := failureOf(err)
+		if !transient(err, failure) {
+			return explain(err, failure)
+		}
+		last = err
+		c.turn.CompareAndSwap(turn, turn+1)
+		if a.heard && time.Since(began) > maxPause {
+			pause = minPause
+		}
+		if silent {
+			last, patience = errSilent, min(2*patience, maxPatience)
+		}
+		select {
+		case <-time.After(max(pause, retryAfter(failure))):
+		case <-ctx.Done():
+		}
+		pause = min(2*pause, maxPause)
+	}
+	if last != nil {
+		return fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), last)
+	}
+	return context.Cause(ctx)
+}
+
+// ask is retry for a request that is safe to repeat.
+func ask[Request, Response any](ctx context.Context, c *Client, req Request,
+	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Response, error),
+) (res Response, err error) {
+	err = c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
+		res, err = method(a, ctx, req)
+		return err
+	})
+	return res, err
+}

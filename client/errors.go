@@ -1,0 +1,103 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+var (
+	// ErrUnknown marks a call that may or may not be saved. Send it again under the same key with
+	// Call.Resent, or Withdraw the key. Do not send it under a new one.
+	ErrUnknown = errors.New("its fate is unknown")
+	// ErrClosed is the error of a client that was closed.
+	ErrClosed = errors.New("client is closed")
+
+	errSilent = errors.New("the gateway did not answer in time")
+)
+
+// Refusal is a gateway's or a ledger's no, once trying again would not help.
+type Refusal struct {
+	Cause   ferryv1.Cause
+	Message string
+}
+
+func (r *Refusal) Error() string { return "refused: " + r.Message }
+
+// CallError is the error of a call that was not seen to be saved. Unless it matches ErrUnknown, the
+// call is not saved and never will be.
+type CallError struct {
+	Key string
+	// Err is a *Refusal, or why the client stopped trying.
+	Err     error
+	unknown bool
+}
+
+func (e *CallError) Error() string {
+	if e.unknown {
+		return fmt.Sprintf("call %q: %v: %v", e.Key, ErrUnknown, e.Err)
+	}
+	return fmt.Sprintf("call %q is not saved: %v", e.Key, e.Err)
+}
+
+func (e *CallError) Unwrap() []error {
+	if e.unknown {
+		return []error{ErrUnknown, e.Err}
+	}
+	return []error{e.Err}
+}
+
+// halt is an error of the caller's own, which ends retries and is returned as it is.
+type halt struct{ error }
+
+// failureOf returns the gateway's account of an error, or nil if it gave none.
+func failureOf(err error) *ferryv1.Failure {
+	rpcErr, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, detail := range rpcErr.Details() {
+		message, _ := connectproto.UnmarshalErrorDetail(detail)
+		if failure, ok := message.(*ferryv1.Failure); ok {
+			return failure
+		}
+	}
+	return nil
+}
+
+// transient reports whether the same request may succeed later or elsewhere.
+func transient(err error, failure *ferryv1.Failure) bool {
+	if failure != nil {
+		return failure.Retry == ferryv1.Retry_RETRY_SAME_KEY
+	}
+	if _, ok := errors.AsType[halt](err); ok {
+		return false
+	}
+	// A broken connection shows up under many codes, invalid argument among them. Only these two say
+	// that the request itself is at fault: it is too large, or the peer is no gateway.
+	code := connect.CodeOf(err)
+	return code != connect.CodeResourceExhausted && code != connect.CodeUnimplemented
+}
+
+func explain(err error, failure *ferryv1.Failure) error {
+	if failure != nil {
+		return refusal(failure)
+	}
+	if own, ok := errors.AsType[halt](err); ok {
+		return own.error
+	}
+	return err
+}
+
+func refusal(failure *ferryv1.Failure) *Refusal {
+	return &Refusal{Cause: failure.GetCause(), Message: failure.GetMessage()}
+}
+
+func retryAfter(failure *ferryv1.Failure) time.Duration {
+	return time.Duration(failure.GetRetryAfterMs()) * time.Millisecond
+}

@@ -1,0 +1,263 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+const (
+	// maxPendingBytes bounds the calls that a client holds unanswered. At 100 bytes of payload it is
+	// about 170,000 calls: a second or two at a gateway's full rate.
+	maxPendingBytes = 64 << 20
+	// maxRequestBytes is where a request is cut, well inside what a gateway reads.
+	maxRequestBytes   = 1 << 20
+	callOverheadBytes = 256
+)
+
+// chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
+// refusal it goes back to its first unanswered call, because all that follow will be refused too.
+type chain struct {
+	calls []*Pending
+	// next is the first of calls that has yet to be sent.
+	next int
+	// queued says that the chain is in the pipeline's ready list; paused, that it waits out a refusal.
+	queued, paused bool
+	// last is the key of its latest call.
+	last string
+	// broken says that one of its calls has failed.
+	broken bool
+	sender *Sender
+	pair   pairName
+}
+
+// pipeline holds a client's unanswered calls, and keeps one stream to a gateway busy with them.
+type pipeline struct {
+	client *Client
+	room   *semaphore.Weighted
+	wake   chan struct{}
+
+	mu     sync.Mutex
+	chains map[*chain]struct{}
+	ready  []*chain
+	closed bool
+	// trouble is why calls are waiting, to explain one that is given up.
+	trouble error
+}
+
+func newPipeline(c *Client) *pipeline {
+	return &pipeline{client: c, room: semaphore.NewWeighted(maxPendingBytes), wake: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
+}
+
+func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
+	p, err := newPending(call)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.room.Acquire(ctx, int64(p.size())); err != nil {
+		return nil, &CallError{Key: p.Key(), Err: err, unknown: call.Resent}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	pair := pairName{p.call.From, p.call.To, p.call.Lane}
+	if sender != nil {
+		p.chain = sender.chains[pair]
+	}
+	if p.chain == nil {
+		p.chain = &chain{sender: sender, pair: pair}
+		if sender != nil {
+			sender.chains[pair] = p.chain
+		}
+	} else {
+		p.call.After, p.follows = p.chain.last, true
+	}
+	p.chain.last = p.Key()
+	p.chain.calls = append(p.chain.calls, p)
+	l.chains[p.chain] = struct{}{}
+	if l.closed {
+		l.giveUp(p, ErrClosed)
+	}
+	l.enqueue(p.chain)
+	return p, nil
+}
+
+func (l *pipeline) enqueue(c *chain) {
+	if c.queued || c.paused || c.next == len(c.calls) {
+		return
+	}
+	c.queued = true
+	l.ready = append(l.ready, c)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the calls for the next request, and counts an attempt for each.
+func (l *pipeline) take() (flights []flight) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	size := 0
+	for len(l.ready) > 0 && size < maxRequestBytes {
+		c := l.ready[0]
+		l.ready, c.queued = l.ready[1:], false
+		for ; !c.paused && c.next < len(c.calls) && size < maxRequestBytes; c.next++ {
+			if p := c.calls[c.next]; !p.finished && !p.withdrawing {
+				p.attempts++
+				p.open++
+				size += p.size() + len(p.call.After)
+				flights = append(flights, flight{p, p.attempts})
+			}
+		}
+		l.enqueue(c)
+	}
+	return flights
+}
+
+// answer acts on the answer to one attempt. The caller holds the mutex.
+func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
+	p := f.call
+	switch {
+	case p.finished:
+		return
+	case a.Fate == ferryv1.Fate_FATE_SAVED:
+		l.finish(p, Saved{Key: p.Key(), Index: a.Index, Height: a.Height, Duplicate: a.Duplicate}, nil)
+		return
+	case a.Fate == ferryv1.Fate_FATE_REFUSED:
+		p.open--
+	}
+	if f.attempt != p.attempts || p.withdrawing {
+		return
+	}
+	cause := a.Failure.GetCause()
+	again := a.Failure.GetRetry() == ferryv1.Retry_RETRY_SAME_KEY
+	if cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER {
+		// Waiting helps only if it is this client that is still saving the call before.
+		again = p.follows && !p.chain.broken
+	}
+	switch {
+	case again:
+		l.trouble = errors.New(a.Failure.GetMessage())
+		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
+	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
+		// A used or barred key refuses every other attempt as well.
+		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(a.Failure)})
+	default:
+		p.withdrawing = true
+		l.client.tasks.Go(func() { l.withdraw(p, refusal(a.Failure)) })
+	}
+}
+
+// pause resends the chain from its start after the given time.
+func (l *pipeline) pause(c *chain, wait time.Duration) {
+	if c.paused {
+		return
+	}
+	c.paused = true
+	time.AfterFunc(wait, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		c.paused, c.next = false, 0
+		l.enqueue(c)
+	})
+}
+
+// withdraw settles the fate of a refused call that an earlier attempt may have saved (R7).
+func (l *pipeline) withdraw(p *Pending, refused error) {
+	status, err := l.client.Withdraw(l.client.ctx, p.call.From, p.Key())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case err != nil:
+		l.giveUp(p, fmt.Errorf("%w; withdrawing the key: %w", refused, err))
+	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
+		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refused})
+	default:
+		l.finish(p, Saved{Key: p.Key(), Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil)
+	}
+}
+
+func (l *pipeline) abandon(p *Pending, cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.trouble != nil {
+		cause = fmt.Errorf("%w; last trouble: %s", cause, l.trouble.Error())
+	}
+	l.giveUp(p, cause)
+}
+
+func (l *pipeline) giveUp(p *Pending, cause error) {
+	l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: cause, unknown: p.open > 0})
+}
+
+// finish hands the call its answer, unless it has one. The caller holds the mutex.
+func (l *pipeline) finish(p *Pending, saved Saved, err error) {
+	if p.finished {
+		return
+	}
+	p.finished, p.saved, p.err = true, saved, err
+	close(p.done)
+	l.room.Release(int64(p.size()))
+	c := p.chain
+	for len(c.calls) > 0 && c.calls[0].finished {
+		// Only the first call's failure dooms the rest: those before a later one may yet be saved.
+		c.broken = c.broken || c.calls[0].err != nil
+		c.calls[0] = nil
+		c.calls, c.next = c.calls[1:], max(c.next-1, 0)
+	}
+	if len(c.calls) == 0 {
+		delete(l.chains, c)
+		if c.sender != nil && !c.broken {
+			delete(c.sender.chains, c.pair)
+		}
+	}
+}
+
+// run keeps a stream open, from the first call on, until the client closes.
+func (l *pipeline) run() {
+	ctx := l.client.ctx
+	for ctx.Err() == nil {
+		err := ErrClosed
+		select {
+		case <-l.wake:
+			err = l.client.retry(ctx, l.carry)
+		case <-ctx.Done():
+		}
+		l.failAll(err, false)
+	}
+	l.failAll(ErrClosed, true)
+}
+
+func (l *pipeline) failAll(cause error, closed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = closed
+	for c := range l.chains {
+		for _, p := range slices.Clone(c.calls) {
+			l.giveUp(p, cause)
+		}
+	}
+	// A chain left marked as queued would not wake the pipeline for its next call.
+	for _, c := range l.ready {
+		c.queued = false
+	}
+	l.ready = nil
+}
+
+// rewind readies every unanswered call for the next stream.
+func (l *pipeline) rewind(trouble error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trouble = trouble
+	for c := range l.chains {
+		c.next = 0
+		l.enqueue(c)
+	}
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+)
+
+type service = ferryv1connect.GatewayServiceClient
+
+// Info returns the ledger's name and height, and the token's services.
+func (c *Client) Info(ctx context.Context) (*ferryv1.InfoResponse, error) {
+	return ask(ctx, c, &ferryv1.InfoRequest{}, service.Info)
+}
+
+// Lookup returns the record of the call under a service's key. If there is none its stage says so,
+// which does not prove that an attempt in flight will fail: Withdraw does.
+func (c *Client) Lookup(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
+	res, err := ask(ctx, c, &ferryv1.LookupRequest{Service: from, Key: key}, service.Lookup)
+	return res.GetCall(), err
+}
+
+// LookupIndex returns the record of a pair's call with the given index.
+func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint64) (*ferryv1.CallStatus, error) {
+	res, err := ask(ctx, c, &ferryv1.LookupRequest{Pair: pair, Index: index}, service.Lookup)
+	return res.GetCall(), err
+}
+
+// Await returns a saved call's record once it is settled. To follow many calls, use Outcomes.
+func (c *Client) Await(ctx context.Context, from string, call Saved) (status *ferryv1.CallStatus, err error) {
+	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
+		a.answered() // The outcome may rightly take days.
+		res, err := a.Lookup(ctx, &ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: call.Height})
+		status = res.GetCall()
+		return err
+	})
+	return status, err
+}
+
+// Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
+func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
+	res, err := ask(ctx, c, &ferryv1.WithdrawRequest{Service: from, Key: key}, service.Withdraw)
+	return res.GetCall(), err
+}
+
+// Cancel asks the destination to roll a saved call back. Its outcome tells whether that came in time.
+func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
+	res, err := ask(ctx, c, &ferryv1.CancelRequest{Service: from, Key: key}, service.Cancel)
+	return res.GetCall(), err
+}
+
+// Query runs the read-only handler of a service's contract on finalized state.
+func (c *Client) Query(ctx context.Context, name string, input []byte) ([]byte, error) {
+	res, err := ask(ctx, c, &ferryv1.QueryRequest{Service: name, Input: input}, service.Query)
+	return res.GetOutput(), err
+}
+
+// Pairs returns this ledger's counters for each pair.
+func (c *Client) Pairs(ctx context.Context, pairs ...*ferryv1.Pair) ([]*ferryv1.PairStatus, error) {
+	res, err := ask(ctx, c, &ferryv1.PairsRequest{Pairs: pairs}, service.Pairs)
+	return res.GetPairs(), err
+}
+
+// Outcomes yields the outcomes that req asks for, block by block, each once and with no gap, across
+// failovers. The first response holds only the starting cursor. The sequence ends with an error, when
+// ctx ends or the gateway refuses for good.
+func (c *Client) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest) iter.Seq2[*ferryv1.OutcomesResponse, error] {
+	return func(yield func(*ferryv1.OutcomesResponse, error) bool) {
+		cursor, live, broke := req.GetCursor(), req.GetLive(), false
+		err := c.retry(ctx, func(ctx context.Context, a *attempt) error {
+			stream, err := a.Outcomes(ctx, &ferryv1.OutcomesRequest{Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live})
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			for {
+				res, err := stream.Receive()
+				if err != nil {
+					return err
+				}
+				a.answered()
+				cursor, live = res.Cursor, false
+				if broke = !yield(res, nil); broke {
+					return nil
+				}
+			}
+		})
+		if !broke {
+			yield(nil, err)
+		}
+	}
+}

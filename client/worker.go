@@ -1,0 +1,228 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// Worker serves the calls to a service whose contract is "worker". Vote and Commit never run at the
+// same time. An error from either stops the worker and decides nothing.
+type Worker struct {
+	// Service may be empty if the token has only one.
+	Service string
+	// Cursor is the one that Commit last stored, or nil for a worker that has never run.
+	Cursor *ferryv1.Cursor
+	// Vote returns one vote for each offer of the run, in order. It may reserve, but must do nothing
+	// irreversible: a call may yet be rolled back, or be offered again. When run.Restart is set, Commit
+	// has seen every earlier call of the pair, and the pair's reservations are to be dropped.
+	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
+	// Commit applies finalized decisions, which come in index order for each pair. It must store the
+	// cursor in the same transaction as their effects; then none is lost or repeated in a crash.
+	Commit func(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
+}
+
+// Vote is a worker's answer to one offer.
+type Vote struct {
+	// Refuse rolls the call back.
+	Refuse bool
+	// Result goes to the caller: the result, or the reason for refusing.
+	Result []byte
+}
+
+const (
+	// maxVoteRequests bounds the requests that wait for finality. Each holds thousands of votes.
+	maxVoteRequests = 64
+	// maxIdleBlocks is how far the stored cursor may fall behind while no call is decided. It bounds
+	// what a restart reads again, without a commit for every empty block.
+	maxIdleBlocks = 256
+)
+
+// Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Run one
+// worker for a service at a time.
+func (c *Client) Work(ctx context.Context, worker Worker) error {
+	if worker.Vote == nil || worker.Commit == nil {
+		return errors.New("client: a worker needs both Vote and Commit")
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	w := &work{
+		Worker: worker, client: c, ctx: ctx, group: group, voting: semaphore.NewWeighted(maxVoteRequests),
+		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]mark{},
+	}
+	group.Go(func() error { return c.retry(ctx, w.followVerdicts) })
+	group.Go(func() error { return c.retry(ctx, w.followOffers) })
+	return group.Wait()
+}
+
+// work is a running worker.
+type work struct {
+	Worker
+	client *Client
+	// ctx outlives each stream, so that a failover interrupts neither a handler nor a vote.
+	ctx    context.Context
+	group  *errgroup.Group
+	voting *semaphore.Weighted
+
+	// mu is held while a handler runs.
+	mu     sync.Mutex
+	cursor *ferryv1.Cursor
+	// moved is closed and replaced when the cursor moves.
+	moved chan struct{}
+	// decided holds the latest committed decision of each pair that an offer might still trail.
+	decided map[pairName]mark
+}
+
+type mark struct{ index, height uint64 }
+
+func nameOf(pair *ferryv1.Pair) pairName {
+	return pairName{pair.GetFrom(), pair.GetTo(), pair.GetLane()}
+}
+
+func (w *work) followVerdicts(ctx context.Context, a *attempt) error {
+	stream, err := a.Verdicts(ctx, &ferryv1.VerdictsRequest{Service: w.Service, Cursor: w.cursor})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		res, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		a.answered()
+		if err := w.commit(res); err != nil {
+			return halt{fmt.Errorf("committing block %d: %w", res.Height, err)}
+		}
+	}
+}
+
+func (w *work) commit(res *ferryv1.VerdictsResponse) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
+		if err := w.Commit(w.ctx, res.Decisions, res.Cursor); err != nil {
+			return err
+		}
+		w.Cursor = res.Cursor
+	}
+	for _, d := range res.Decisions {
+		w.decided[nameOf(d.Pair)] = mark{d.Index, res.Height}
+	}
+	w.cursor = res.Cursor
+	close(w.moved)
+	w.moved = make(chan struct{})
+	return nil
+}
+
+func (w *work) followOffers(ctx context.Context, a *attempt) error {
+	w.mu.Lock()
+	// A cursor inside a block has seen some of that block's decisions.
+	seen := max(w.cursor.GetHeight(), 1) - 1
+	if w.cursor.GetPosition() > 0 {
+		seen++
+	}
+	w.mu.Unlock()
+	stream, err := a.Offers(ctx, &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		res, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		a.answered()
+		if err := w.answer(res.Runs); err != nil {
+			return halt{err}
+		}
+	}
+}
+
+// answer votes on the runs, and sends the votes in requests of bounded size.
+func (w *work) answer(runs []*ferryv1.Run) error {
+	req, size := &ferryv1.VoteRequest{}, 0
+	for _, run := range runs {
+		votes, err := w.vote(run)
+		if err != nil {
+			return fmt.Errorf("voting on calls from %s: %w", run.Pair.GetFrom(), err)
+		}
+		var ballot *ferryv1.Ballot
+		for i, v := range votes {
+			if size >= maxRequestBytes {
+				if err := w.send(req); err != nil {
+					return err
+				}
+				req, size, ballot = &ferryv1.VoteRequest{}, 0, nil
+			}
+			if ballot == nil {
+				ballot = &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}
+				req.Ballots = append(req.Ballots, ballot)
+				size += proto.Size(ballot)
+			}
+			ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: v.Result})
+			size += len(v.Result) + callOverheadBytes
+		}
+	}
+	if len(runs) > 0 {
+		// Later responses are read at this height or above, so they cannot trail these decisions.
+		w.mu.Lock()
+		maps.DeleteFunc(w.decided, func(_ pairName, m mark) bool { return m.height <= runs[0].Height })
+		w.mu.Unlock()
+	}
+	return w.send(req)
+}
+
+// vote runs the handler on the offers that Commit has not seen decided, and leaves only those in run.
+func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for run.Restart && w.cursor.GetHeight() <= run.Height {
+		moved := w.moved
+		w.mu.Unlock()
+		select {
+		case <-moved:
+		case <-w.ctx.Done():
+		}
+		w.mu.Lock()
+		if err := w.ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	decided := w.decided[nameOf(run.Pair)].index
+	for len(run.Offers) > 0 && run.Offers[0].Index <= decided {
+		run.Offers = run.Offers[1:]
+	}
+	if len(run.Offers) == 0 && !run.Restart {
+		return nil, nil
+	}
+	votes, err := w.Vote(w.ctx, run)
+	if err == nil && len(votes) != len(run.Offers) {
+		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
+	}
+	return votes, err
+}
+
+// send submits votes in the background, until a finalized block has them. Repeating one is harmless.
+func (w *work) send(req *ferryv1.VoteRequest) error {
+	if len(req.Ballots) == 0 {
+		return nil
+	}
+	if err := w.voting.Acquire(w.ctx, 1); err != nil {
+		return err
+	}
+	w.group.Go(func() error {
+		defer w.voting.Release(1)
+		_, err := ask(w.ctx, w.client, req, service.Vote)
+		return err
+	})
+	return nil
+}
