@@ -266,7 +266,9 @@ type CarryRequest struct {
 	Outgoing []*Watch               `protobuf:"bytes,1,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	Incoming []*Watch               `protobuf:"bytes,2,rep,name=incoming,proto3" json:"incoming,omitempty"`
 	// Each is answered by a cursor that carries its admission.
-	Deliveries    [][]byte `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	Deliveries [][]byte `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// If not zero, it comes back with or after the answers to this request. Of several that wait, the last does.
+	Echo          uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,10 +324,18 @@ func (x *CarryRequest) GetDeliveries() [][]byte {
 	return nil
 }
 
+func (x *CarryRequest) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
 type CarryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Heads         []*Head                `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
 	Cursors       []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Echo          uint64                 `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +384,13 @@ func (x *CarryResponse) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *CarryResponse) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
 // Head is the last attested segment of an outgoing route.
 type Head struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +398,9 @@ type Head struct {
 	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	Link    []byte                 `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	// The delivery of that one segment, if asked for and newly final.
-	Delivery      []byte `protobuf:"bytes,4,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Delivery []byte `protobuf:"bytes,4,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// The size of that delivery, on bare heads too; 0 if the node has not pushed it since it started.
+	Bytes         uint32 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,7 +463,15 @@ func (x *Head) GetDelivery() []byte {
 	return nil
 }
 
-// Cursor is the progress of an incoming route. It is sent whenever `pending` moves, in either direction.
+func (x *Head) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Cursor is the progress of an incoming route. It is sent whenever `pending` moves, in either
+// direction, when the root, `frozen` or `full` changes, and when a relay offers a duplicate.
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -458,10 +485,13 @@ type Cursor struct {
 	Frozen    bool   `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// The relay whose delivery caused this notice, whether or not it was the first to bring it.
 	Carrier string `protobuf:"bytes,7,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	// Set only for the relay that submitted: the answer to its delivery that ended at `offered`.
-	Admission     Admission `protobuf:"varint,8,opt,name=admission,proto3,enum=ferry.ledger.v1.Admission" json:"admission,omitempty"`
-	Offered       uint64    `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
-	Detail        string    `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Set only for the relay that submitted: one answer for each delivery, in order.
+	Admission Admission `protobuf:"varint,8,opt,name=admission,proto3,enum=ferry.ledger.v1.Admission" json:"admission,omitempty"`
+	// The last segment of the carrier's delivery.
+	Offered uint64 `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
+	Detail  string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The route's share of the mempool had no room for the last delivery offered.
+	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +594,13 @@ func (x *Cursor) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Cursor) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type ReadRouteRequest struct {
@@ -2092,21 +2129,24 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"R\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
-	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\"\x96\x01\n" +
+	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\"\xaa\x01\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x03 \x03(\fR\n" +
-	"deliveries\"o\n" +
+	"deliveries\x12\x12\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\"\x83\x01\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
-	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\"d\n" +
+	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
+	"\x04echo\x18\x03 \x01(\x04R\x04echo\"z\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\fR\x04link\x12\x1a\n" +
-	"\bdelivery\x18\x04 \x01(\fR\bdelivery\"\xb2\x02\n" +
+	"\bdelivery\x18\x04 \x01(\fR\bdelivery\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\rR\x05bytes\"\xc6\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x04R\apending\x12!\n" +
@@ -2119,7 +2159,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tadmission\x18\b \x01(\x0e2\x1a.ferry.ledger.v1.AdmissionR\tadmission\x12\x18\n" +
 	"\aoffered\x18\t \x01(\x04R\aoffered\x12\x16\n" +
 	"\x06detail\x18\n" +
-	" \x01(\tR\x06detail\"<\n" +
+	" \x01(\tR\x06detail\x12\x12\n" +
+	"\x04full\x18\v \x01(\bR\x04full\"<\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
