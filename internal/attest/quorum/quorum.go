@@ -1,0 +1,128 @@
+// Package quorum is the attestation of a ledger whose validators have equal weight: Ed25519
+// signatures from more than two thirds of them over a header.
+//
+// The signed bytes include the hash of the whole set, so a signature counts under one trust root only.
+package quorum
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Kind is the route.TrustRoot.Kind that this package verifies.
+const Kind = "quorum"
+
+const headerDomain = "ferry/header/v1"
+
+// Root is the trust root of a set of validators: their keys in ascending order.
+func Root(validators []ed25519.PublicKey) route.TrustRoot {
+	sorted := slices.Clone(validators)
+	slices.SortFunc(sorted, func(a, b ed25519.PublicKey) int { return bytes.Compare(a, b) })
+	return route.TrustRoot{Kind: Kind, Data: slices.Concat(sorted...)}
+}
+
+// Validators lists the keys in a trust root's data.
+func Validators(root []byte) []ed25519.PublicKey {
+	var keys []ed25519.PublicKey
+	for ; len(root) >= ed25519.PublicKeySize; root = root[ed25519.PublicKeySize:] {
+		keys = append(keys, root[:ed25519.PublicKeySize:ed25519.PublicKeySize])
+	}
+	return keys
+}
+
+// Threshold is the number of signatures that a set of this size needs.
+func Threshold(validators int) int { return validators*2/3 + 1 }
+
+// Header is what validators sign for a finalized block.
+type Header struct {
+	Height     uint64
+	TimeMs     int64
+	Commitment route.Hash
+}
+
+func (h Header) append(out []byte) []byte {
+	return append(codec.AppendUints(out, h.Height, uint64(h.TimeMs)), h.Commitment[:]...)
+}
+
+func (h Header) signedBytes(root []byte) []byte {
+	set := sha256.Sum256(root)
+	return h.append(append([]byte(headerDomain), set[:]...))
+}
+
+// Attest signs the header with just enough of the keys, ignoring those outside the root. The caller
+// owes R11: the block is final and durable, and no other was signed at its height.
+func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]byte, error) {
+	validators := Validators(root.Data)
+	missing := Threshold(len(validators))
+	signed, out := header.signedBytes(root.Data), header.append(nil)
+	for position, validator := range validators {
+		held := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool { return bytes.Equal(key[ed25519.SeedSize:], validator) })
+		if held < 0 {
+			continue
+		}
+		out = append(codec.AppendUints(out, uint64(position)), ed25519.Sign(keys[held], signed)...)
+		if missing--; missing == 0 {
+			return out, nil
+		}
+	}
+	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators), missing)
+}
+
+// Verifier implements route.Verifier.
+type Verifier struct{}
+
+// CheckRoot refuses an empty set, a repeated key, and a key that anyone could sign for.
+func (Verifier) CheckRoot(root []byte) error {
+	if len(root) == 0 || len(root)%ed25519.PublicKeySize != 0 {
+		return errors.New("a trust root needs one or more 32-byte validator keys")
+	}
+	var previous ed25519.PublicKey
+	for _, key := range Validators(root) {
+		if bytes.Compare(previous, key) >= 0 {
+			return fmt.Errorf("validator key %x is repeated or out of order", key)
+		}
+		point, err := new(edwards25519.Point).SetBytes(key)
+		if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+			return fmt.Errorf("validator key %x is not a usable Ed25519 key", key)
+		}
+		previous = key
+	}
+	return nil
+}
+
+// Verify needs exactly Threshold signatures, by validators in ascending order, all of them valid.
+func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
+	validators := Validators(trustedRoot)
+	r := codec.NewReader(untrustedAttestation)
+	header := Header{Height: r.Uint(), TimeMs: r.Int(), Commitment: r.Hash()}
+
+	type vote struct{ key, signature []byte }
+	votes := make([]vote, Threshold(len(validators)))
+	var lowest uint64
+	for i := range votes {
+		position := r.Uint()
+		if position < lowest || position >= uint64(len(validators)) {
+			return route.Attested{}, errors.New("too few signers, or one that is repeated or unknown")
+		}
+		votes[i], lowest = vote{validators[position], r.Take(ed25519.SignatureSize)}, position+1
+	}
+	if err := r.Done(); err != nil {
+		return route.Attested{}, fmt.Errorf("attestation: %w", err)
+	}
+	signed := header.signedBytes(trustedRoot)
+	for _, vote := range votes {
+		if !ed25519.Verify(vote.key, signed, vote.signature) {
+			return route.Attested{}, fmt.Errorf("validator %x did not sign block %d", vote.key[:4], header.Height)
+		}
+	}
+	return route.Attested{Height: header.Height, Commitment: header.Commitment}, nil
+}

@@ -1,0 +1,101 @@
+package event
+
+import (
+	"iter"
+	"time"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Code is the answer to one operation. From Conflict on, it is a refusal, which changed nothing.
+type Code uint8
+
+// The values are part of the stored format.
+const (
+	// Saved means that this Send saved its call.
+	Saved Code = iota + 1
+	// Known answers a Send or Withdraw whose key already has its call.
+	Known
+	// Done answers a Withdraw whose key is barred, and a Cancel, Vote or Admin that took effect.
+	Done
+	// Conflict means that the key has a call with other content.
+	Conflict
+	// Barred means that the key was withdrawn.
+	Barred
+	// AfterMissing means that the after key has no call on this pair.
+	AfterMissing
+	UnknownService
+	UnknownPeer
+	// TooLarge means that the payload or result is over the terms with the peer.
+	TooLarge
+	// Full is backpressure (R8); it comes with RetryAfter.
+	Full
+	// PeerFrozen lasts until an admin thaws the peer (R15).
+	PeerFrozen
+	// Declined means that the service's Send handler failed.
+	Declined
+	// NotFound means that there is no such call to cancel or vote on.
+	NotFound
+	// TooLate answers a Cancel or Vote for a call that is decided, cancelled or voted on, or a vote of an old round.
+	TooLate
+	// Rejected answers an operation that its signer may not make, or an admin's change that is not valid.
+	Rejected
+)
+
+// Refusal reports whether the operation was refused.
+func (c Code) Refusal() bool { return c >= Conflict }
+
+// Result is the answer to one operation.
+type Result struct {
+	Code Code
+	// Place is the key's call, for Known and Conflict. For Saved only its Index is set.
+	Place
+	// SavedHeight goes with Known and Conflict.
+	SavedHeight uint64
+	// RetryAfter is positive if the same operation may succeed later.
+	RetryAfter time.Duration
+	// Detail explains a refusal, and names the limit.
+	Detail string
+}
+
+// BatchResult answers every operation of a batch that ran, in order.
+type BatchResult struct {
+	Session  txn.Session
+	Sequence uint64
+	Results  []Result
+}
+
+// AppendTo adds the results to their section.
+func (b *BatchResult) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte {
+		out = codec.AppendUints(b.Session.Append(out), b.Sequence, uint64(len(b.Results)))
+		for i := range b.Results {
+			result := &b.Results[i]
+			if out = append(out, byte(result.Code)); result.Code == Saved {
+				out = codec.AppendUints(out, result.Index)
+				continue
+			}
+			out = codec.AppendUints(result.Append(out), result.SavedHeight, uint64(result.RetryAfter.Milliseconds()))
+			out = codec.AppendBytes(out, result.Detail)
+		}
+		return out
+	})
+}
+
+// Results decodes a section.
+func Results(section []byte) iter.Seq2[BatchResult, error] {
+	return records(section, func(r *codec.Reader) BatchResult {
+		batch := BatchResult{Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(txn.MaxBatchOps))}
+		for i := range batch.Results {
+			result := &batch.Results[i]
+			if result.Code = Code(r.Byte()); result.Code == Saved {
+				result.Index = r.Uint()
+				continue
+			}
+			result.Place, result.SavedHeight = ReadPlace(r), r.Uint()
+			result.RetryAfter, result.Detail = time.Duration(r.Int())*time.Millisecond, r.Text()
+		}
+		return batch
+	})
+}

@@ -1,0 +1,109 @@
+package route
+
+import (
+	"fmt"
+	"sync"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/merkle"
+)
+
+const (
+	// DeliveryTag is a delivery's first byte, which tells it from other transactions and later formats.
+	DeliveryTag = 1
+	// MaxDeliverySegments bounds the segments of one delivery.
+	MaxDeliverySegments = 4096
+)
+
+// EncodeDelivery encodes consecutive segments' bodies, the link before the first, and the proof of
+// the last one's seal.
+func EncodeDelivery(start Hash, bodies [][]byte, proof Proof) []byte {
+	size := 64 + len(proof.Statement) + len(proof.Path.Siblings)*len(start) + len(proof.Attestation)
+	for _, body := range bodies {
+		size += len(body) + 4
+	}
+	out := append(append(make([]byte, 0, size), DeliveryTag), start[:]...)
+	out = codec.AppendUints(proof.Append(out), uint64(len(bodies)))
+	for _, body := range bodies {
+		out = codec.AppendBytes(out, body)
+	}
+	return out
+}
+
+// Delivery is a decoded delivery. Nothing in it is trusted until a Receiver has checked it. It
+// must not be changed, and may be shared between goroutines.
+type Delivery struct {
+	// Start is the place before the first segment, and Seal.Head the place after the last.
+	Start  Cursor
+	Bodies [][]byte
+	Seal   Seal
+	Proof  Proof
+	// Size is the length of the encoding.
+	Size int
+
+	hashOnce sync.Once
+	chain    []hashed
+	hashErr  error
+}
+
+// hashed is what hashing learns about one segment.
+type hashed struct {
+	cursor Cursor
+	// rotation is the last message, if that is of kind Rotation.
+	rotation []byte
+}
+
+// DecodeDelivery splits an encoded delivery into its parts. It hashes nothing and copies nothing.
+func DecodeDelivery(encoded []byte) (*Delivery, error) {
+	r := codec.NewReader(encoded)
+	if r.Byte() != DeliveryTag {
+		r.Fail()
+	}
+	d := &Delivery{Start: Cursor{Link: r.Hash()}, Proof: ReadProof(&r), Size: len(encoded)}
+	d.Bodies = make([][]byte, r.UpTo(uint64(min(MaxDeliverySegments, r.Len()))))
+	for i := range d.Bodies {
+		d.Bodies[i] = r.Bytes()
+	}
+	var err error
+	d.Seal, err = DecodeSeal(d.Proof.Statement)
+	count := uint64(len(d.Bodies))
+	if err != nil || r.Done() != nil || count == 0 || count > d.Seal.Head.Segment {
+		return nil, fmt.Errorf("delivery: %w", codec.ErrMalformed)
+	}
+	d.Start.Segment = d.Seal.Head.Segment - count
+	return d, nil
+}
+
+// ProofBytes is the part of the encoding that is not segments.
+func (d *Delivery) ProofBytes() int {
+	size := d.Size
+	for _, body := range d.Bodies {
+		size -= len(body)
+	}
+	return size
+}
+
+// hash walks the chain from Start to the seal. The answer depends on the bytes alone, so it is kept.
+func (d *Delivery) hash() ([]hashed, error) {
+	d.hashOnce.Do(func() {
+		var builder merkle.Builder
+		cursor := d.Start
+		d.chain = make([]hashed, len(d.Bodies))
+		for i, body := range d.Bodies {
+			root, last, err := HashRecords(&builder, body)
+			if err != nil {
+				d.hashErr = fmt.Errorf("%w: segment %d: %w", ErrProof, cursor.Segment+1, err)
+				return
+			}
+			cursor = cursor.Next(root)
+			d.chain[i].cursor = cursor
+			if len(last) > 0 && Kind(last[0]) == Rotation {
+				d.chain[i].rotation = last
+			}
+		}
+		if cursor != d.Seal.Head {
+			d.hashErr = fmt.Errorf("%w: the segments do not hash to the seal", ErrProof)
+		}
+	})
+	return d.chain, d.hashErr
+}

@@ -1,0 +1,77 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The ways in which a Receiver turns a delivery down. Anyone can cause all but ErrFork.
+var (
+	ErrMisaddressed = errors.New("delivery is for another route")
+	ErrReplay       = errors.New("delivery brings nothing new")
+	ErrGap          = errors.New("delivery starts past the cursor")
+	ErrProof        = errors.New("bad proof")
+	// ErrFork means that the source's validators attested two histories of the route (R15).
+	ErrFork = errors.New("attested fork of the route")
+)
+
+// Receiver is the destination's end of a route.
+type Receiver struct {
+	Network, Source, Destination string
+	Cursor                       Cursor
+	// Root attests the segment after Cursor.
+	Root TrustRoot
+}
+
+// Intake is what an accepted delivery brings.
+type Intake struct {
+	// Fresh are the bodies of the segments past the cursor.
+	Fresh [][]byte
+	// Next is the receiver once it has them, with the new trust root if they announce one.
+	Next Receiver
+}
+
+// Place makes the checks that need no hashing: it returns ErrMisaddressed, ErrReplay, ErrGap or nil.
+func (r Receiver) Place(untrusted *Delivery) error {
+	seal := &untrusted.Seal
+	switch {
+	case seal.Network != r.Network || seal.Source != r.Source || seal.Destination != r.Destination:
+		return ErrMisaddressed
+	case seal.Head.Segment < r.Cursor.Segment || seal.Head == r.Cursor:
+		return ErrReplay
+	case untrusted.Start.Segment > r.Cursor.Segment:
+		return ErrGap
+	}
+	return nil
+}
+
+// Check is R12. Beside the errors of Place, it returns ErrProof unless the delivery hashes to a seal
+// that Root attests, and ErrFork if it does but has another link at the cursor.
+func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, error) {
+	if err := r.Place(untrusted); err != nil {
+		return Intake{}, err
+	}
+	if _, err := verifiers.Check(r.Root, untrusted.Proof); err != nil {
+		return Intake{}, err
+	}
+	chain, err := untrusted.hash()
+	if err != nil {
+		return Intake{}, err
+	}
+	known := r.Cursor.Segment - untrusted.Start.Segment
+	theirs := untrusted.Start
+	if known > 0 {
+		theirs = chain[known-1].cursor
+	}
+	if theirs != r.Cursor {
+		return Intake{}, fmt.Errorf("%w at segment %d", ErrFork, r.Cursor.Segment)
+	}
+	r.Cursor = untrusted.Seal.Head
+	for _, segment := range chain[known:] {
+		if segment.rotation != nil {
+			// A root that does not decode attests nothing, and the broker freezes its sender.
+			r.Root, _ = DecodeTrustRoot(segment.rotation[1:])
+		}
+	}
+	return Intake{Fresh: untrusted.Bodies[known:], Next: r}, nil
+}

@@ -1,0 +1,81 @@
+// Package route is the format of what one ledger sends to another, and the rule for accepting it.
+//
+// A route is a hash chain of segments. A block commits to a seal for each segment that it cuts, and
+// one attested seal proves every segment up to it (R10). A Receiver takes a delivery only if it
+// extends its cursor, so anyone may deliver anything at any time (R12).
+//
+// Nothing here has a clock or does I/O.
+package route
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/merkle"
+)
+
+// Hash is a SHA-256 digest.
+type Hash = merkle.Hash
+
+const (
+	linkDomain = "ferry/link/v1"
+	sealDomain = "ferry/seal/v1"
+)
+
+// Cursor is a place on a route: a segment's number and link. The zero Cursor is before segment 1.
+type Cursor struct {
+	Segment uint64
+	Link    Hash
+}
+
+// Next is the place after the segment whose messages have this Merkle root.
+func (c Cursor) Next(messages Hash) Cursor {
+	input := make([]byte, 0, len(linkDomain)+8+2*len(messages))
+	input = append(append(input, linkDomain...), c.Link[:]...)
+	input = append(binary.BigEndian.AppendUint64(input, c.Segment+1), messages[:]...)
+	return Cursor{c.Segment + 1, sha256.Sum256(input)}
+}
+
+// Append encodes the cursor.
+func (c Cursor) Append(out []byte) []byte {
+	return append(codec.AppendUints(out, c.Segment), c.Link[:]...)
+}
+
+// ReadCursor decodes what Append wrote.
+func ReadCursor(r *codec.Reader) Cursor { return Cursor{Segment: r.Uint(), Link: r.Hash()} }
+
+// HashRecords finds the Merkle root of a run of byte strings, such as a segment's body, and
+// returns the last of them.
+func HashRecords(builder *merkle.Builder, body []byte) (root Hash, last []byte, err error) {
+	r := codec.NewReader(body)
+	for r.Len() > 0 {
+		last = r.Bytes()
+		builder.Add(last)
+	}
+	return builder.Finish(), last, r.Err()
+}
+
+// Seal is what a block commits to for one segment.
+type Seal struct {
+	Network, Source, Destination string
+	// Head is the segment.
+	Head Cursor
+	// Ack is the last segment received from Destination.
+	Ack Cursor
+}
+
+// Statement encodes the seal as a leaf of its block's commitment.
+func (s Seal) Statement() []byte {
+	out := append(make([]byte, 0, 128), sealDomain...)
+	out = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(out, s.Network), s.Source), s.Destination)
+	return s.Ack.Append(s.Head.Append(out))
+}
+
+// DecodeSeal decodes a statement that is a seal.
+func DecodeSeal(statement []byte) (Seal, error) {
+	r := codec.NewReader(statement)
+	r.Expect(sealDomain)
+	seal := Seal{Network: r.Text(), Source: r.Text(), Destination: r.Text(), Head: ReadCursor(&r), Ack: ReadCursor(&r)}
+	return seal, r.Done()
+}
