@@ -1,0 +1,121 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	lockName   = "lock"
+	formatName = "format"
+
+	// formatVersion covers every file in the directory and the layout of keys in Pebble.
+	formatVersion = 1
+	formatText    = "ferry store %d salt %08x\n"
+)
+
+// directory is the data directory.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) join(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d directory) create(name string) (vfs.File, error) {
+	return d.fs.Create(d.join(name), vfs.WriteCategoryUnspecified)
+}
+
+// make creates the directory, durably and closed to other users.
+func (d directory) make() error {
+	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := directory{d.fs, d.fs.PathDir(d.path)}
+	if parent.path != d.path {
+		if err := parent.make(); err != nil {
+			return err
+		}
+	}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (d directory) sync() error {
+	dir, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// readSynced returns a file's contents, which are then durable: a killed process may have left
+// bytes that only the page cache holds.
+func (d directory) readSynced(name string) ([]byte, error) {
+	file, err := d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if err := readAt(file, data, 0); err != nil {
+		return nil, err
+	}
+	return data, file.SyncData()
+}
+
+// format checks the directory's format version and returns its salt. It marks a new directory.
+func (d directory) format() (salt, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return 0, err
+	}
+	if !slices.Contains(names, formatName) {
+		if slices.Contains(names, historyName) || slices.Contains(names, tablesName) {
+			return 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
+		}
+		return d.writeFormat()
+	}
+	text, err := d.readSynced(formatName)
+	if err != nil {
+		return 0, err
+	}
+	var version int
+	var s salt
+	_, err = fmt.Sscanf(string(text), formatText, &version, &s)
+	if version != 0 && version != formatVersion {
+		return 0, fmt.Errorf("it has format %d and this program reads format %d; run the release that wrote it", version, formatVersion)
+	}
+	if err != nil || version == 0 {
+		return 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
+	}
+	return s, d.sync()
+}
+
+func (d directory) writeFormat() (salt, error) {
+	const temporary = formatName + ".new"
+	s := salt(rand.Uint32())
+	file, err := d.create(temporary)
+	if err != nil {
+		return 0, err
+	}
+	_, err = fmt.Fprintf(file, formatText, formatVersion, s)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	if err := d.fs.Rename(d.join(temporary), d.join(formatName)); err != nil {
+		return 0, err
+	}
+	return s, d.sync()
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/kv"
+)
+
+// digestPrefix separates the digest from every other hash in Ferry.
+const digestPrefix = "ferry/writes/v1\x00"
+
+// Draft is the kv.Store of the block being made. It ends with Seal or Abandon.
+type Draft struct {
+	store  *Store
+	parent *Snapshot
+	work   *workspace
+}
+
+// workspace is a draft's hash table. It is reused, so a block allocates only its sealed form.
+type workspace struct {
+	slots   []draftSlot
+	entries []entry
+	keys    []byte
+}
+
+type draftSlot struct{ tag, entry uint32 }
+
+type entry struct {
+	value         []byte
+	tag           uint32
+	keyAt, keyLen uint32
+	// written is false for an entry that only remembers a read from the tables.
+	written bool
+	// fresh means that the parent is known to lack the key, so deleting it needs no record.
+	fresh bool
+}
+
+// Begin opens the draft of the block after the tip. One draft is open at a time.
+func (s *Store) Begin() *Draft {
+	if s.spare == nil {
+		panic("store: a draft is already open")
+	}
+	d := &Draft{store: s, parent: s.Tip(), work: s.spare}
+	s.spare = nil
+	return d
+}
+
+// Height returns the height of the block being made.
+func (d *Draft) Height() uint64 { return d.parent.Height() + 1 }
+
+// Get implements kv.Reader. It panics with a kv.Failure if the disk cannot be read.
+func (d *Draft) Get(key []byte) []byte {
+	tag := tagOf(key)
+	slot := d.work.slot(tag, key)
+	if slot.tag != 0 {
+		return d.work.entries[slot.entry].value
+	}
+	if value, found := d.parent.fromMemory(tag, key); found {
+		return value
+	}
+	value := d.parent.fromTables(key)
+	d.work.insert(slot, key, entry{tag: tag, value: value, fresh: value == nil})
+	return value
+}
+
+// Set implements kv.Store.
+func (d *Draft) Set(key, value []byte) {
+	if len(value) == 0 {
+		panic("store: empty value")
+	}
+	d.write(key, value)
+}
+
+// Delete implements kv.Store.
+func (d *Draft) Delete(key []byte) { d.write(key, nil) }
+
+func (d *Draft) write(key, value []byte) {
+	tag := tagOf(key)
+	slot := d.work.slot(tag, key)
+	if slot.tag == 0 {
+		d.work.insert(slot, key, entry{tag: tag, value: value, written: true})
+		return
+	}
+	e := &d.work.entries[slot.entry]
+	e.value, e.written = value, true
+}
+
+// Digest hashes the last write to each key, in key order. It depends on the Sets and Deletes alone,
+// not on their order, on reads or on what is cached. It costs nothing unless called.
+func (d *Draft) Digest() [sha256.Size]byte {
+	w := d.work
+	written := make([]*entry, 0, len(w.entries))
+	for i := range w.entries {
+		if w.entries[i].written {
+			written = append(written, &w.entries[i])
+		}
+	}
+	slices.SortFunc(written, func(a, b *entry) int { return bytes.Compare(w.key(a), w.key(b)) })
+	hash := sha256.New()
+	hash.Write([]byte(digestPrefix))
+	var encoded []byte
+	for _, e := range written {
+		encoded = appendWrite(encoded[:0], w.key(e), e.value)
+		hash.Write(encoded)
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
+}
+
+// Seal makes the draft the newest unfinalized block.
+func (d *Draft) Seal() {
+	w := d.work
+	keys, size := 0, 0
+	for i := range w.entries {
+		if e := &w.entries[i]; e.changes() {
+			keys++
+			size += writeSize(int(e.keyLen), len(e.value))
+		}
+	}
+	if uint64(size) > maxWritesBytes {
+		panic(kv.Failure{Err: fmt.Errorf("block %d writes %d bytes, and the limit is 4 GiB", d.Height(), size)})
+	}
+	l := newLayer(make([]byte, 0, size), keys)
+	for i := range w.entries {
+		if e := &w.entries[i]; e.changes() {
+			l.insert(layerSlot{e.tag, uint32(len(l.writes))})
+			l.writes = appendWrite(l.writes, w.key(e), e.value)
+		}
+	}
+	s := d.store
+	s.mu.Lock()
+	s.pending = append(slices.Clip(s.pending), l)
+	s.mu.Unlock()
+	d.Abandon()
+}
+
+// Abandon forgets the draft. After Seal it does nothing, so it may be deferred.
+func (d *Draft) Abandon() {
+	if d.work == nil {
+		return
+	}
+	d.parent.Release()
+	d.store.spare = d.work.emptied()
+	d.work = nil
+}
+
+func (e *entry) changes() bool { return e.written && (e.value != nil || !e.fresh) }
+
+const minWorkspaceKeys = 255
+
+func newWorkspace(keys int) *workspace {
+	return &workspace{slots: make([]draftSlot, slotsFor(max(keys, minWorkspaceKeys)))}
+}
+
+// emptied returns a workspace for the next block. One that a burst left far too large is let go.
+func (w *workspace) emptied() *workspace {
+	if len(w.slots) > 16*slotsFor(max(len(w.entries), minWorkspaceKeys)) {
+		return newWorkspace(len(w.entries))
+	}
+	clear(w.slots)
+	clear(w.entries)
+	w.entries, w.keys = w.entries[:0], w.keys[:0]
+	return w
+}
+
+func (w *workspace) key(e *entry) []byte { return w.keys[e.keyAt : e.keyAt+e.keyLen] }
+
+// slot returns the key's slot, or the empty one that it would take.
+func (w *workspace) slot(tag uint32, key []byte) *draftSlot {
+	mask := uint32(len(w.slots) - 1)
+	for i := tag & mask; ; i = (i + 1) & mask {
+		slot := &w.slots[i]
+		if slot.tag == 0 || slot.tag == tag && string(w.key(&w.entries[slot.entry])) == string(key) {
+			return slot
+		}
+	}
+}
+
+func (w *workspace) insert(slot *draftSlot, key []byte, e entry) {
+	e.keyAt, e.keyLen = uint32(len(w.keys)), uint32(len(key))
+	*slot = draftSlot{e.tag, uint32(len(w.entries))}
+	w.keys = append(w.keys, key...)
+	w.entries = append(w.entries, e)
+	if 2*len(w.entries) < len(w.slots) {
+		return
+	}
+	w.slots = make([]draftSlot, 2*len(w.slots))
+	for i := range w.entries {
+		e := &w.entries[i]
+		*w.slot(e.tag, w.key(e)) = draftSlot{e.tag, uint32(i)}
+	}
+}

@@ -1,0 +1,31 @@
+package store
+
+const (
+	// defaultGenerationBytes holds about 15,000 calls. A longer generation lets more short-lived
+	// keys die before they reach Pebble, but two are in memory at a time.
+	defaultGenerationBytes = 12 << 20
+
+	// minGenerationBlocks keeps a generation open for the life of a call even when blocks are
+	// large, unless it reaches heavyGenerationFactor times its usual weight.
+	minGenerationBlocks   = 8
+	heavyGenerationFactor = 6
+
+	// stallGenerationFactor is the weight, in usual generations, at which Commit waits for the last
+	// checkpoint instead of using more memory. Only a disk slower than the blocks gets there.
+	stallGenerationFactor = 12
+
+	// writeOverheadBytes and blockOverheadBytes weigh the index beside the data. The second also
+	// ends the generations of a ledger whose blocks are empty.
+	writeOverheadBytes = 32
+	blockOverheadBytes = 1 << 10
+
+	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
+	maxWritesBytes = 1<<32 - 1
+
+	// tableBytes keeps each table's bloom filter, which is read whole, near 50 KiB.
+	tableBytes = 2 << 20
+	// tableCacheBytes holds the filters and indexes of about 20 million keys.
+	tableCacheBytes = 32 << 20
+	// maxIdleCursors bounds the Pebble iterators that an epoch keeps for its next readers.
+	maxIdleCursors = 4
+)

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const logPrefix = "log-"
+
+// blockLog holds the committed blocks that Pebble or the history may still lack. Each file is named
+// for its first height and counts only up to the first height of the next, so a torn tail is cut
+// by starting a new file, and nothing that was synced is ever rewritten.
+type blockLog struct {
+	dir  directory
+	salt salt
+	file vfs.File
+}
+
+// loggedBlock is a frame's body: the record's length in 4 bytes, the record, and the writes.
+type loggedBlock struct {
+	height         uint64
+	record, writes []byte
+}
+
+func logName(first uint64) string { return fmt.Sprintf("%s%020d", logPrefix, first) }
+
+// start ends the present file and begins the one for the blocks from first on.
+func (l *blockLog) start(first uint64) error {
+	if err := l.close(); err != nil {
+		return err
+	}
+	file, err := l.dir.create(logName(first))
+	if err != nil {
+		return err
+	}
+	l.file = file
+	return l.dir.sync()
+}
+
+func (l *blockLog) append(height uint64, record, writes []byte) error {
+	front := make([]byte, frameHeaderBytes, frameHeaderBytes+4+len(record))
+	front = append(binary.BigEndian.AppendUint32(front, uint32(len(record))), record...)
+	l.salt.putHeader(front, height, front[frameHeaderBytes:], writes)
+	if _, err := l.file.Write(front); err != nil {
+		return err
+	}
+	if _, err := l.file.Write(writes); err != nil {
+		return err
+	}
+	return l.file.SyncData()
+}
+
+func (l *blockLog) close() error {
+	if l.file == nil {
+		return nil
+	}
+	file := l.file
+	l.file = nil
+	return file.Close()
+}
+
+// files returns the first height of each file, rising.
+func (l *blockLog) files() ([]uint64, error) {
+	names, err := l.dir.fs.List(l.dir.path)
+	if err != nil {
+		return nil, err
+	}
+	var firsts []uint64
+	for _, name := range names {
+		if first, err := strconv.ParseUint(strings.TrimPrefix(name, logPrefix), 10, 64); err == nil && name == logName(first) {
+			firsts = append(firsts, first)
+		}
+	}
+	slices.Sort(firsts)
+	return firsts, nil
+}
+
+// trim deletes the files that hold nothing after a height.
+func (l *blockLog) trim(height uint64) error {
+	firsts, err := l.files()
+	if err != nil {
+		return err
+	}
+	for i := 0; i+1 < len(firsts) && firsts[i+1] <= height+1; i++ {
+		if err := l.dir.fs.Remove(l.dir.join(logName(firsts[i]))); err != nil {
+			return err
+		}
+		// Otherwise a crash could bring back this file without the next, and leave a gap.
+		if err := l.dir.sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read returns the consecutive blocks of the given files.
+func (l *blockLog) read(firsts []uint64) ([]loggedBlock, error) {
+	var blocks []loggedBlock
+	for i, height := range firsts {
+		name, last := logName(height), i == len(firsts)-1
+		data, err := l.dir.readSynced(name)
+		if err != nil {
+			return nil, err
+		}
+		for ; last || height < firsts[i+1]; height++ {
+			body, ok := l.salt.body(data, height)
+			if !ok {
+				if last && l.torn(data) {
+					break
+				}
+				return nil, fmt.Errorf("%w: block %d in %s is damaged or missing", ErrCorrupt, height, name)
+			}
+			split := 4 + binary.BigEndian.Uint32(body)
+			blocks = append(blocks, loggedBlock{height: height, record: body[4:split], writes: body[split:]})
+			data = data[frameHeaderBytes+len(body):]
+		}
+	}
+	return blocks, nil
+}
+
+// torn reports whether a tail that starts with a bad frame can be an unfinished write. Each frame is
+// synced before the next is begun, so a later header proves that this one was once whole.
+func (l *blockLog) torn(tail []byte) bool {
+	if _, length, ok := l.salt.header(tail); ok {
+		return length >= uint64(len(tail)-frameHeaderBytes)
+	}
+	for at := range tail {
+		// The checksum has only 32 bits, so in a long tail it could match by chance.
+		if height, length, ok := l.salt.header(tail[at:]); ok && height>>40 == 0 && length>>40 == 0 {
+			return false
+		}
+	}
+	return true
+}

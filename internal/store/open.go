@@ -1,0 +1,97 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+// Open creates or recovers the store in a directory, and keeps other processes out of it.
+func Open(path string, options Options) (*Store, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.GenerationBytes = cmp.Or(options.GenerationBytes, defaultGenerationBytes)
+	dir := directory{options.FS, path}
+	if err := dir.make(); err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	lock, err := dir.fs.Lock(dir.join(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s (is another process using it?): %w", path, err)
+	}
+	s := &Store{
+		options:       options,
+		lock:          lock,
+		log:           &blockLog{dir: dir},
+		spare:         newWorkspace(0),
+		checkpointing: make(chan struct{}),
+		failed:        make(chan struct{}),
+	}
+	close(s.checkpointing)
+	s.drawTarget()
+	if err := s.recover(dir); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) recover(dir directory) (err error) {
+	if s.log.salt, err = dir.format(); err != nil {
+		return err
+	}
+	if s.history, err = openHistory(dir, s.log.salt); err != nil {
+		return err
+	}
+	if s.tables, err = openTables(dir, s.options.Logger, s.fail); err != nil {
+		return err
+	}
+	checkpoint, err := s.tables.height()
+	if err != nil {
+		return err
+	}
+	if err := s.beginEpoch(newGeneration(checkpoint, 0), newGeneration(checkpoint, 0)); err != nil {
+		return err
+	}
+	firsts, err := s.log.files()
+	if err != nil {
+		return err
+	}
+	blocks, err := s.log.read(firsts)
+	if err != nil {
+		return err
+	}
+
+	// Log files are deleted only behind both Pebble and the synced history.
+	var trimmed uint64
+	if len(firsts) > 0 {
+		trimmed = firsts[0] - 1
+	}
+	s.height = trimmed + uint64(len(blocks))
+	if checkpoint < trimmed || checkpoint > s.height {
+		return fmt.Errorf("%w: the state is at block %d, but the log runs from after %d to %d", ErrCorrupt, checkpoint, trimmed, s.height)
+	}
+	if err := s.history.recover(trimmed); err != nil {
+		return err
+	}
+	if s.Attested() > s.height {
+		return fmt.Errorf("%w: block %d was attested, but the log ends at %d", ErrCorrupt, s.Attested(), s.height)
+	}
+
+	for _, block := range blocks[checkpoint-trimmed:] {
+		s.epoch.active.add(readLayer(block.writes), len(block.record))
+	}
+	for _, block := range blocks[s.Attested()-trimmed:] {
+		record := new(ledgerv1.Block)
+		if err := proto.Unmarshal(block.record, record); err != nil {
+			return fmt.Errorf("%w: block %d: %w", ErrCorrupt, block.height, err)
+		}
+		s.unattested = append(s.unattested, record)
+	}
+	return s.log.start(s.height + 1)
+}

@@ -1,0 +1,208 @@
+// Package store keeps a ledger's state and its block records, for every engine.
+//
+// A block passes through four calls. Begin opens a draft on top of the newest block. Seal makes it
+// an unfinalized block, which lives in memory and which Discard can take back. Commit makes the
+// oldest such block durable with one synced append to the log. Attest adds its finished record to
+// the history. Committed writes collect in memory and reach Pebble in large sorted tables, in the
+// background; the log is deleted behind them.
+//
+// Invariants:
+//   - A block for which Commit returned survives any crash, and a block survives whole or not at all.
+//   - A Snapshot never changes.
+//   - Memory, and the work of Open, are bounded by the size of a generation, not of the state.
+//   - After one failed write the store writes nothing more.
+//
+// One goroutine at a time may call Begin, Seal and Discard, and another Commit and Attest. The rest
+// is safe for any goroutine. docs/storage.md describes the files.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+var (
+	// ErrCorrupt means that the files are not what the store wrote. A torn last write is not corruption.
+	ErrCorrupt = errors.New("the data directory is corrupt")
+	// ErrNoBlock means that the history does not hold that height.
+	ErrNoBlock = errors.New("no such block")
+)
+
+// Options may be left zero.
+type Options struct {
+	Logger *slog.Logger
+	// FS stands in for the disk in tests of power loss and write errors.
+	FS vfs.FS
+	// GenerationBytes is the usual weight of blocks between two checkpoints.
+	GenerationBytes int
+}
+
+// Store is one open data directory.
+type Store struct {
+	options Options
+	lock    io.Closer
+	log     *blockLog
+	history *history
+	tables  *tables
+
+	spare      *workspace // lent to each draft in turn
+	unattested []*ledgerv1.Block
+
+	rotateAt      int           // the active generation's target weight
+	checkpointing chan struct{} // closed unless a checkpoint is running
+
+	mu      sync.Mutex
+	height  uint64
+	epoch   *epoch
+	pending []*layer // oldest first; snapshots share it, so it is replaced and never edited
+
+	failOnce sync.Once
+	failed   chan struct{}
+	failure  error
+}
+
+// Height returns the last committed height, which is 0 in a new store.
+func (s *Store) Height() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.height
+}
+
+// Final returns the state after the last committed block.
+func (s *Store) Final() *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Snapshot{epoch: s.epoch.hold(), committed: s.height}
+}
+
+// Tip returns the state after the last sealed block, committed or not.
+func (s *Store) Tip() *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Snapshot{epoch: s.epoch.hold(), committed: s.height, pending: s.pending}
+}
+
+// Discard takes back the newest n unfinalized blocks. No draft may be open, and none of the n may
+// be in the hands of Commit.
+func (s *Store) Discard(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending = slices.Clone(s.pending[:len(s.pending)-n])
+}
+
+// Commit makes the oldest unfinalized block and its record durable: both are synced when it returns.
+// The record's attestation need not exist yet; that field may hold whatever the engine would need
+// to produce it after a crash.
+func (s *Store) Commit(record *ledgerv1.Block) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	pending, next := s.pending, s.height+1
+	s.mu.Unlock()
+	if len(pending) == 0 || record.GetHeight() != next {
+		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
+	}
+	encoded, err := proto.Marshal(record)
+	if err != nil {
+		return fmt.Errorf("encode block %d: %w", next, err)
+	}
+	if err := s.rotateIfDue(); err != nil {
+		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
+	}
+	if err := s.log.append(next, encoded, pending[0].writes); err != nil {
+		return s.fail(fmt.Errorf("write block %d: %w", next, err))
+	}
+	s.epoch.active.add(pending[0], len(encoded))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.height = next
+	s.pending = slices.Clone(s.pending[1:])
+	return nil
+}
+
+// Attest adds the finished record of the next committed block to the history. It does not sync: a
+// crash may hand the block back through Unattested.
+func (s *Store) Attest(record *ledgerv1.Block) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	height := record.GetHeight()
+	if next := s.Attested() + 1; height != next || height > s.Height() {
+		return fmt.Errorf("attest block %d: block %d is next, and %d are committed", height, next, s.Height())
+	}
+	if err := s.history.append(record); err != nil {
+		return s.fail(fmt.Errorf("record block %d: %w", height, err))
+	}
+	return nil
+}
+
+// Attested returns the last height in the history.
+func (s *Store) Attested() uint64 { return s.history.height.Load() }
+
+// Unattested hands over, once, the records that Open found committed but not in the history, as
+// Commit got them and in order. The engine owes an Attest for each.
+func (s *Store) Unattested() []*ledgerv1.Block {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records := s.unattested
+	s.unattested = nil
+	return records
+}
+
+// Block reads an attested block's record.
+func (s *Store) Block(height uint64) (*ledgerv1.Block, error) {
+	record, err := s.history.read(height)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d: %w", height, err)
+	}
+	return record, nil
+}
+
+// Failed is closed when a write has failed, in the background or not. The engine must then stop.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
+
+// Err returns the first failed write, if any.
+func (s *Store) Err() error {
+	select {
+	case <-s.failed:
+		return s.failure
+	default:
+		return nil
+	}
+}
+
+func (s *Store) fail(err error) error {
+	s.failOnce.Do(func() {
+		s.failure = err
+		close(s.failed)
+	})
+	return s.failure
+}
+
+// Close waits for a running checkpoint and drops the unfinalized blocks. Every snapshot must have
+// been released, and every draft sealed or abandoned.
+func (s *Store) Close() error {
+	<-s.checkpointing
+	var err error
+	if s.epoch != nil {
+		s.epoch.release()
+	}
+	if s.tables != nil {
+		err = errors.Join(err, s.tables.db.Close())
+	}
+	if s.history != nil {
+		err = errors.Join(err, s.history.close())
+	}
+	return errors.Join(err, s.log.close(), s.lock.Close())
+}

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	tablesName  = "state"
+	stagingName = "staging"
+
+	// In Pebble, heightKey holds the last checkpoint's height and sorts before the ledger's own
+	// keys, which follow statePrefix.
+	heightKey   = "h"
+	statePrefix = 's'
+)
+
+// tables is the checkpointed state, in Pebble. It is written only by ingesting sorted tables, so it
+// needs no log or memtable of its own.
+type tables struct {
+	db      *pebble.DB
+	options *pebble.Options
+	staging directory
+}
+
+func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*tables, error) {
+	staging := directory{dir.fs, dir.join(stagingName)}
+	if err := dir.fs.RemoveAll(staging.path); err != nil {
+		return nil, err
+	}
+	if err := staging.make(); err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{
+		FS:                    dir.fs,
+		FormatMajorVersion:    pebble.FormatVirtualSSTables,
+		Logger:                pebbleLogger{logger},
+		DisableWAL:            true,
+		MemTableSize:          256 << 10,
+		CacheSize:             tableCacheBytes,
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 64,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = fail(fmt.Errorf("compact the state: %w", err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+		},
+	}
+	options.Experimental.FileCacheShards = 1
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = tableBytes
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	options.EnsureDefaults()
+	db, err := pebble.Open(dir.join(tablesName), options)
+	if err != nil {
+		return nil, classify(err)
+	}
+	return &tables{db: db, options: options, staging: staging}, nil
+}
+
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// height returns the height of the last checkpoint.
+func (t *tables) height() (uint64, error) {
+	value, closer, err := t.db.Get([]byte(heightKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, classify(err)
+	}
+	defer closer.Close()
+	return binary.BigEndian.Uint64(value), nil
+}
+
+// ingest adds sorted writes and their height, durably and all at once.
+func (t *tables) ingest(height uint64, writes iter.Seq2[[]byte, []byte]) error {
+	var paths []string
+	var table *sstable.Writer
+	begin := func() error {
+		name := fmt.Sprintf("%d.sst", len(paths))
+		file, err := t.staging.create(name)
+		if err != nil {
+			return err
+		}
+		paths = append(paths, t.staging.join(name))
+		table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options.MakeWriterOptions(0, t.db.TableFormat()))
+		return nil
+	}
+	if err := begin(); err != nil {
+		return err
+	}
+	err := table.Set([]byte(heightKey), binary.BigEndian.AppendUint64(nil, height))
+	stored := []byte{statePrefix}
+	for key, value := range writes {
+		if err != nil {
+			break
+		}
+		if table.Raw().EstimatedSize() >= tableBytes {
+			if err := table.Close(); err != nil {
+				return err
+			}
+			if err := begin(); err != nil {
+				return err
+			}
+		}
+		if stored = append(stored[:1], key...); value == nil {
+			err = table.Delete(stored)
+		} else {
+			err = table.Set(stored, value)
+		}
+	}
+	if err := errors.Join(err, table.Close()); err != nil {
+		return err
+	}
+	return t.db.Ingest(context.Background(), paths)
+}
+
+// pinnedTables reads the tables as they were at one moment.
+//
+// It seeks with long-lived iterators because DB.Get sets up each level afresh for every key, and
+// skips the bloom filters of the last level, where most keys are. Every new call looks up a key
+// that is absent.
+type pinnedTables struct {
+	mu     sync.Mutex
+	origin *pebble.Iterator
+	idle   []*cursor
+}
+
+type cursor struct {
+	iterator *pebble.Iterator
+	key      []byte
+}
+
+func (t *tables) pin() (*pinnedTables, error) {
+	origin, err := t.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	return &pinnedTables{origin: origin}, err
+}
+
+func (p *pinnedTables) get(key []byte) ([]byte, error) {
+	c, err := p.take()
+	if err != nil {
+		return nil, err
+	}
+	var value []byte
+	c.key = append(c.key[:1], key...)
+	if c.iterator.SeekPrefixGE(c.key) {
+		value = slices.Clone(c.iterator.Value())
+	}
+	if c.iterator.Error() != nil {
+		return nil, classify(c.iterator.Close())
+	}
+	return value, p.put(c)
+}
+
+func (p *pinnedTables) take() (*cursor, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c := p.idle[last]
+		p.idle = p.idle[:last]
+		return c, nil
+	}
+	iterator, err := p.origin.Clone(pebble.CloneOptions{})
+	return &cursor{iterator: iterator, key: []byte{statePrefix}}, err
+}
+
+func (p *pinnedTables) put(c *cursor) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == maxIdleCursors {
+		return c.iterator.Close()
+	}
+	p.idle = append(p.idle, c)
+	return nil
+}
+
+// close has no error to report: an iterator returns only those that get has seen.
+func (p *pinnedTables) close() {
+	for _, c := range p.idle {
+		_ = c.iterator.Close()
+	}
+	_ = p.origin.Close()
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. Pebble calls it when it cannot write its manifest; the log still holds
+// every block that the manifest lacks.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.logger.Error("stopping: the state cannot be written; no finalized block is lost", "cause", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
