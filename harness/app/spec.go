@@ -1,0 +1,189 @@
+package app
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math"
+	"math/bits"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+)
+
+// ID names a call for good: its origin, which is one load generator in one run, and its number there.
+type ID uint64
+
+const followOnBit ID = 1 << 63
+
+// MaxOrigin is the greatest origin that an ID can hold.
+const MaxOrigin = math.MaxInt32
+
+// NewID returns the ID of an origin's call. The origin is at most MaxOrigin.
+func NewID(origin, number uint32) ID { return ID(origin)<<32 | ID(number) }
+
+// Origin is the load generator that made the call, or its parent.
+func (id ID) Origin() uint32 { return uint32(id>>32) & MaxOrigin }
+
+// Number counts an origin's calls from 0.
+func (id ID) Number() uint32 { return uint32(id) }
+
+// FollowOn is the ID of the call that this one makes when it executes.
+func (id ID) FollowOn() ID { return id | followOnBit }
+
+// IsFollowOn reports whether a handler, and not a client, made the call.
+func (id ID) IsFollowOn() bool { return id&followOnBit != 0 }
+
+// Parent is the client's call behind a follow-on call, and otherwise id itself.
+func (id ID) Parent() ID { return id &^ followOnBit }
+
+// Amount is what the call locks in escrow: 1 to 1024.
+func (id ID) Amount() uint64 { return 1 + mix(uint64(id), 1)>>54 }
+
+// Behaviour is a set of things that a call asks the app to do.
+type Behaviour uint8
+
+// A call with no behaviour executes at once and its callback succeeds.
+const (
+	// Refuse makes Execute fail, after it has written, logged and perhaps sent.
+	Refuse Behaviour = 1 << iota
+	// FollowOn makes Execute send one call back, on the reverse pair and the same lane.
+	FollowOn
+	// CallbackFails makes the callback and the rollback handler fail every time.
+	CallbackFails
+	// Panic is Refuse by way of a panic.
+	Panic
+)
+
+// StallForever is the Spec.StallMs of a call that is never ready.
+const StallForever = math.MaxUint32
+
+// Spec is all that tells one call from another, apart from its ID.
+type Spec struct {
+	// PayloadBytes is raised to the size of the header, which is 11 bytes for a call with a result
+	// under 128 bytes and no stall, and never over 19.
+	PayloadBytes uint32
+	ResultBytes  uint32
+	// StallMs is the block time for which Execute answers "not ready".
+	StallMs   uint32
+	Behaviour Behaviour
+}
+
+// FollowOnSpec describes each follow-on call.
+var FollowOnSpec = Spec{PayloadBytes: 64, ResultBytes: 8}
+
+// AppendPayload appends the call's payload: behaviour, ID, result size, stall, and noise drawn from the ID.
+func AppendPayload(dst []byte, id ID, spec Spec) []byte {
+	start := len(dst)
+	dst = append(dst, byte(spec.Behaviour))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(id))
+	dst = binary.AppendUvarint(dst, uint64(spec.ResultBytes))
+	dst = binary.AppendUvarint(dst, uint64(spec.StallMs))
+	return appendNoise(dst, uint64(id), int(spec.PayloadBytes)-(len(dst)-start))
+}
+
+// maxResultBytes keeps a foreign payload from asking for gigabytes. It is over any ledger's limit.
+const maxResultBytes = 1 << 20
+
+var errPayload = errors.New("the payload is not one of the harness app's")
+
+// ParsePayload reads a payload's header.
+func ParsePayload(payload []byte) (ID, Spec, error) {
+	if len(payload) < 11 {
+		return 0, Spec{}, errPayload
+	}
+	result, size := binary.Uvarint(payload[9:])
+	if size <= 0 || result > maxResultBytes {
+		return 0, Spec{}, errPayload
+	}
+	stall, size := binary.Uvarint(payload[9+size:])
+	if size <= 0 || stall > StallForever {
+		return 0, Spec{}, errPayload
+	}
+	return ID(binary.LittleEndian.Uint64(payload[1:])), Spec{
+		PayloadBytes: uint32(len(payload)),
+		ResultBytes:  uint32(result),
+		StallMs:      uint32(stall),
+		Behaviour:    Behaviour(payload[0]),
+	}, nil
+}
+
+// AppendResult appends what Execute returns for a call. It depends on every byte of the payload.
+func AppendResult(dst []byte, id ID, payloadSum, resultBytes uint32) []byte {
+	return appendNoise(dst, mix(uint64(id), uint64(payloadSum)), int(resultBytes))
+}
+
+// Sum is the checksum by which payloads and results are compared. It guards against faults, not forgers.
+func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+const (
+	keyDigits = "0123456789abcdefghijklmnopqrstuv"
+	keyLength = 14
+)
+
+// Key is the key under which a client sends the call. It holds the ID and the behaviour, because
+// an outcome brings the key back to the source and the payload does not come with it.
+func Key(id ID, spec Spec) string {
+	var key [keyLength]byte
+	key[keyLength-1] = keyDigits[spec.Behaviour&31]
+	for i := keyLength - 2; i >= 0; i-- {
+		key[i] = keyDigits[id&31]
+		id >>= 5
+	}
+	return string(key[:])
+}
+
+// ParseKey reverses Key. It fails for a key that the broker chose.
+func ParseKey(key string) (id ID, behaviour Behaviour, ok bool) {
+	if len(key) != keyLength || key[0] > '7' {
+		return 0, 0, false
+	}
+	for i := range keyLength {
+		id = id<<5 | ID(behaviour)
+		switch digit := key[i]; {
+		case '0' <= digit && digit <= '9':
+			behaviour = Behaviour(digit - '0')
+		case 'a' <= digit && digit <= 'v':
+			behaviour = Behaviour(digit - 'a' + 10)
+		default:
+			return 0, 0, false
+		}
+	}
+	return id, behaviour, true
+}
+
+// Tag stands for a pair in the app's logs and state, where its four names would triple their size.
+type Tag uint64
+
+// TagOf hashes a pair with FNV-1a.
+func TagOf(pair contract.Pair) Tag {
+	const prime = 1099511628211
+	hash := uint64(14695981039346656037)
+	for _, name := range [...]string{pair.From.Ledger, pair.From.Service, pair.To.Ledger, pair.To.Service} {
+		for i := range len(name) {
+			hash = (hash ^ uint64(name[i])) * prime
+		}
+		hash = (hash ^ '/') * prime
+	}
+	return Tag((hash ^ uint64(pair.Lane)) * prime)
+}
+
+func appendNoise(dst []byte, seed uint64, size int) []byte {
+	if size <= 0 {
+		return dst
+	}
+	end := len(dst) + size
+	dst = slices.Grow(dst, size+7)
+	for counter := uint64(0); len(dst) < end; counter += 0x9e3779b97f4a7c15 {
+		dst = binary.LittleEndian.AppendUint64(dst, mix(seed+counter, seed^counter))
+	}
+	return dst[:end]
+}
+
+// mix folds a 128-bit product: one multiplication for eight bytes that no compressor can shrink.
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0xa0761d6478bd642f, b^0xe7037ed1a0b428db)
+	return high ^ low
+}
