@@ -1,0 +1,154 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Admission is the pool's answer to a transaction. The values are those of the ledger interface.
+type Admission uint8
+
+// The zero Admission is a Candidate's, until it is decided.
+const (
+	Accepted Admission = iota + 1
+	// Duplicate means that the transaction brings nothing new.
+	Duplicate
+	// Gap means that something before it is missing.
+	Gap
+	Invalid
+	// Full means that its queue has no room until a block is made.
+	Full
+	Frozen
+)
+
+// A Candidate is a transaction on its way in: Screen, Verify, then Add. Only Verify is costly, and it
+// does not touch the pool, so a caller that guards the pool with a lock leaves Verify outside.
+type Candidate struct {
+	Admission Admission
+	// Detail explains Invalid.
+	Detail string
+	// Peer and Offered are a delivery's source and last segment, as it claims them.
+	Peer    string
+	Offered uint64
+	// Session is a batch's, as it claims it.
+	Session txn.Session
+
+	config   *Config
+	raw      []byte
+	sequence uint64
+	receiver route.Receiver
+	entry    entry
+}
+
+// Admit decides on one encoded transaction, which the caller never changes again.
+func (p *Pool) Admit(raw []byte) *Candidate {
+	c := p.Screen(raw)
+	c.Verify()
+	p.Add(c)
+	return c
+}
+
+// Screen makes the checks that need no hashing, which settle nearly every duplicate and gap.
+func (p *Pool) Screen(raw []byte) *Candidate {
+	c := &Candidate{config: &p.config, raw: raw}
+	var err error
+	if len(raw) > 0 && raw[0] == route.DeliveryTag {
+		if c.entry.tx, err = txn.Parse(p.config.Target, raw); err == nil {
+			seal := &c.entry.tx.Delivery.Seal
+			c.Peer, c.Offered = seal.Source, seal.Head.Segment
+			p.placeDelivery(c)
+		}
+	} else if c.Session, c.sequence, err = txn.Peek(raw); err == nil {
+		p.placeBatch(c)
+	}
+	c.refuse(err)
+	return c
+}
+
+func (p *Pool) placeDelivery(c *Candidate) *lane {
+	l := p.byPeer[c.Peer]
+	switch {
+	case l == nil:
+		c.refuse(fmt.Errorf("%.64q is not a peer", c.Peer))
+	case uint64(len(c.raw)) > l.maxDeliveryBytes:
+		c.refuse(fmt.Errorf("a delivery of %d bytes is over the terms' limit of %d", len(c.raw), l.maxDeliveryBytes))
+	case l.frozen:
+		c.Admission = Frozen
+	default:
+		c.receiver = l.pending
+		if c.refuse(l.pending.Place(c.entry.tx.Delivery)); c.Admission == 0 && p.laneFull(l) {
+			c.Admission = Full
+		}
+	}
+	return l
+}
+
+func (p *Pool) placeBatch(c *Candidate) *signer {
+	s := p.bySigner[c.Session.Signer]
+	if s == nil {
+		c.refuse(errors.New("the signer is neither a gateway of this ledger nor its admin"))
+		return nil
+	}
+	switch next := p.NextSequence(c.Session); {
+	case len(c.raw) > p.config.MaxBatchBytes():
+		c.refuse(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(c.raw), p.config.MaxBatchBytes()))
+	case c.sequence < next:
+		c.Admission = Duplicate
+	case c.sequence > next:
+		c.Admission = Gap
+	case p.signerFull(s):
+		c.Admission = Full
+	}
+	return s
+}
+
+// Verify checks the hashes and signatures of a candidate that is not yet decided.
+func (c *Candidate) Verify() {
+	if c.Admission != 0 {
+		return
+	}
+	var err error
+	if c.entry.tx != nil {
+		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
+			err = nil
+		}
+	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil && c.entry.tx.Steps() > c.config.MaxBatchOps() {
+		err = fmt.Errorf("a batch of %d operations is over the limit of %d", c.entry.tx.Steps(), c.config.MaxBatchOps())
+	}
+	if c.refuse(err); err == nil {
+		c.entry.load = loadOf(c.entry.tx)
+	}
+}
+
+// Add decides a verified candidate. The pool may have changed since Screen, so it is placed again.
+func (p *Pool) Add(c *Candidate) {
+	if c.Admission != 0 {
+		return
+	}
+	if c.entry.tx.Delivery != nil {
+		if l := p.placeDelivery(c); c.Admission == 0 {
+			c.refuse(p.extend(l, c.entry))
+		}
+	} else if s := p.placeBatch(c); c.Admission == 0 {
+		s.extend(c.entry)
+	}
+	if c.Admission == 0 {
+		c.Admission = Accepted
+	}
+}
+
+// refuse decides the candidate, unless err is nil.
+func (c *Candidate) refuse(err error) {
+	switch {
+	case err == nil:
+	case errors.Is(err, route.ErrReplay):
+		c.Admission = Duplicate
+	case errors.Is(err, route.ErrGap):
+		c.Admission = Gap
+	default:
+		c.Admission, c.Detail = Invalid, err.Error()
+	}
+}

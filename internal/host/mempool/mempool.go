@@ -1,0 +1,320 @@
+// Package mempool decides which transactions wait for a block, and in what order they are offered to it.
+//
+// It has no clock, lock, goroutine or I/O, so a simulation runs the very code that a ledger does.
+//
+// Each route and each signer has a queue. Run in order on the latest state, every transaction of a
+// queue would take effect: so a gap, a replay or a bad proof never reaches a block (R12). What a queue
+// would make of the state, its pending cursor or sequence, is only a hint. It is worked out again from
+// the state after every block and every loss, and lapses when the queue does not move.
+//
+// Queues are bounded apart, so no route or signer can use up another's room (R9).
+package mempool
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// LapseBlocks is the number of blocks in a row that may pass a queue over before it is dropped.
+const LapseBlocks = 10
+
+// Config describes the ledger.
+type Config struct {
+	Target    txn.Target
+	Verifiers *route.Verifiers
+	// BlockSteps and BlockBytes are a block's capacity, from which all the pool's limits follow.
+	BlockSteps, BlockBytes int
+}
+
+// State is the ledger's state after its last block, final or not. It must not change until replaced.
+type State interface {
+	Registry() *registry.Registry
+	// Receiver returns the end of the route from a registered peer.
+	Receiver(peer string) (receiver route.Receiver, frozen bool)
+	NextSequence(txn.Session) uint64
+}
+
+// Pool is the waiting transactions. It is not safe for concurrent use.
+type Pool struct {
+	config   Config
+	state    State
+	registry *registry.Registry
+
+	// The slices fix the order, which is that of registration.
+	lanes    []*lane
+	signers  []*signer
+	byPeer   map[string]*lane
+	bySigner map[registry.Key]*signer
+	// delivered is the load of all lanes.
+	delivered load
+}
+
+type entry struct {
+	tx *txn.Tx
+	load
+}
+
+type queue struct {
+	entries []entry
+	load
+	// waited counts the blocks in a row that left the first entry here.
+	waited int
+}
+
+func (q *queue) push(e entry) {
+	q.entries = append(q.entries, e)
+	q.load = q.plus(e.load)
+}
+
+// A lane is the queue of one incoming route.
+type lane struct {
+	queue
+	peer             string
+	maxDeliveryBytes uint64
+	included         uint64
+	pending          route.Receiver
+	// frozen also holds while evidence of a fork waits here: nothing after it could take effect.
+	frozen bool
+}
+
+// A signer is the queue of one gateway or admin. Its sessions share it, in order of arrival.
+type signer struct {
+	queue
+	// next holds the sessions that have a batch in the queue.
+	next map[txn.Session]uint64
+}
+
+// New returns an empty pool on the state.
+func New(config Config, state State) *Pool {
+	p := &Pool{config: config}
+	p.adopt(state)
+	p.rebuild(nil)
+	return p
+}
+
+// Advance moves the pool to the state after one more block, which may hold transactions that the pool
+// never saw. It drops those that can no longer take effect, and the queues that have lapsed.
+func (p *Pool) Advance(state State) {
+	p.adopt(state)
+	queues := p.queues()
+	heads := make([]*txn.Tx, len(queues))
+	for i, q := range queues {
+		if len(q.entries) > 0 {
+			heads[i] = q.entries[0].tx
+		}
+	}
+	p.rebuild(nil)
+	lapsed := false
+	for i, q := range queues {
+		if len(q.entries) == 0 || q.entries[0].tx != heads[i] {
+			q.waited = 0
+		} else if q.waited++; q.waited >= LapseBlocks {
+			*q, lapsed = queue{}, true
+		}
+	}
+	if lapsed {
+		p.rebuild(nil)
+	}
+}
+
+// Rewind moves the pool back to an earlier state. The orphans, transactions of the lost blocks in
+// their old order, go ahead of those that wait. They are taken whatever the room, since a ledger has
+// only so many blocks that are not final.
+func (p *Pool) Rewind(state State, orphans []*txn.Tx) {
+	p.adopt(state)
+	for _, tx := range slices.Backward(orphans) {
+		if q := p.queueOf(tx.Raw); q != nil {
+			q.entries = slices.Insert(q.entries, 0, entry{tx, loadOf(tx)})
+		}
+	}
+	p.rebuild(nil)
+}
+
+// Drop removes transactions, and those that depended on them.
+func (p *Pool) Drop(lost []*txn.Tx) {
+	set := make(map[*txn.Tx]bool, len(lost))
+	for _, tx := range lost {
+		set[tx] = true
+	}
+	p.rebuild(set)
+}
+
+// adopt takes a new state, and keeps the queues of the peers and signers that its registry has.
+func (p *Pool) adopt(state State) {
+	p.state = state
+	current := state.Registry()
+	if current == p.registry {
+		return
+	}
+	oldLanes, oldSigners := p.byPeer, p.bySigner
+	p.registry, p.lanes, p.signers = current, nil, nil
+	p.byPeer, p.bySigner = map[string]*lane{}, map[registry.Key]*signer{}
+	for _, peer := range current.Peers {
+		l := oldLanes[peer.Name]
+		if l == nil {
+			l = &lane{peer: peer.Name}
+		}
+		l.maxDeliveryBytes = peer.Accept.DeliveryBytes
+		p.lanes, p.byPeer[peer.Name] = append(p.lanes, l), l
+	}
+	for _, node := range append([]registry.Node{{Key: current.Admin}}, current.Gateways...) {
+		if p.bySigner[node.Key] != nil {
+			continue
+		}
+		s := oldSigners[node.Key]
+		if s == nil {
+			s = &signer{next: map[txn.Session]uint64{}}
+		}
+		p.signers, p.bySigner[node.Key] = append(p.signers, s), s
+	}
+}
+
+// rebuild runs every queue on the state again, without the lost transactions.
+func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
+	p.delivered = load{}
+	for _, l := range p.lanes {
+		l.pending, l.frozen = p.state.Receiver(l.peer)
+		l.included = l.pending.Cursor.Segment
+		for _, e := range l.empty() {
+			if !lost[e.tx] && !l.frozen {
+				_ = p.extend(l, e) // whatever the error, the delivery is no longer of use
+			}
+		}
+	}
+	for _, s := range p.signers {
+		clear(s.next)
+		for _, e := range s.empty() {
+			if !lost[e.tx] && e.tx.Batch.Sequence == p.NextSequence(e.tx.Batch.Session) {
+				s.extend(e)
+			}
+		}
+	}
+}
+
+func (q *queue) empty() []entry {
+	entries := q.entries
+	q.entries, q.load = nil, load{}
+	return entries
+}
+
+// extend queues a delivery that continues the pending cursor, or proves a fork at it (R15).
+func (p *Pool) extend(l *lane, e entry) error {
+	intake, err := l.pending.Check(p.config.Verifiers, e.tx.Delivery)
+	switch {
+	case errors.Is(err, route.ErrFork):
+		l.frozen = true
+	case err != nil:
+		return err
+	default:
+		l.pending = intake.Next
+	}
+	l.push(e)
+	p.delivered = p.delivered.plus(e.load)
+	return nil
+}
+
+func (s *signer) extend(e entry) {
+	s.push(e)
+	s.next[e.tx.Batch.Session] = e.tx.Batch.Sequence + 1
+}
+
+func (p *Pool) queues() []*queue {
+	queues := make([]*queue, 0, len(p.lanes)+len(p.signers))
+	for _, l := range p.lanes {
+		queues = append(queues, &l.queue)
+	}
+	for _, s := range p.signers {
+		queues = append(queues, &s.queue)
+	}
+	return queues
+}
+
+// queueOf returns the queue that an encoded transaction belongs in, or nil.
+func (p *Pool) queueOf(raw []byte) *queue {
+	if session, _, err := txn.Peek(raw); err == nil && p.bySigner[session.Signer] != nil {
+		return &p.bySigner[session.Signer].queue
+	}
+	if d, err := route.DecodeDelivery(raw); err == nil && p.byPeer[d.Seal.Source] != nil {
+		return &p.byPeer[d.Seal.Source].queue
+	}
+	return nil
+}
+
+// Find returns the waiting transaction with this encoding, or nil.
+func (p *Pool) Find(raw []byte) *txn.Tx {
+	if q := p.queueOf(raw); q != nil {
+		for _, e := range q.entries {
+			if bytes.Equal(e.tx.Raw, raw) {
+				return e.tx
+			}
+		}
+	}
+	return nil
+}
+
+// Pending lists every transaction, in an order in which another pool would admit them.
+func (p *Pool) Pending() []*txn.Tx {
+	var txs []*txn.Tx
+	for _, q := range p.queues() {
+		for _, e := range q.entries {
+			txs = append(txs, e.tx)
+		}
+	}
+	return txs
+}
+
+// Size returns the number of transactions and their bytes.
+func (p *Pool) Size() (transactions, size int) {
+	for _, q := range p.queues() {
+		transactions, size = transactions+len(q.entries), size+q.bytes
+	}
+	return transactions, size
+}
+
+// NextSequence is the session's first sequence that is in neither a block nor the pool.
+func (p *Pool) NextSequence(session txn.Session) uint64 {
+	if s := p.bySigner[session.Signer]; s != nil {
+		if next, waiting := s.next[session]; waiting {
+			return next
+		}
+	}
+	return p.state.NextSequence(session)
+}
+
+// Route is the progress of one incoming route.
+type Route struct {
+	Peer string
+	// Included is the last segment in a block, and Pending the last in a block or the pool.
+	Included uint64
+	Pending  route.Cursor
+	// Root must attest the segment after Pending.
+	Root         route.TrustRoot
+	Frozen, Full bool
+}
+
+// Route returns the route from a peer, if that is registered.
+func (p *Pool) Route(peer string) (Route, bool) {
+	l := p.byPeer[peer]
+	if l == nil {
+		return Route{}, false
+	}
+	return p.route(l), true
+}
+
+// Routes returns the route from every peer.
+func (p *Pool) Routes() []Route {
+	routes := make([]Route, len(p.lanes))
+	for i, l := range p.lanes {
+		routes[i] = p.route(l)
+	}
+	return routes
+}
+
+func (p *Pool) route(l *lane) Route {
+	return Route{l.peer, l.included, l.pending.Cursor, l.pending.Root, l.frozen, p.laneFull(l)}
+}

@@ -1,0 +1,87 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Fate is what a block makes of a transaction that it is offered.
+type Fate uint8
+
+const (
+	// Taken transactions stay in the pool until a state shows that they ran, since the block may be lost.
+	Taken Fate = iota
+	// NoRoom keeps the transaction, and the rest of its queue, for a later block.
+	NoRoom
+	// Failed is for a transaction that is to be dropped. The rest of its queue is not offered.
+	Failed
+)
+
+// A Plan is the pool's transactions at one instant. It stays valid while the pool changes.
+type Plan struct {
+	config              Config
+	deliveries, batches []turn
+	lanes, queues       int
+	batchBytes          int
+}
+
+type turn struct {
+	entry
+	queue int
+	// rank is what its queue will have had of the block once this is taken.
+	rank int
+}
+
+// Plan prepares a block.
+func (p *Pool) Plan() *Plan {
+	plan := &Plan{config: p.config, lanes: len(p.lanes), queues: len(p.lanes) + len(p.signers)}
+	for i, q := range p.queues() {
+		var sum load
+		for _, e := range q.entries {
+			// A queue's claim doubles with each block that passes it over.
+			if sum = sum.plus(e.load); i < plan.lanes {
+				plan.deliveries = append(plan.deliveries, turn{e, i, sum.bytes >> q.waited})
+			} else {
+				plan.batches = append(plan.batches, turn{e, i, sum.steps >> q.waited})
+				plan.batchBytes += e.bytes
+			}
+		}
+	}
+	return plan
+}
+
+// Fill offers take at most a block's bytes: deliveries, then batches, each queue in its order. It
+// returns those that failed, for Drop.
+//
+// Queues take turns by size and not by count (R9): the next turn goes to the queue that will have had
+// the least. So every route's few live messages come before another's backlog.
+func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
+	var block load
+	had, stopped := make([]load, plan.queues), make([]bool, plan.queues)
+	offer := func(turns []turn, fits func(turn) bool) {
+		slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.rank, b.rank) })
+		for _, t := range turns {
+			fate := NoRoom
+			if !stopped[t.queue] && block.bytes+t.bytes <= plan.config.BlockBytes && fits(t) {
+				fate = take(t.tx)
+			}
+			switch stopped[t.queue] = fate != Taken; fate {
+			case Taken:
+				block, had[t.queue] = block.plus(t.load), had[t.queue].plus(t.load)
+			case Failed:
+				failed = append(failed, t.tx)
+			case NoRoom:
+			}
+		}
+	}
+	deliveryBytes := plan.config.BlockBytes - min(plan.batchBytes, plan.config.BlockBytes/2)
+	offer(plan.deliveries, func(t turn) bool {
+		// Messages past a block's steps could only be written to inboxes, which makes the block slow.
+		useful := block.steps < plan.config.BlockSteps || had[t.queue].steps < plan.config.share(1, plan.lanes).steps
+		return useful && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
+	})
+	offer(plan.batches, func(turn) bool { return true })
+	return failed
+}
