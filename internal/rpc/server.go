@@ -84,7 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog: slog.NewLogLogger(serverLog{cmp.Or(config.Logger, slog.Default()).Handler()}, slog.LevelError),
+		ErrorLog:          slog.NewLogLogger(serverLog{cmp.Or(config.Logger, slog.Default()).Handler()}, slog.LevelError),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreams,
 			MaxReadFrameSize:              frameBytes,

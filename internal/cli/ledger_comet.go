@@ -1,0 +1,8 @@
+package cli
+
+import (
+	"context"
+	"errors"
+)
+
+func runComet(context.Context, *process) error { return errors.ErrUnsupported }

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// errReported fails a command whose printed result already says why.
+var errReported = errors.New("see the result")
+
+// usageError is a mistake in the command line.
+type usageError struct{ error }
+
+// nextError is a failure that comes with something to try.
+type nextError struct {
+	error
+	next string
+}
+
+func (e nextError) Unwrap() error { return e.error }
+
+// withNext adds what to try next to err, unless that is nil.
+func withNext(err error, format string, args ...any) error {
+	if err == nil {
+		return nil
+	}
+	return nextError{err, fmt.Sprintf(format, args...)}
+}
+
+// arguments accepts between least and most positional arguments.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return usageError{fmt.Errorf("usage: %s", cmd.UseLine())}
+		}
+		return nil
+	}
+}
+
+// print writes a command's result: value as JSON, or else what text writes, with tabs aligned as columns.
+func (a *app) print(cmd *cobra.Command, value any, text func(w io.Writer)) error {
+	if a.json {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	text(table)
+	return table.Flush()
+}
+
+// exit reports a command's error on standard error, and returns the exit code.
+func (a *app) exit(cmd *cobra.Command, err error) int {
+	if err == nil {
+		return 0
+	}
+	if errors.Is(err, errReported) {
+		return exitFailure
+	}
+	failure, code := struct {
+		Error string `json:"error"`
+		Next  string `json:"next,omitempty"`
+	}{Error: err.Error()}, exitFailure
+	if hinted, ok := errors.AsType[nextError](err); ok {
+		failure.Next = hinted.next
+	}
+	// The root runs nothing itself, so its errors are unknown commands.
+	if errors.As(err, new(usageError)) || !cmd.HasParent() {
+		failure.Next, code = fmt.Sprintf("see `%s --help`", cmd.CommandPath()), exitUsage
+	}
+	if a.json {
+		_ = json.NewEncoder(os.Stderr).Encode(failure)
+		return code
+	}
+	fmt.Fprintln(os.Stderr, "error:", failure.Error)
+	if failure.Next != "" {
+		fmt.Fprintln(os.Stderr, "next:", failure.Next)
+	}
+	return code
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return cmp.Or(strings.Join(names, ", "), "(none)")
+}

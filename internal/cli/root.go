@@ -1,0 +1,102 @@
+// Package cli is the ferry command line. Each command has a file of its name.
+//
+// A command's result goes to standard output through one function, as text or, with --json, as one
+// object. Progress and logs go to standard error. A failure leaves through Main alone, which says what
+// to try next and exits non-zero.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/launch"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// Options are what a binary adds to the standard command line.
+type Options struct {
+	// Contracts are hosted by its ledgers, beside the built-in ones.
+	Contracts map[string]contract.Contract
+	// Commands inherit the global flags, --json among them.
+	Commands []*cobra.Command
+}
+
+// The groups under which help lists commands.
+const (
+	groupRun     = "run"
+	groupInspect = "inspect"
+	groupAdmin   = "admin"
+)
+
+// app holds the global flags.
+type app struct {
+	Options
+	json  bool
+	paths netfile.Layout
+}
+
+// Main runs the process's command line and exits. The first SIGINT, SIGTERM or SIGHUP ends the
+// command's context; a second ends the process.
+func Main(options Options) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop)
+	launch.WatchParent(stop)
+	a := &app{Options: options}
+	os.Exit(a.exit(a.root().ExecuteContextC(ctx)))
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "ferry",
+		Short:         "Ordered, exactly-once calls between services on different ledgers",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.BoolVar(&a.json, "json", false, "print the result, or a node's log, as JSON")
+	flags.StringVar(&a.paths.Dir, "dir", cmp.Or(os.Getenv("FERRY_DIR"), "ferry-net"), "the network's directory, also set by $FERRY_DIR")
+	flags.StringVar(&a.paths.File, "network", "", "the network file (default DIR/network.toml)")
+	flags.StringVar(&a.paths.Keys, "keys", "", "the directory of keys and tokens (default DIR/keys)")
+	flags.StringVar(&a.paths.Data, "data", "", "the directory of ledgers' data (default DIR/data)")
+	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
+	root.AddGroup(
+		&cobra.Group{ID: groupRun, Title: "Run:"},
+		&cobra.Group{ID: groupInspect, Title: "Call and inspect:"},
+		&cobra.Group{ID: groupAdmin, Title: "Administer:"},
+	)
+	root.AddCommand(
+		a.ledgerCommand(),
+		a.gatewayCommand(),
+		a.relayCommand(),
+		a.versionCommand(),
+	)
+	root.AddCommand(a.Commands...)
+	return root
+}
+
+// layout is where the flags say that the network's files are.
+func (a *app) layout() netfile.Layout {
+	layout := netfile.In(a.paths.Dir)
+	layout.File = cmp.Or(a.paths.File, layout.File)
+	layout.Keys = cmp.Or(a.paths.Keys, layout.Keys)
+	layout.Data = cmp.Or(a.paths.Data, layout.Data)
+	return layout
+}
+
+// network loads the network file.
+func (a *app) network() (*netfile.Network, error) {
+	network, err := netfile.Load(a.layout().File)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, withNext(fmt.Errorf("there is no network file at %s", a.layout().File), "make one with `ferry init`, or name its directory with --dir")
+	}
+	return network, err
+}

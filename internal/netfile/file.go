@@ -1,0 +1,59 @@
+package netfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/ferry/internal/tomlfile"
+)
+
+// Load reads and validates a network file. An error gives the line and field of each mistake.
+func Load(path string) (*Network, error) {
+	network := new(Network)
+	if err := tomlfile.Load(path, network, func() tomlfile.Mistakes {
+		for i := range network.Ledgers {
+			network.Ledgers[i].SetDefaults()
+		}
+		return network.mistakes()
+	}); err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+// Validate returns the network's mistakes, each with its field.
+func (n *Network) Validate() error { return n.mistakes().Err() }
+
+const header = "# A Ferry network. This file is public: it holds no secret.\n\n"
+
+// Write validates the network and replaces the file in one step, so that a relay never reads half of it.
+func (n *Network) Write(path string) error {
+	if err := n.Validate(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(n)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return writePublic(path, append([]byte(header), text...))
+}
+
+func writePublic(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

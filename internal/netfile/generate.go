@@ -1,0 +1,157 @@
+package netfile
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"tidewater.example/ferry/internal/identity"
+)
+
+// AppToken names the token that Generate makes for each ledger, scoped to all its services.
+const AppToken = "app"
+
+// Plan is what Generate makes a network from.
+type Plan struct {
+	Name    string
+	Ledgers []LedgerPlan
+	// Relays is how many to make, named RelayPrefix-0 and up.
+	Relays      int
+	RelayPrefix string // "relay" if empty
+	// Hosts are dealt the processes in turn; a gateway goes with a node of its ledger. Empty means loopback.
+	Hosts []string
+	// BasePort is the first port used on each host. Zero means a run of ports chosen at random.
+	BasePort int
+}
+
+// LedgerPlan is a ledger without its keys and addresses.
+type LedgerPlan struct {
+	// Ledger gives the name, parameters, terms and services. What is zero takes its default; a zero
+	// Seed is drawn at random.
+	Ledger
+	ValidatorCount int // 4 if zero
+	GatewayCount   int // 1 if zero
+}
+
+// secrets are the files that go with a generated network. They are written only once it is known to
+// be valid, so that a bad plan leaves nothing behind.
+type secrets struct {
+	layout       Layout
+	keys         map[string]ed25519.PrivateKey
+	tokens       map[string]string
+	certificates map[string][]byte
+}
+
+// Generate makes a network, and writes its file, keys, tokens and gateway certificates into layout.
+// A ledger named port has the nodes port.node0 and up, and the gateways port.gateway0 and up.
+func Generate(layout Layout, plan Plan) (*Network, error) {
+	if _, err := os.Stat(layout.File); !errors.Is(err, fs.ErrNotExist) {
+		return nil, cmp.Or(err, fmt.Errorf("%s: %w", layout.File, fs.ErrExist))
+	}
+	s := secrets{layout, map[string]ed25519.PrivateKey{}, map[string]string{}, map[string][]byte{}}
+	hosts, err := newHosts(plan)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{Name: plan.Name}
+	for _, ledgerPlan := range plan.Ledgers {
+		ledger, err := s.ledger(ledgerPlan, hosts)
+		if err != nil {
+			return nil, fmt.Errorf("ledger %s: %w", ledgerPlan.Name, err)
+		}
+		network.Ledgers = append(network.Ledgers, ledger)
+	}
+	for i := range plan.Relays {
+		relay := Relay{Name: fmt.Sprintf("%s-%d", cmp.Or(plan.RelayPrefix, "relay"), i)}
+		relay.Key = s.key(layout.ProcessKey(relay.Name))
+		if len(plan.Hosts) > 0 {
+			relay.Host = hosts.next()
+		}
+		network.Relays = append(network.Relays, relay)
+	}
+	if err := network.Validate(); err != nil {
+		return nil, err
+	}
+	if err := s.write(); err != nil {
+		return nil, err
+	}
+	return network, network.Write(layout.File)
+}
+
+func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
+	l := plan.Ledger
+	l.SetDefaults()
+	l.Seed = cmp.Or(l.Seed, rand.Int64N(1<<53))
+	l.GenesisUnixMS = cmp.Or(l.GenesisUnixMS, time.Now().UnixMilli())
+	l.Admin = s.key(s.layout.AdminKey(l.Name))
+	if plan.ValidatorCount < 0 || plan.ValidatorCount > maxValidators || plan.GatewayCount < 0 {
+		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", maxValidators)
+	}
+	for range cmp.Or(plan.ValidatorCount, 4) {
+		key := identity.NewKey()
+		s.keys[s.layout.ValidatorKey(l.Name, identity.Public(key))] = key
+		l.Validators = append(l.Validators, identity.Public(key))
+	}
+
+	nodes := 1
+	if l.Engine == Comet {
+		nodes = len(l.Validators)
+	}
+	for i := range nodes {
+		host, name := hosts.next(), fmt.Sprintf("%s.node%d", l.Name, i)
+		node := Node{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))}
+		if l.Engine == Comet {
+			node.ConsensusAddress = hosts.address(host)
+		}
+		l.Nodes = append(l.Nodes, node)
+	}
+	for i := range cmp.Or(plan.GatewayCount, 1) {
+		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)
+		l.Gateways = append(l.Gateways, Gateway{name, hosts.address(host), s.key(s.layout.ProcessKey(name))})
+		certificate, err := identity.CertificatePEM(s.keys[s.layout.ProcessKey(name)], host)
+		if err != nil {
+			return l, err
+		}
+		s.certificates[s.layout.Certificate(name)] = certificate
+	}
+
+	if len(l.Services) > 0 {
+		secret := identity.NewToken()
+		s.tokens[s.layout.Token(l.Name, AppToken)] = secret
+		token := Token{Name: AppToken, Hash: identity.HashToken(secret)}
+		for _, service := range l.Services {
+			token.Services = append(token.Services, service.Name)
+		}
+		l.Tokens = append([]Token{token}, l.Tokens...)
+	}
+	return l, hosts.err
+}
+
+func (s *secrets) key(path string) identity.PublicKey {
+	s.keys[path] = identity.NewKey()
+	return identity.Public(s.keys[path])
+}
+
+func (s *secrets) write() error {
+	for path, key := range s.keys {
+		if err := identity.WriteKey(path, key); err != nil {
+			return err
+		}
+	}
+	for path, token := range s.tokens {
+		if err := identity.WriteSecret(path, []byte(token+"\n")); err != nil {
+			return err
+		}
+	}
+	for path, certificate := range s.certificates {
+		if err := writePublic(path, certificate); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package netfile
+
+import (
+	"path/filepath"
+
+	"tidewater.example/ferry/internal/identity"
+)
+
+// Layout says where one machine keeps a network's files. Keys are apart from data, so that a data
+// directory can be lost, copied or restored without touching a secret or a signer's watermark.
+type Layout struct {
+	// Dir holds logs and certificates, and by default the other three.
+	Dir  string
+	File string
+	Keys string
+	Data string
+}
+
+// In returns the usual layout of a directory.
+func In(dir string) Layout {
+	return Layout{dir, filepath.Join(dir, "network.toml"), filepath.Join(dir, "keys"), filepath.Join(dir, "data")}
+}
+
+// LedgerKeys is the directory of the secrets that belong to a ledger and not to one process.
+func (l Layout) LedgerKeys(ledger string) string { return filepath.Join(l.Keys, "ledgers", ledger) }
+
+// AdminKey is the file of a ledger's admin key.
+func (l Layout) AdminKey(ledger string) string {
+	return filepath.Join(l.LedgerKeys(ledger), "admin.key")
+}
+
+// ValidatorKeys is the directory of a ledger's validator keys, past and present.
+func (l Layout) ValidatorKeys(ledger string) string {
+	return filepath.Join(l.LedgerKeys(ledger), "validators")
+}
+
+// ValidatorKey is the file of one validator's key.
+func (l Layout) ValidatorKey(ledger string, key identity.PublicKey) string {
+	return filepath.Join(l.ValidatorKeys(ledger), key.String()+".key")
+}
+
+// Token is the file of an app's token.
+func (l Layout) Token(ledger, name string) string {
+	return filepath.Join(l.LedgerKeys(ledger), "tokens", name+".token")
+}
+
+// ProcessKeys is the directory of a process's key. A node keeps its signer's watermark there too.
+func (l Layout) ProcessKeys(process string) string {
+	return filepath.Join(l.Keys, "processes", process)
+}
+
+// ProcessKey is the file of the key by which a process is known.
+func (l Layout) ProcessKey(process string) string {
+	return filepath.Join(l.ProcessKeys(process), "identity.key")
+}
+
+// NodeData is a node's data directory.
+func (l Layout) NodeData(node string) string { return filepath.Join(l.Data, node) }
+
+// Certificate is the file of a gateway's certificate, which is public.
+func (l Layout) Certificate(gateway string) string {
+	return filepath.Join(l.Dir, "certs", gateway+".pem")
+}
+
+// Log is the file to which a launched process writes.
+func (l Layout) Log(process string) string { return filepath.Join(l.Dir, "logs", process+".log") }

@@ -1,0 +1,177 @@
+// Package netfile reads, checks, writes and generates the network file, and says where a member keeps
+// its keys and data.
+//
+// The file is public: names, addresses, public keys and token hashes. It gives each ledger its
+// genesis, and each process the addresses and pinned keys of the others. Once a ledger runs, its own
+// registry is the authority on everything but addresses. A Network that Load or Generate returns is
+// valid and has all its defaults filled in.
+package netfile
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/identity"
+)
+
+// The ledger engines.
+const (
+	Sim   = "sim"
+	Comet = "comet"
+)
+
+// Network is the content of a network file.
+type Network struct {
+	Name    string   `toml:"name"`
+	Relays  []Relay  `toml:"relays,multiline,inline,omitempty"`
+	Ledgers []Ledger `toml:"ledgers,omitempty"`
+}
+
+// Ledger is one member's ledger, with the processes that serve it.
+type Ledger struct {
+	Name   string `toml:"name"`
+	Engine string `toml:"engine"`
+	// Joined is zero for founders. A ledger's genesis holds only entries that joined no later than it
+	// did, so adding to the file never changes the genesis of a ledger that is already in it.
+	Joined int `toml:"joined,omitempty"`
+
+	BlockMS     int   `toml:"block_ms"`
+	JitterMS    int   `toml:"jitter_ms"`
+	FinalityMS  int   `toml:"finality_ms"`
+	BlockSteps  int   `toml:"block_steps"`
+	BlockMiB    int   `toml:"block_mib"`
+	EmptyBlocks *bool `toml:"empty_blocks"`
+	// Seed fixes a simulated ledger's planned block times.
+	Seed int64 `toml:"seed"`
+	// GenesisUnixMS is the block time of height 0.
+	GenesisUnixMS int64 `toml:"genesis_unix_ms"`
+
+	Admin identity.PublicKey `toml:"admin"`
+	// Validators is the set at genesis. On CometBFT, node i signs as validator i.
+	Validators []identity.PublicKey `toml:"validators,multiline"`
+	Nodes      []Node               `toml:"nodes,multiline,inline"`
+	Gateways   []Gateway            `toml:"gateways,multiline,inline,omitempty"`
+	Services   []Service            `toml:"services,multiline,inline,omitempty"`
+	Tokens     []Token              `toml:"tokens,multiline,inline,omitempty"`
+	Terms      Terms                `toml:"terms"`
+}
+
+// Node is a process that runs a ledger: the only one if simulated, or one validator on CometBFT.
+type Node struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+	// ConsensusAddress is where CometBFT validators reach each other.
+	ConsensusAddress string             `toml:"consensus_address,omitempty"`
+	Key              identity.PublicKey `toml:"key"`
+}
+
+// Gateway is a ledger's front door for apps.
+type Gateway struct {
+	Name    string             `toml:"name"`
+	Address string             `toml:"address"`
+	Key     identity.PublicKey `toml:"key"`
+}
+
+// Relay is an entry of the roster. A relay listens on nothing.
+type Relay struct {
+	Name string             `toml:"name"`
+	Key  identity.PublicKey `toml:"key"`
+	// Host only says which machine's `ferry up --host` starts it.
+	Host   string `toml:"host,omitempty"`
+	Joined int    `toml:"joined,omitempty"`
+}
+
+// Service is an app on a ledger.
+type Service struct {
+	Name string `toml:"name"`
+	// Contract names the code that serves it: "echo", "worker", or one built into the binary.
+	Contract string `toml:"contract"`
+	// Callers may call it: "ledger/service", "ledger/*" or "*". Nobody may if it is empty.
+	Callers []string `toml:"callers,omitempty"`
+	// StallLimitMS is how long a call may wait at the head of a pair (R5). Zero means 30 s.
+	StallLimitMS int64 `toml:"stall_limit_ms,omitempty"`
+}
+
+// Token lets the app that holds it act as some of a ledger's services.
+type Token struct {
+	Name     string             `toml:"name"`
+	Hash     identity.TokenHash `toml:"hash"`
+	Services []string           `toml:"services"`
+}
+
+// Interval is the planned time between blocks.
+func (l *Ledger) Interval() time.Duration { return time.Duration(l.BlockMS) * time.Millisecond }
+
+// Jitter is how far each block may stray from its slot.
+func (l *Ledger) Jitter() time.Duration { return time.Duration(l.JitterMS) * time.Millisecond }
+
+// Finality is the time from a block's cut until it is final.
+func (l *Ledger) Finality() time.Duration { return time.Duration(l.FinalityMS) * time.Millisecond }
+
+// BlockBytes is the capacity of a block.
+func (l *Ledger) BlockBytes() int { return l.BlockMiB << 20 }
+
+// MakesEmptyBlocks reports whether a block is made when there is nothing to put in it.
+func (l *Ledger) MakesEmptyBlocks() bool { return l.EmptyBlocks == nil || *l.EmptyBlocks }
+
+// Ledger returns the named ledger, or nil.
+func (n *Network) Ledger(name string) *Ledger {
+	if i := slices.IndexFunc(n.Ledgers, func(l Ledger) bool { return l.Name == name }); i >= 0 {
+		return &n.Ledgers[i]
+	}
+	return nil
+}
+
+// Relay returns the named relay, or nil.
+func (n *Network) Relay(name string) *Relay {
+	if i := slices.IndexFunc(n.Relays, func(r Relay) bool { return r.Name == name }); i >= 0 {
+		return &n.Relays[i]
+	}
+	return nil
+}
+
+// Role is the kind of a process, and the name of the command that runs it.
+type Role string
+
+// The roles, in the order in which a network is best started.
+const (
+	RoleLedger  Role = "ledger"
+	RoleGateway Role = "gateway"
+	RoleRelay   Role = "relay"
+)
+
+// Process is a node, gateway or relay. Names are unique among all of a network's processes.
+type Process struct {
+	Role Role
+	Name string
+	Key  identity.PublicKey
+	Host string
+	// Ledger, Index and Address are unset for a relay. Index is the place in Nodes or Gateways.
+	Ledger  *Ledger
+	Index   int
+	Address string
+}
+
+// Processes lists every node, then every gateway, then every relay.
+func (n *Network) Processes() []Process {
+	var nodes, gateways, relays []Process
+	for i := range n.Ledgers {
+		l := &n.Ledgers[i]
+		for j, node := range l.Nodes {
+			nodes = append(nodes, Process{RoleLedger, node.Name, node.Key, hostOf(node.Address), l, j, node.Address})
+		}
+		for j, gateway := range l.Gateways {
+			gateways = append(gateways, Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address})
+		}
+	}
+	for _, relay := range n.Relays {
+		relays = append(relays, Process{Role: RoleRelay, Name: relay.Name, Key: relay.Key, Host: relay.Host})
+	}
+	return slices.Concat(nodes, gateways, relays)
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address) // checked by Validate
+	return host
+}

@@ -1,0 +1,206 @@
+package netfile
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/tomlfile"
+)
+
+const (
+	maxValidators = 256
+	hourMS        = 3_600_000
+)
+
+var (
+	// A name is also a file's name and a command's argument, so it cannot start with a dot or a dash.
+	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+)
+
+// CheckName returns an error unless name can name a network, ledger, process, service or token.
+func CheckName(name string) error {
+	if len(name) > 64 || !namePattern.MatchString(name) {
+		return fmt.Errorf("%.80q is not a name: want 1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// CheckCaller returns an error unless pattern is "ledger/service", "ledger/*" or "*".
+func CheckCaller(pattern string) error {
+	ledger, service, _ := strings.Cut(pattern, "/")
+	if pattern == "*" || CheckName(ledger) == nil && (service == "*" || CheckName(service) == nil) {
+		return nil
+	}
+	return fmt.Errorf(`%.140q is not a caller: want "ledger/service", "ledger/*" or "*"`, pattern)
+}
+
+func validHost(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.IsUnspecified()
+	}
+	return hostPattern.MatchString(host)
+}
+
+// checker finds mistakes, and remembers the field that first used each value that must be unique.
+type checker struct {
+	tomlfile.Mistakes
+	used map[[2]string]string
+}
+
+func (n *Network) mistakes() tomlfile.Mistakes {
+	c := checker{used: map[[2]string]string{}}
+	c.name("name", "network", n.Name)
+	for i, relay := range n.Relays {
+		at := fmt.Sprintf("relays[%d].", i)
+		c.name(at+"name", "process", relay.Name)
+		c.key(at+"key", relay.Key)
+		c.within(at+"joined", int64(relay.Joined), 0, 1<<30)
+		if relay.Host != "" && !validHost(relay.Host) {
+			c.Addf(at+"host", "%.80q is not a host's name or IP", relay.Host)
+		}
+	}
+	for i := range n.Ledgers {
+		at, l := fmt.Sprintf("ledgers[%d].", i), &n.Ledgers[i]
+		c.name(at+"name", "ledger", l.Name)
+		if c.blocks(at, l) {
+			c.terms(at+"terms.", l)
+		}
+		c.processes(at, l)
+		c.services(at, l)
+	}
+	return c.Mistakes
+}
+
+// blocks reports whether the parameters, from which default terms derive, are sound.
+func (c *checker) blocks(at string, l *Ledger) bool {
+	before := len(c.Mistakes)
+	if l.Engine != Sim && l.Engine != Comet {
+		c.Addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
+	}
+	c.within(at+"joined", int64(l.Joined), 0, 1<<30)
+	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
+		c.within(at+"jitter_ms", int64(l.JitterMS), 0, int64(l.BlockMS))
+	}
+	c.within(at+"finality_ms", int64(l.FinalityMS), 0, hourMS)
+	c.within(at+"block_steps", int64(l.BlockSteps), 1, 10_000_000)
+	c.within(at+"block_mib", int64(l.BlockMiB), 1, 1024)
+	c.within(at+"genesis_unix_ms", l.GenesisUnixMS, 0, 1<<43)
+	return len(c.Mistakes) == before
+}
+
+func (c *checker) terms(at string, l *Ledger) {
+	t := l.Terms
+	if c.within(at+"segment_bytes", t.SegmentBytes, 1, 512<<10) {
+		c.within(at+"delivery_bytes", t.DeliveryBytes, t.SegmentBytes, min(4<<20, int64(l.BlockBytes())))
+	}
+}
+
+func (c *checker) processes(at string, l *Ledger) {
+	c.key(at+"admin", l.Admin)
+	if len(l.Validators) == 0 || len(l.Validators) > maxValidators {
+		c.Addf(at+"validators", "has %d keys: want 1 to %d", len(l.Validators), maxValidators)
+	}
+	for i, key := range l.Validators {
+		c.key(fmt.Sprintf("%svalidators[%d]", at, i), key)
+	}
+	if l.Engine == Sim && len(l.Nodes) != 1 {
+		c.Addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
+	} else if l.Engine == Comet && len(l.Nodes) < len(l.Validators) {
+		c.Addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes), len(l.Validators))
+	}
+	for i, node := range l.Nodes {
+		at := fmt.Sprintf("%snodes[%d].", at, i)
+		c.name(at+"name", "process", node.Name)
+		c.address(at+"address", node.Address)
+		c.key(at+"key", node.Key)
+		if l.Engine == Comet {
+			c.address(at+"consensus_address", node.ConsensusAddress)
+		}
+	}
+	for i, gateway := range l.Gateways {
+		at := fmt.Sprintf("%sgateways[%d].", at, i)
+		c.name(at+"name", "process", gateway.Name)
+		c.address(at+"address", gateway.Address)
+		c.key(at+"key", gateway.Key)
+	}
+}
+
+func (c *checker) services(at string, l *Ledger) {
+	for i, service := range l.Services {
+		field := fmt.Sprintf("%sservices[%d].", at, i)
+		c.name(field+"name", at+"service", service.Name)
+		c.add(field+"contract", CheckName(service.Contract))
+		c.within(field+"stall_limit_ms", service.StallLimitMS, 0, 7*24*hourMS)
+		for j, caller := range service.Callers {
+			c.add(fmt.Sprintf("%scallers[%d]", field, j), CheckCaller(caller))
+		}
+	}
+	for i, token := range l.Tokens {
+		field := fmt.Sprintf("%stokens[%d].", at, i)
+		c.name(field+"name", at+"token", token.Name)
+		if token.Hash == (identity.TokenHash{}) {
+			c.Addf(field+"hash", "is missing")
+		} else {
+			c.unique(field+"hash", at+"hash", token.Hash.String())
+		}
+		for j, name := range token.Services {
+			if !slices.ContainsFunc(l.Services, func(s Service) bool { return s.Name == name }) {
+				c.Addf(fmt.Sprintf("%sservices[%d]", field, j), "the ledger has no service %.80q", name)
+			}
+		}
+	}
+}
+
+func (c *checker) add(field string, err error) bool {
+	if err != nil {
+		c.Addf(field, "%v", err)
+	}
+	return err == nil
+}
+
+func (c *checker) within(field string, value, least, most int64) bool {
+	if value < least || value > most {
+		c.Addf(field, "is %d: want %d to %d", value, least, most)
+		return false
+	}
+	return true
+}
+
+func (c *checker) unique(field, scope, value string) {
+	if first, ok := c.used[[2]string{scope, value}]; ok {
+		c.Addf(field, "%s is already used by %s", value, first)
+		return
+	}
+	c.used[[2]string{scope, value}] = field
+}
+
+func (c *checker) name(field, scope, name string) {
+	if c.add(field, CheckName(name)) {
+		c.unique(field, scope, name)
+	}
+}
+
+// key insists that no key is used twice, since a ledger gives a caller its role by its key.
+func (c *checker) key(field string, key identity.PublicKey) {
+	if key.IsZero() {
+		c.Addf(field, "is missing")
+		return
+	}
+	c.unique(field, "key", key.String())
+}
+
+func (c *checker) address(field, address string) {
+	host, port, err := net.SplitHostPort(address)
+	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || !validHost(host) {
+		c.Addf(field, "%.80q is not an address that others can reach: want host:port, such as 127.0.0.1:7001", address)
+		return
+	}
+	c.unique(field, "address", address)
+}
