@@ -13,20 +13,23 @@ import (
 
 // Load reads and validates a network file. An error gives the line and field of each mistake.
 func Load(path string) (*Network, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
 	network := new(Network)
-	if err := tomlfile.Load(path, network, func() tomlfile.Mistakes {
-		for i := range network.Ledgers {
-			network.Ledgers[i].SetDefaults()
-		}
-		return network.mistakes()
-	}); err != nil {
+	file, err := tomlfile.Decode(path, text, network)
+	if err != nil {
+		return nil, err
+	}
+	for i := range network.Ledgers {
+		network.Ledgers[i].SetDefaults()
+	}
+	if err := network.check(file.Errorf); err != nil {
 		return nil, err
 	}
 	return network, nil
 }
-
-// Validate returns the network's mistakes, each with its field.
-func (n *Network) Validate() error { return n.mistakes().Err() }
 
 const header = "# A Ferry network. This file is public: it holds no secret.\n\n"
 

@@ -120,15 +120,9 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 		s.certificates[s.layout.Certificate(name)] = certificate
 	}
 
-	if len(l.Services) > 0 {
-		secret := identity.NewToken()
-		s.tokens[s.layout.Token(l.Name, AppToken)] = secret
-		token := Token{Name: AppToken, Hash: identity.HashToken(secret)}
-		for _, service := range l.Services {
-			token.Services = append(token.Services, service.Name)
-		}
-		l.Tokens = append([]Token{token}, l.Tokens...)
-	}
+	token := identity.NewToken()
+	s.tokens[s.layout.Token(l.Name, AppToken)] = token
+	l.Tokens = append([]Token{{AppToken, identity.HashToken(token), []string{"*"}}}, l.Tokens...)
 	return l, hosts.err
 }
 

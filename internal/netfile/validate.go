@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,11 +11,11 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/tomlfile"
 )
 
 const (
 	maxValidators = 256
+	maxReported   = 20
 	hourMS        = 3_600_000
 )
 
@@ -50,12 +51,20 @@ func validHost(host string) bool {
 
 // checker finds mistakes, and remembers the field that first used each value that must be unique.
 type checker struct {
-	tomlfile.Mistakes
-	used map[[2]string]string
+	errorf   func(field, format string, args ...any) error
+	mistakes []error
+	used     map[[2]string]string
 }
 
-func (n *Network) mistakes() tomlfile.Mistakes {
-	c := checker{used: map[[2]string]string{}}
+// Validate returns the network's mistakes, each with its field.
+func (n *Network) Validate() error {
+	return n.check(func(field, format string, args ...any) error {
+		return fmt.Errorf("%s: %s", field, fmt.Sprintf(format, args...))
+	})
+}
+
+func (n *Network) check(errorf func(field, format string, args ...any) error) error {
+	c := checker{errorf: errorf, used: map[[2]string]string{}}
 	c.name("name", "network", n.Name)
 	for i, relay := range n.Relays {
 		at := fmt.Sprintf("relays[%d].", i)
@@ -63,7 +72,7 @@ func (n *Network) mistakes() tomlfile.Mistakes {
 		c.key(at+"key", relay.Key)
 		c.within(at+"joined", int64(relay.Joined), 0, 1<<30)
 		if relay.Host != "" && !validHost(relay.Host) {
-			c.Addf(at+"host", "%.80q is not a host's name or IP", relay.Host)
+			c.addf(at+"host", "%.80q is not a host's name or IP", relay.Host)
 		}
 	}
 	for i := range n.Ledgers {
@@ -75,14 +84,17 @@ func (n *Network) mistakes() tomlfile.Mistakes {
 		c.processes(at, l)
 		c.services(at, l)
 	}
-	return c.Mistakes
+	if extra := len(c.mistakes) - maxReported; extra > 0 {
+		c.mistakes = append(c.mistakes[:maxReported], fmt.Errorf("and %d more", extra))
+	}
+	return errors.Join(c.mistakes...)
 }
 
 // blocks reports whether the parameters, from which default terms derive, are sound.
 func (c *checker) blocks(at string, l *Ledger) bool {
-	before := len(c.Mistakes)
+	before := len(c.mistakes)
 	if l.Engine != Sim && l.Engine != Comet {
-		c.Addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
+		c.addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
 	}
 	c.within(at+"joined", int64(l.Joined), 0, 1<<30)
 	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
@@ -92,28 +104,30 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	c.within(at+"block_steps", int64(l.BlockSteps), 1, 10_000_000)
 	c.within(at+"block_mib", int64(l.BlockMiB), 1, 1024)
 	c.within(at+"genesis_unix_ms", l.GenesisUnixMS, 0, 1<<43)
-	return len(c.Mistakes) == before
+	return len(c.mistakes) == before
 }
 
 func (c *checker) terms(at string, l *Ledger) {
-	t := l.Terms
-	if c.within(at+"segment_bytes", t.SegmentBytes, 1, 512<<10) {
-		c.within(at+"delivery_bytes", t.DeliveryBytes, t.SegmentBytes, min(4<<20, int64(l.BlockBytes())))
+	if err := l.Terms.Validate(); err != nil {
+		term, problem, _ := strings.Cut(err.Error(), " ")
+		c.addf(at+term, "%s", problem)
+	} else if l.Terms.DeliveryBytes > uint64(l.BlockBytes()) {
+		c.addf(at+"delivery_bytes", "is %d, which is more than a block holds", l.Terms.DeliveryBytes)
 	}
 }
 
 func (c *checker) processes(at string, l *Ledger) {
 	c.key(at+"admin", l.Admin)
 	if len(l.Validators) == 0 || len(l.Validators) > maxValidators {
-		c.Addf(at+"validators", "has %d keys: want 1 to %d", len(l.Validators), maxValidators)
+		c.addf(at+"validators", "has %d keys: want 1 to %d", len(l.Validators), maxValidators)
 	}
 	for i, key := range l.Validators {
 		c.key(fmt.Sprintf("%svalidators[%d]", at, i), key)
 	}
 	if l.Engine == Sim && len(l.Nodes) != 1 {
-		c.Addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
+		c.addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
 	} else if l.Engine == Comet && len(l.Nodes) < len(l.Validators) {
-		c.Addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes), len(l.Validators))
+		c.addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes), len(l.Validators))
 	}
 	for i, node := range l.Nodes {
 		at := fmt.Sprintf("%snodes[%d].", at, i)
@@ -146,28 +160,32 @@ func (c *checker) services(at string, l *Ledger) {
 		field := fmt.Sprintf("%stokens[%d].", at, i)
 		c.name(field+"name", at+"token", token.Name)
 		if token.Hash == (identity.TokenHash{}) {
-			c.Addf(field+"hash", "is missing")
+			c.addf(field+"hash", "is missing")
 		} else {
 			c.unique(field+"hash", at+"hash", token.Hash.String())
 		}
 		for j, name := range token.Services {
-			if !slices.ContainsFunc(l.Services, func(s Service) bool { return s.Name == name }) {
-				c.Addf(fmt.Sprintf("%sservices[%d]", field, j), "the ledger has no service %.80q", name)
+			if name != "*" && !slices.ContainsFunc(l.Services, func(s Service) bool { return s.Name == name }) {
+				c.addf(fmt.Sprintf("%sservices[%d]", field, j), "the ledger has no service %.80q", name)
 			}
 		}
 	}
 }
 
+func (c *checker) addf(field, format string, args ...any) {
+	c.mistakes = append(c.mistakes, c.errorf(field, format, args...))
+}
+
 func (c *checker) add(field string, err error) bool {
 	if err != nil {
-		c.Addf(field, "%v", err)
+		c.addf(field, "%v", err)
 	}
 	return err == nil
 }
 
 func (c *checker) within(field string, value, least, most int64) bool {
 	if value < least || value > most {
-		c.Addf(field, "is %d: want %d to %d", value, least, most)
+		c.addf(field, "is %d: want %d to %d", value, least, most)
 		return false
 	}
 	return true
@@ -175,7 +193,7 @@ func (c *checker) within(field string, value, least, most int64) bool {
 
 func (c *checker) unique(field, scope, value string) {
 	if first, ok := c.used[[2]string{scope, value}]; ok {
-		c.Addf(field, "%s is already used by %s", value, first)
+		c.addf(field, "%s is already used by %s", value, first)
 		return
 	}
 	c.used[[2]string{scope, value}] = field
@@ -190,7 +208,7 @@ func (c *checker) name(field, scope, name string) {
 // key insists that no key is used twice, since a ledger gives a caller its role by its key.
 func (c *checker) key(field string, key identity.PublicKey) {
 	if key.IsZero() {
-		c.Addf(field, "is missing")
+		c.addf(field, "is missing")
 		return
 	}
 	c.unique(field, "key", key.String())
@@ -199,7 +217,7 @@ func (c *checker) key(field string, key identity.PublicKey) {
 func (c *checker) address(field, address string) {
 	host, port, err := net.SplitHostPort(address)
 	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || !validHost(host) {
-		c.Addf(field, "%.80q is not an address that others can reach: want host:port, such as 127.0.0.1:7001", address)
+		c.addf(field, "%.80q is not an address that others can reach: want host:port, such as 127.0.0.1:7001", address)
 		return
 	}
 	c.unique(field, "address", address)
