@@ -1,0 +1,140 @@
+// Package watermark remembers the last block that a ledger's keys signed.
+//
+// The file lives with the keys, not with the data. A data directory that was lost or restored from
+// a backup is then known to be behind, and the keys never sign a second block at one height.
+package watermark
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The file has two slots, written in turn and in place: a torn write spoils only the mark that was
+// not yet signed for, and a write needs no new space.
+const (
+	magic     = "ferry watermark 1\n"
+	slotBytes = 4096
+	markBytes = len(magic) + 8 + 32
+)
+
+// Mark names one block.
+type Mark struct {
+	Height uint64
+	// Digest tells the block from any other at its height.
+	Digest [32]byte
+}
+
+// File is an open watermark. It is not safe for concurrent use.
+type File struct {
+	file vfs.File
+	lock io.Closer
+	mark Mark
+	slot int // the one that holds mark
+}
+
+// Open reads the watermark at path on a disk, usually vfs.Default, and keeps every other opener out.
+// If there is none, keys that are unused get one at height 0; otherwise the error wraps fs.ErrNotExist.
+func Open(disk vfs.FS, path string, unused bool) (*File, error) {
+	lock, err := disk.Lock(path + ".lock")
+	if err != nil {
+		return nil, fmt.Errorf("lock the watermark %s (is another process signing with these keys?): %w", path, err)
+	}
+	f := &File{lock: lock, slot: -1}
+	if err := f.load(disk, path, unused); err != nil {
+		return nil, errors.Join(fmt.Errorf("watermark %s: %w", path, err), f.Close())
+	}
+	return f, nil
+}
+
+func create(disk vfs.FS, path string) error {
+	contents := make([]byte, 2*slotBytes)
+	copy(contents, Mark{}.encode())
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return disk.Rename(path+".new", path)
+}
+
+func (f *File) load(disk vfs.FS, path string, unused bool) error {
+	_, err := disk.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) && unused {
+		err = create(disk, path)
+	}
+	if err != nil {
+		return err
+	}
+	if f.file, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	contents := make([]byte, 2*slotBytes)
+	if _, err := io.ReadFull(f.file, contents); err != nil {
+		return fmt.Errorf("it is damaged: %w", err)
+	}
+	for slot := range 2 {
+		if mark, ok := decode(contents[slot*slotBytes:]); ok && (f.slot < 0 || mark.Height > f.mark.Height) {
+			f.mark, f.slot = mark, slot
+		}
+	}
+	if f.slot < 0 {
+		return errors.New("it is damaged")
+	}
+	// A killed process may have left the file, or its last mark, in the page cache alone.
+	dir, err := disk.OpenDir(disk.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.file.Sync(), dir.Sync(), dir.Close())
+}
+
+// Mark returns the last mark.
+func (f *File) Mark() Mark { return f.mark }
+
+// Advance records a block that is about to be signed, and has synced when it returns. It refuses a
+// lower height, and another block at the same height.
+func (f *File) Advance(mark Mark) error {
+	if mark == f.mark {
+		return nil
+	}
+	if mark.Height <= f.mark.Height {
+		return fmt.Errorf("refusing to sign block %d: these keys have signed another block at height %d", mark.Height, f.mark.Height)
+	}
+	slot := 1 - f.slot
+	if _, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes)); err != nil {
+		return err
+	}
+	if err := f.file.SyncData(); err != nil {
+		return err
+	}
+	f.mark, f.slot = mark, slot
+	return nil
+}
+
+// Close releases the file.
+func (f *File) Close() error {
+	if f.file == nil {
+		return f.lock.Close()
+	}
+	return errors.Join(f.file.Close(), f.lock.Close())
+}
+
+func (m Mark) encode() []byte {
+	out := append(binary.BigEndian.AppendUint64([]byte(magic), m.Height), m.Digest[:]...)
+	return binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out))
+}
+
+func decode(slot []byte) (Mark, bool) {
+	mark := Mark{Height: binary.BigEndian.Uint64(slot[len(magic):]), Digest: [32]byte(slot[len(magic)+8 : markBytes])}
+	encoded := mark.encode()
+	return mark, string(slot[:len(encoded)]) == string(encoded)
+}
