@@ -1,0 +1,186 @@
+// Package load plays one ledger's clients: it sends their scheduled calls through a gateway's stream
+// API and records all that they hear.
+//
+// The load is open: a call is due at its drawn time whatever became of earlier ones, and its latency
+// counts from then. So a late generator is charged to the system under test, and the generator reports
+// its own lateness. To be punctual it builds its whole record before the start, in memory that the
+// garbage collector does not walk.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/ledger"
+)
+
+// redialAfter is the wait before a broken stream is opened again.
+const redialAfter = 25 * time.Millisecond
+
+// Config describes one ledger's load.
+type Config struct {
+	Plan   *scenario.Plan
+	Ledger int
+	// Calls is the empty record of this ledger's clients, in a record from NewRecord.
+	Calls *record.Client
+	// Gateways are tried in order: a stream moves to the next when it breaks.
+	Gateways []client.Gateway
+	Token    string
+	// Admin waives the handlers that are scripted to fail.
+	Admin *ledger.Client
+	// Tick is how often due calls are sent.
+	Tick time.Duration
+}
+
+// NewRecord returns an empty record whose pairs have the plan's numbers.
+func NewRecord(plan *scenario.Plan) *record.Record {
+	pairs := make([]contract.Pair, len(plan.Pairs))
+	for i, pair := range plan.Pairs {
+		pairs[i] = contract.Pair{
+			From: contract.Address{Ledger: plan.Ledgers[pair.From].Name, Service: plan.Services[pair.FromService].Name},
+			To:   contract.Address{Ledger: plan.Ledgers[pair.To].Name, Service: plan.Services[pair.ToService].Name},
+			Lane: pair.Lane,
+		}
+	}
+	return record.New(pairs)
+}
+
+// Driver is one ledger's clients.
+type Driver struct {
+	Config
+	links []*client.Link
+	// addresses holds each ledger's services as ledger/service.
+	addresses [][]string
+	// twice marks the calls that are sent twice, and failing lists by pair those whose handlers fail.
+	twice   []bool
+	failing map[uint32][]uint32
+
+	started  chan struct{}
+	start    time.Time
+	sender   sender
+	doubts   queue
+	lateness Lateness
+	counts   counts
+}
+
+// New draws the ledger's calls into its record. It does no I/O.
+func New(config Config) (*Driver, error) {
+	d := &Driver{Config: config, started: make(chan struct{}), failing: map[uint32][]uint32{}}
+	for _, gateway := range config.Gateways {
+		link, err := client.Dial(gateway, config.Token)
+		if err != nil {
+			return nil, err
+		}
+		d.links = append(d.links, link)
+	}
+	for _, peer := range config.Plan.Ledgers {
+		var addresses []string
+		for _, service := range config.Plan.Services {
+			addresses = append(addresses, peer.Name+"/"+service.Name)
+		}
+		d.addresses = append(d.addresses, addresses)
+	}
+	calls := config.Plan.Calls(config.Ledger)
+	d.twice = make([]bool, len(calls))
+	for number, call := range calls {
+		d.twice[number] = call.Behaviour&scenario.SendTwice != 0
+		if call.Behaviour&scenario.CallbackFails != 0 {
+			d.failing[call.Pair] = append(d.failing[call.Pair], uint32(number))
+		}
+		d.Calls.Add(record.Call{ScheduledUs: call.At.Microseconds(), Pair: call.Pair, TimeoutMs: call.TimeoutMS, Spec: spec(call)})
+	}
+	return d, nil
+}
+
+func spec(call scenario.Call) app.Spec {
+	spec := app.Spec{PayloadBytes: call.RequestBytes, ResultBytes: call.ResultBytes, StallMs: call.StallMS}
+	if call.Behaviour&scenario.Refuse != 0 {
+		spec.Behaviour |= app.Refuse
+	}
+	if call.Behaviour&scenario.FollowOn != 0 {
+		spec.Behaviour |= app.FollowOn
+	}
+	if call.Behaviour&scenario.CallbackFails != 0 {
+		spec.Behaviour |= app.CallbackFails
+	}
+	return spec
+}
+
+// Run opens the streams, calls ready once both are open, and serves them until ctx ends. It fails
+// only if a gateway says what none may.
+func (d *Driver) Run(ctx context.Context, ready func()) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var opened, workers sync.WaitGroup
+	opened.Add(2)
+	for _, serve := range []func(context.Context, *client.Link, func()) error{d.send, d.hearer()} {
+		workers.Go(func() {
+			open := sync.OnceFunc(opened.Done)
+			defer open()
+			stop(d.keepOpen(ctx, func(link *client.Link) error { return serve(ctx, link, open) }))
+		})
+	}
+	workers.Go(func() { d.withdraw(ctx) })
+	workers.Go(func() { d.waive(ctx) })
+	if opened.Wait(); ctx.Err() == nil {
+		ready()
+	}
+	<-ctx.Done()
+	for _, link := range d.links {
+		link.Close()
+	}
+	workers.Wait()
+	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
+		return fmt.Errorf("load on %s: %w", d.Plan.Ledgers[d.Ledger].Name, err)
+	}
+	return nil
+}
+
+// Start sets the time from which the calls are scheduled. Call it once, after Run is ready.
+func (d *Driver) Start(start time.Time) {
+	for _, call := range d.Calls.All() {
+		call.ScheduledUs += start.UnixMicro()
+	}
+	d.start = start
+	close(d.started)
+}
+
+var errProtocol = errors.New("the gateway broke its protocol")
+
+// keepOpen serves a stream on one gateway after another.
+func (d *Driver) keepOpen(ctx context.Context, serve func(*client.Link) error) error {
+	for turn := 0; ; turn++ {
+		err := serve(d.links[turn%len(d.links)])
+		if errors.Is(err, errProtocol) {
+			return err
+		}
+		if ctx.Err() == nil {
+			d.counts.lastError.Store(&err)
+		}
+		if !sleep(ctx, redialAfter) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (d *Driver) id(number uint32) app.ID { return app.NewID(d.Calls.Origin, number) }
+
+// sleep reports whether ctx outlived the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

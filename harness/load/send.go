@@ -1,0 +1,243 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/scenario"
+)
+
+const (
+	mostBatchCalls = 1024
+	mostBatchBytes = 1 << 20
+	// longestSleep bounds how late a resend is when no call is due.
+	longestSleep = 50 * time.Millisecond
+	// unknownDelay keeps a gateway that answers "unknown" at once from being asked in a tight loop.
+	unknownDelay = 100 * time.Millisecond
+)
+
+// sender is what outlives a call stream.
+type sender struct {
+	// next is the first call that was never sent.
+	next    uint32
+	resends queue
+
+	// The request and its parts are reused from batch to batch.
+	request  ferryv1.CallStreamRequest
+	calls    []*ferryv1.Call
+	payloads []byte
+}
+
+// attempt is one send of a call on the present stream.
+type attempt struct {
+	sentUs   int64
+	number   uint32
+	answered bool
+}
+
+// flight is a stream's attempts, from the first without an answer.
+type flight struct {
+	mu sync.Mutex
+	// base is the stream position of attempts[0], and timed the first position whose silence is not yet judged.
+	base, timed uint64
+	attempts    []attempt
+}
+
+// send serves one call stream until it breaks. Attempts that it leaves unanswered are made again on the next.
+func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	stream, err := link.CallStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	opened()
+	var inFlight flight
+	var answers sync.WaitGroup
+	answers.Go(func() { stop(d.readAnswers(stream, &inFlight)) })
+	stop(d.pace(ctx, stream, &inFlight))
+	answers.Wait()
+	for _, attempt := range inFlight.attempts {
+		if !attempt.answered {
+			d.sender.resends.push(attempt.number, 0)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// pace sends what is due, tick after tick.
+func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight) error {
+	openedUs := time.Now().UnixMicro()
+	select {
+	case <-d.started:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for s := &d.sender; ; {
+		d.fill(inFlight, time.Now().UnixMicro(), openedUs)
+		if len(s.request.Calls) > 0 {
+			if err := stream.Send(&s.request); err != nil {
+				return err
+			}
+		}
+		if s.full() {
+			continue
+		}
+		timer.Reset(d.untilNextTick())
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// untilNextTick skips the ticks in which nothing is due.
+func (d *Driver) untilNextTick() time.Duration {
+	if d.sender.next == d.Calls.Len() {
+		return longestSleep
+	}
+	due := time.UnixMicro(d.Calls.Call(d.sender.next).ScheduledUs)
+	return min(longestSleep, time.Until(due.Truncate(d.Tick).Add(d.Tick)))
+}
+
+// fill builds the next request: resends first, then calls that have fallen due.
+func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
+	s := &d.sender
+	s.request.Calls, s.payloads = s.request.Calls[:0], s.payloads[:0]
+	inFlight.mu.Lock()
+	defer inFlight.mu.Unlock()
+	d.findSilences(inFlight, nowUs)
+	for !s.full() {
+		number, ok := s.resends.pop(nowUs)
+		if !ok {
+			break
+		}
+		switch call, _ := d.Calls.Get(d.id(number)); {
+		case call.Index != 0 || call.Resolved():
+		case call.Refusals > 0:
+			d.doubts.push(number, 0) // A refusal is not retried.
+		default:
+			d.again(inFlight, number, nowUs)
+			d.counts.resent.Add(1)
+		}
+	}
+	first := s.next
+	for ; s.next < d.Calls.Len() && !s.full(); s.next++ {
+		scheduledUs := d.Calls.Call(s.next).ScheduledUs
+		if scheduledUs > nowUs {
+			break
+		}
+		if scheduledUs >= openedUs { // Waiting for a gateway to come back is not the generator's lateness.
+			d.lateness.add(nowUs - scheduledUs)
+		}
+		d.add(inFlight, s.next, nowUs)
+		if d.twice[s.next] {
+			d.again(inFlight, s.next, nowUs)
+		}
+	}
+	d.counts.sent.Add(int64(s.next - first))
+}
+
+// findSilences queues a resend for each attempt that has gone unanswered for too long.
+func (d *Driver) findSilences(f *flight, nowUs int64) {
+	patienceUs := scenario.Seconds(d.Plan.Clients.RetryAfterS).Microseconds()
+	if patienceUs == 0 {
+		return
+	}
+	for f.timed = max(f.timed, f.base); f.timed-f.base < uint64(len(f.attempts)); f.timed++ {
+		attempt := f.attempts[f.timed-f.base]
+		if attempt.sentUs+patienceUs > nowUs {
+			return
+		}
+		if !attempt.answered {
+			d.sender.resends.push(attempt.number, 0)
+		}
+	}
+}
+
+func (s *sender) full() bool {
+	return len(s.request.Calls) >= mostBatchCalls || len(s.payloads) >= mostBatchBytes
+}
+
+func (d *Driver) again(inFlight *flight, number uint32, nowUs int64) {
+	d.Calls.Resent(d.id(number))
+	d.add(inFlight, number, nowUs)
+}
+
+// add puts one attempt into the request.
+func (d *Driver) add(inFlight *flight, number uint32, nowUs int64) {
+	s, call := &d.sender, d.Calls.Call(number)
+	if len(s.request.Calls) == len(s.calls) {
+		s.calls = append(s.calls, new(ferryv1.Call))
+	}
+	s.request.Calls = s.calls[:len(s.request.Calls)+1]
+	pair, start := d.Plan.Pairs[call.Pair], len(s.payloads)
+	s.payloads = app.AppendPayload(s.payloads, d.id(number), call.Spec)
+	out := s.request.Calls[len(s.request.Calls)-1]
+	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService], uint32(pair.Lane)
+	out.Key, out.TimeoutMs, out.Payload = app.Key(d.id(number), call.Spec), call.TimeoutMs, s.payloads[start:]
+	inFlight.attempts = append(inFlight.attempts, attempt{sentUs: nowUs, number: number})
+}
+
+func (d *Driver) readAnswers(stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight) error {
+	var numbers []uint32
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if numbers, err = inFlight.land(response.Answers, numbers[:0]); err != nil {
+			return err
+		}
+		for i, answer := range response.Answers {
+			d.answered(numbers[i], answer)
+		}
+	}
+}
+
+// land marks attempts as answered, and appends their calls' numbers.
+func (f *flight) land(answers []*ferryv1.Answer, numbers []uint32) ([]uint32, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, answer := range answers {
+		place := answer.Position - f.base
+		if place >= uint64(len(f.attempts)) || f.attempts[place].answered {
+			return nil, fmt.Errorf("%w: it answered position %d, which was not waiting", errProtocol, answer.Position)
+		}
+		f.attempts[place].answered = true
+		numbers = append(numbers, f.attempts[place].number)
+	}
+	for len(f.attempts) > 0 && f.attempts[0].answered {
+		f.attempts, f.base = f.attempts[1:], f.base+1
+	}
+	return numbers, nil
+}
+
+func (d *Driver) answered(number uint32, answer *ferryv1.Answer) {
+	switch id := d.id(number); answer.Fate {
+	case ferryv1.Fate_FATE_SAVED:
+		d.Calls.Saved(id, answer.Index)
+	case ferryv1.Fate_FATE_REFUSED:
+		cause := answer.Failure.GetCause()
+		d.Calls.Refused(id, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
+		d.counts.refused(answer.Failure)
+		if call, _ := d.Calls.Get(id); call.Index == 0 && !call.Resolved() {
+			d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
+		}
+	default:
+		d.sender.resends.push(number, time.Now().Add(unknownDelay).UnixMicro())
+	}
+}
