@@ -22,7 +22,8 @@
 //
 //   - Step in. The cursor is behind and has not moved for the relay's wait, and
 //     the destination, asked again, confirms it.
-//   - Stand down. A higher-ranked relay offered the newest segment in time.
+//   - Stand down. A higher-ranked relay came first, or offered the newest
+//     segment in time.
 //   - Yield. Another relay came first several times in a row, so this one only
 //     makes duplicates.
 //   - Reclaim. A lower-ranked relay carries the route. After a yield, this is

@@ -168,7 +168,8 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	}
 	switch cursor.Carrier {
 	case Higher:
-		if cursor.Offered >= r.head.Segment && (cursor.Offered > r.head.Segment || now-r.headAt <= r.inTime()) {
+		cameFirst := cursor.Pending > old.Pending || cursor.Offered > r.head.Segment
+		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime() {
 			r.role.standDown()
 		}
 	case Lower:

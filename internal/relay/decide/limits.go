@@ -12,6 +12,10 @@ const (
 	baseWait = 20 * time.Millisecond
 	// waitPerKiB lets a delivery cross two links at 400 Mbit/s.
 	waitPerKiB = 40 * time.Microsecond
+	// maxDeliveryBytes caps the size that a wait allows for, and
+	// backlogSegmentBytes is the size assumed of a segment that was not announced.
+	maxDeliveryBytes    = 4 << 20
+	backlogSegmentBytes = 64 << 10
 
 	// lossesToYield is more than a healthy owner loses after a false alarm:
 	// the late segment, and the race for the next one.

@@ -136,7 +136,7 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	if !r.behind {
 		r.behind, r.behindAt = true, now
 	}
-	if due := r.behindAt + r.role.turn()*Wait(r.roundTrips, r.head.Size); now < due {
+	if due := r.behindAt + r.role.turn()*r.wait(); now < due {
 		fx.wake(due)
 		return
 	}
@@ -235,9 +235,17 @@ func (r *Route) backOff(now time.Duration) {
 
 func (r *Route) timeout() time.Duration { return baseTimeout + 4*r.roundTrips }
 
+// wait allows for the next delivery: the newest segment, or a piece of a backlog.
+func (r *Route) wait() time.Duration {
+	older := min(r.head.Segment-r.cursor.Pending-1, maxDeliveryBytes/backlogSegmentBytes)
+	return Wait(r.roundTrips, min(r.head.Size+int(older)*backlogSegmentBytes, maxDeliveryBytes))
+}
+
 // inTime is stricter than the wait, so that a relay on the edge of it does not
 // gain and lose the route by turns.
-func (r *Route) inTime() time.Duration { return Wait(r.roundTrips, r.head.Size) * 3 / 4 }
+func (r *Route) inTime() time.Duration {
+	return Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) * 3 / 4
+}
 
 func (fx *Effects) wake(at time.Duration) {
 	if fx.Deadline == 0 || at < fx.Deadline {
