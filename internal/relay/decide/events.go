@@ -163,8 +163,8 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	} else if cursor.Pending < old.Pending {
 		r.pipe.spoil()
 	}
-	if cursor.Answer != NoAnswer && r.pipe.answer(now, cursor.Offered) {
-		r.answered(now, cursor.Answer)
+	if expected := r.pipe.spoiled; cursor.Answer != NoAnswer && r.pipe.answer(now, cursor.Offered) {
+		r.answered(now, cursor.Answer, expected)
 	}
 	switch cursor.Carrier {
 	case Higher:
@@ -209,7 +209,7 @@ func (r *Route) raiseHead(now time.Duration, head Head) {
 	}
 }
 
-func (r *Route) answered(now time.Duration, answer Answer) {
+func (r *Route) answered(now time.Duration, answer Answer, refusalExpected bool) {
 	switch answer {
 	case Accepted:
 		r.role.won()
@@ -219,7 +219,7 @@ func (r *Route) answered(now time.Duration, answer Answer) {
 			r.role.lost(now)
 		}
 	case Refused:
-		if !r.pipe.spoiled {
+		if !refusalExpected {
 			r.backOff(now)
 		}
 		r.pipe.spoil()

@@ -25,8 +25,10 @@ const (
 
 	// baseTimeout is how long a request may go unanswered, beyond round trips.
 	baseTimeout = 2 * time.Second
-	minBackoff  = 10 * time.Millisecond
-	maxBackoff  = time.Second
+	// timeoutPerKiB allows for a link of 8 Mbit/s.
+	timeoutPerKiB = time.Millisecond
+	minBackoff    = 10 * time.Millisecond
+	maxBackoff    = time.Second
 	// failuresToGiveUp makes an adopter leave, after some seconds, a route that
 	// it cannot move. Otherwise every relay would come to retry it for ever.
 	failuresToGiveUp = 8

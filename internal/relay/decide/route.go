@@ -97,19 +97,18 @@ func (r *Route) finished() bool {
 
 // expire gives up on requests that went unanswered.
 func (r *Route) expire(now time.Duration, fx *Effects) {
-	late := func(since time.Duration) bool { return now >= since+r.timeout() }
-	if r.source.open && late(r.source.sentAt) {
+	if r.source.open && now >= r.source.sentAt+r.timeout(0) {
 		r.source = request{wanted: true}
 	}
-	if r.destination.open && late(r.destination.sentAt) {
+	if r.destination.open && now >= r.destination.sentAt+r.timeout(0) {
 		r.destination = request{wanted: true}
 	}
-	if r.fetch.open && late(r.fetch.sentAt) {
+	if r.fetch.open && now >= r.fetch.sentAt+r.timeout(maxDeliveryBytes) {
 		r.fetch.open = false
 		r.source.wanted = true
 		r.fail(now)
 	}
-	if !r.pipe.idle() && late(r.pipe.heardAt) {
+	if !r.pipe.idle() && now >= r.pipe.heardAt+r.timeout(r.pipe.flightBytes) {
 		r.pipe.reset()
 		r.fail(now)
 	}
@@ -210,13 +209,16 @@ func (r *Route) watch(now time.Duration, fx *Effects) {
 }
 
 func (r *Route) awaitAnswers(fx *Effects) {
-	for _, q := range [...]*request{&r.source, &r.destination, &r.fetch} {
+	for _, q := range [...]*request{&r.source, &r.destination} {
 		if q.open {
-			fx.wake(q.sentAt + r.timeout())
+			fx.wake(q.sentAt + r.timeout(0))
 		}
 	}
+	if r.fetch.open {
+		fx.wake(r.fetch.sentAt + r.timeout(maxDeliveryBytes))
+	}
 	if !r.pipe.idle() {
-		fx.wake(r.pipe.heardAt + r.timeout())
+		fx.wake(r.pipe.heardAt + r.timeout(r.pipe.flightBytes))
 	}
 }
 
@@ -233,7 +235,9 @@ func (r *Route) backOff(now time.Duration) {
 	r.failures++
 }
 
-func (r *Route) timeout() time.Duration { return baseTimeout + 4*r.roundTrips }
+func (r *Route) timeout(bytes int) time.Duration {
+	return baseTimeout + 4*r.roundTrips + timeoutPerKiB*time.Duration(bytes>>10)
+}
 
 // wait allows for the next delivery: the newest segment, or a piece of a backlog.
 func (r *Route) wait() time.Duration {

@@ -86,3 +86,7 @@ func (l Lag) Neglected(destination Survey) bool {
 	cursor, ok := destination.Cursors[l.Source]
 	return ok && cursor <= l.Cursor
 }
+
+// Grace returns how long to let pass before that later survey, given the first
+// standby's wait: two waits for the second standby, and two for its delivery.
+func Grace(wait time.Duration) time.Duration { return 4 * wait }

@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/ledger"
+)
+
+const (
+	firstRedial = 20 * time.Millisecond
+	lastRedial  = time.Second
+	// ping is rare because a fleet has a link for every relay and ledger, and
+	// because standbys and the sweep do not wait for it.
+	ping = 25 * time.Second
+	// maxFetches bounds the reads from one source at a time, and so their memory.
+	maxFetches = 4
+)
+
+// A link is the relay's connection to one ledger.
+type link struct {
+	relay  *relay
+	name   string
+	nodes  []ledger.Node
+	client *ledger.Client
+	// ctx ends when the ledger leaves the topology.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stream is nil unless the ledger has answered on it.
+	stream  atomic.Pointer[stream]
+	fetches chan struct{}
+}
+
+func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
+	client, err := ledger.Dial(ledger.Config{Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, Logger: r.config.Logger})
+	if err != nil {
+		return nil, err
+	}
+	l := &link{relay: r, name: name, nodes: nodes, client: client, fetches: make(chan struct{}, maxFetches)}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l, nil
+}
+
+func (l *link) close() {
+	l.cancel()
+	l.client.Close()
+}
+
+// run keeps a stream open until the link is closed. It logs changes, not attempts.
+func (l *link) run() {
+	defer l.close()
+	log := l.relay.config.Logger.With("ledger", l.name)
+	reported := ""
+	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
+		began := time.Now()
+		err := l.serve(func() {
+			if reported != "" {
+				log.Info("ledger reached")
+			}
+			reported = ""
+		})
+		if l.ctx.Err() != nil {
+			return
+		}
+		kind := "ledger unreachable"
+		if ledger.Refusal(err) {
+			kind = "ledger refuses this relay; its admin must register the relay's name and key"
+		}
+		if kind != reported {
+			log.Warn(kind, "error", err)
+			reported = kind
+		}
+		if time.Since(began) > lastRedial {
+			wait = firstRedial
+		}
+		if !sleep(l.ctx, wait/2+rand.N(wait/2)) {
+			return
+		}
+	}
+}
+
+// serve runs one stream to its end.
+func (l *link) serve(reached func()) error {
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	carry, err := l.client.Carry(ctx)
+	if err != nil {
+		return err
+	}
+	s := newStream(ctx, cancel, l.relay.now)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		s.write(carry)
+	}()
+	greeting := time.AfterFunc(greetingTimeout, func() { cancel(errSilent) })
+	defer func() {
+		greeting.Stop()
+		cancel(nil)
+		carry.Close()
+		<-written
+		l.setStream(nil)
+	}()
+	s.probe()
+	for {
+		response, err := carry.Receive()
+		if err != nil {
+			if errors.Is(context.Cause(ctx), errSilent) {
+				l.client.Move()
+				return errSilent
+			}
+			return err
+		}
+		s.heard(time.Duration(response.GetEcho()))
+		if l.stream.Load() == nil {
+			greeting.Stop()
+			reached()
+			l.setStream(s)
+		}
+		l.dispatch(response)
+	}
+}
+
+func (l *link) setStream(s *stream) {
+	if l.stream.Swap(s) == s {
+		return
+	}
+	for _, t := range l.relay.allTracks() {
+		if t.source == l || t.destination == l {
+			t.step(nil)
+		}
+	}
+}
+
+func (l *link) dispatch(response *ledgerv1.CarryResponse) {
+	links := l.relay.view.Load().links
+	for _, head := range response.GetHeads() {
+		if t := l.relay.findTrack(ends{l, links[head.GetPeer()]}); t != nil {
+			t.head(head)
+		}
+	}
+	for _, cursor := range response.GetCursors() {
+		if t := l.relay.findTrack(ends{links[cursor.GetPeer()], l}); t != nil {
+			t.cursor(cursor)
+		}
+	}
+}
+
+// roundTrip is zero while the ledger is not reached.
+func (l *link) roundTrip() time.Duration { return l.stream.Load().roundTrip() }
+
+// sleep reports whether the whole time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}

@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/route"
+)
+
+// head passes the source's notice to the core.
+func (t *track) head(notice *ledgerv1.Head) {
+	head := decide.Head{Segment: notice.GetSegment(), Size: int(notice.GetBytes())}
+	copy(head.Link[:], notice.GetLink())
+	if len(notice.GetDelivery()) > 0 {
+		head.Delivery = notice.GetDelivery()
+	}
+	t.step(func(now time.Duration) { t.core.Head(now, head) })
+}
+
+// cursor passes the destination's notice to the core.
+func (t *track) cursor(notice *ledgerv1.Cursor) {
+	cursor := decide.Cursor{
+		Pending: notice.GetPending(), Blocked: blocked(notice),
+		Carrier: t.carrier(notice.GetCarrier()), Offered: notice.GetOffered(), Answer: answerOf(notice.GetAdmission()),
+	}
+	copy(cursor.Link[:], notice.GetPendingLink())
+	t.relay.metrics.answered(notice.GetAdmission())
+	t.step(func(now time.Duration) {
+		if encoded := notice.GetTrustRoot(); len(encoded) > 0 {
+			// A root that does not decode verifies nothing, and that is reported.
+			t.root, _ = route.DecodeTrustRoot(encoded)
+		}
+		if notice.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
+			t.complain(now, "the destination calls a verified delivery invalid", notice.GetDetail())
+		}
+		t.core.Cursor(now, cursor)
+	})
+}
+
+func (t *track) carrier(name string) decide.Carrier {
+	self := t.relay.config.Name
+	switch {
+	case name == "":
+		return decide.Nobody
+	case name == self:
+		return decide.Self
+	case t.relay.view.Load().roster.Above(t.unit, name, self):
+		return decide.Higher
+	}
+	return decide.Lower
+}
+
+func blocked(cursor *ledgerv1.Cursor) bool { return cursor.GetFrozen() || cursor.GetFull() }
+
+func answerOf(admission ledgerv1.Admission) decide.Answer {
+	switch admission {
+	case ledgerv1.Admission_ADMISSION_UNSPECIFIED:
+		return decide.NoAnswer
+	case ledgerv1.Admission_ADMISSION_ACCEPTED:
+		return decide.Accepted
+	case ledgerv1.Admission_ADMISSION_DUPLICATE:
+		return decide.Duplicate
+	default:
+		return decide.Refused
+	}
+}

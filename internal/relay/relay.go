@@ -1,0 +1,210 @@
+// Package relay carries routes between ledgers. It keeps nothing on disk, and
+// never talks to another relay.
+//
+// Every decision is made by the packages decide, rank and sweep. This package
+// is the shell round them: it holds one stream to each ledger, verifies each
+// delivery, and performs the effects.
+//
+// No lock is held across I/O, and the only queue that routes share is the one
+// to their common destination, which refuses rather than blocks. So a ledger
+// that is dead, slow or cut off delays only the routes that touch it.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Topology is the part of a network that may change while a relay runs.
+type Topology struct {
+	// Roster names every relay. One that is taken off it hands over its routes.
+	Roster []string
+	// Ledgers gives each ledger's nodes, by its name.
+	Ledgers map[string][]ledger.Node
+}
+
+// Config describes a relay.
+type Config struct {
+	Network string
+	// Name and Key are those under which the ledgers have registered the relay.
+	Name      string
+	Key       ed25519.PrivateKey
+	Verifiers *route.Verifiers
+	Topology  Topology
+	// Changes, if set, brings each later topology.
+	Changes <-chan Topology
+	Logger  *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+type relay struct {
+	config  Config
+	start   time.Time
+	metrics *metrics
+	view    atomic.Pointer[view]
+	// hurry asks for an early sweep.
+	hurry chan struct{}
+	// workers counts every goroutine but the tracks' timers.
+	workers sync.WaitGroup
+
+	// mu guards the map alone. It may be taken under a track's lock, never the reverse.
+	mu     sync.RWMutex
+	tracks map[ends]*track
+}
+
+// view is one topology, with a link to each ledger. It is immutable.
+type view struct {
+	roster *rank.Roster
+	// place is this relay's position among the sorted names, or -1.
+	place int
+	links map[string]*link
+}
+
+// ends names a route by its links, so a ledger that moves gets new tracks.
+type ends struct{ source, destination *link }
+
+// Run carries routes until ctx ends. Ledgers that cannot be reached are tried
+// again for as long as it runs.
+func Run(ctx context.Context, config Config) error {
+	if !slices.Contains(config.Topology.Roster, config.Name) {
+		return fmt.Errorf("relay %q is not on the roster", config.Name)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &relay{config: config, start: time.Now(), hurry: make(chan struct{}, 1), tracks: map[ends]*track{}}
+	r.view.Store(&view{})
+	r.metrics = newMetrics(r)
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(r.metrics); err != nil {
+			return fmt.Errorf("register the relay's metrics: %w", err)
+		}
+		defer config.Metrics.Unregister(r.metrics)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		for _, t := range r.allTracks() {
+			t.close()
+		}
+		r.workers.Wait()
+	}()
+	if err := r.apply(ctx, config.Topology); err != nil {
+		return err
+	}
+	r.workers.Go(func() { r.sweepForEver(ctx) })
+	for changes := config.Changes; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case topology, open := <-changes:
+			if !open {
+				changes = nil
+			} else if err := r.apply(ctx, topology); err != nil {
+				config.Logger.Error("keeping the former topology", "error", err)
+			}
+		}
+	}
+}
+
+// apply brings the links and tracks in line with a topology, or changes nothing.
+func (r *relay) apply(ctx context.Context, topology Topology) error {
+	old := r.view.Load()
+	next := &view{
+		roster: rank.NewRoster(topology.Roster),
+		place:  slices.Index(slices.Sorted(slices.Values(topology.Roster)), r.config.Name),
+		links:  make(map[string]*link, len(topology.Ledgers)),
+	}
+	var fresh []*link
+	for name, nodes := range topology.Ledgers {
+		l := old.links[name]
+		if l == nil || !slices.Equal(l.nodes, nodes) {
+			var err error
+			if l, err = newLink(ctx, r, name, nodes); err != nil {
+				for _, l := range fresh {
+					l.close()
+				}
+				return err
+			}
+			fresh = append(fresh, l)
+		}
+		next.links[name] = l
+	}
+	r.view.Store(next)
+	for name, l := range old.links {
+		if next.links[name] != l {
+			l.close()
+		}
+	}
+
+	for _, t := range r.allTracks() {
+		rank := r.rank(next, t.unit)
+		t.step(func(time.Duration) { t.core.SetRank(rank) })
+	}
+	ranks := map[rank.Unit]int{}
+	for _, source := range next.links {
+		for _, destination := range next.links {
+			unit := rank.Route(source.name, destination.name)
+			if _, known := ranks[unit]; !known {
+				ranks[unit] = r.rank(next, unit)
+			}
+			if source != destination && ranks[unit] < decide.Watchers {
+				r.track(ends{source, destination}).step(nil)
+			}
+		}
+	}
+	for _, l := range fresh {
+		r.workers.Go(l.run)
+	}
+	r.config.Logger.Info("relaying", "ledgers", len(next.links), "relays", next.roster.Len(), "routes", len(r.allTracks()))
+	return nil
+}
+
+func (r *relay) rank(v *view, unit rank.Unit) int {
+	if !v.roster.Has(r.config.Name) {
+		return max(v.roster.Len(), decide.Watchers)
+	}
+	return v.roster.Rank(unit, r.config.Name)
+}
+
+// track returns the route's track, making it if there is none.
+func (r *relay) track(e ends) *track {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.tracks[e]
+	if t == nil {
+		t = newTrack(r, e)
+		r.tracks[e] = t
+	}
+	return t
+}
+
+func (r *relay) findTrack(e ends) *track {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.tracks[e]
+}
+
+func (r *relay) allTracks() []*track {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Collect(maps.Values(r.tracks))
+}
+
+// now is never zero, which as an echo or a deadline means none.
+func (r *relay) now() time.Duration { return time.Since(r.start) + 1 }

@@ -1,0 +1,182 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/ledger"
+)
+
+const (
+	// greetingTimeout covers a handshake made while a whole fleet starts.
+	greetingTimeout = 15 * time.Second
+	// A stream is given up when a request has had no response for silenceTimeout,
+	// plus silencePerKiB for what was sent: a link of 4 Mbit/s.
+	silenceTimeout = 5 * time.Second
+	silencePerKiB  = 2 * time.Millisecond
+
+	// maxQueuedBytes bounds the deliveries that wait for one destination. Small
+	// ones may take as much again, so that a backlog does not shut out live routes.
+	maxQueuedBytes = 8 << 20
+	smallBytes     = 64 << 10
+	// requestBytes is where a request is cut, so that the ledger works on one
+	// while the next is on its way.
+	requestBytes = 256 << 10
+)
+
+var errSilent = errors.New("the ledger does not answer")
+
+// A stream is the sending half of one Carry stream. No method but write blocks.
+type stream struct {
+	// ctx ends with the stream.
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	now   func() time.Duration
+	wake  chan struct{}
+	// measured is clock's estimate, for readers that hold no lock.
+	measured atomic.Int64
+
+	mu sync.Mutex
+	// Only the last interest in each peer matters, which bounds these.
+	outgoing, incoming map[string]ledgerv1.Interest
+	deliveries         [][]byte
+	queuedBytes        int
+	probing            bool
+	// giveUpAt is zero unless a request awaits a response.
+	giveUpAt time.Duration
+	clock    roundTripClock
+}
+
+func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration) *stream {
+	return &stream{
+		ctx: ctx, abort: abort, now: now, wake: make(chan struct{}, 1),
+		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
+	}
+}
+
+func (s *stream) watchOutgoing(peer string, interest ledgerv1.Interest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.outgoing[peer] = interest
+	s.queued(0)
+}
+
+func (s *stream) watchIncoming(peer string, interest ledgerv1.Interest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.incoming[peer] = interest
+	s.queued(0)
+}
+
+// deliver queues a delivery, and reports whether there was room.
+func (s *stream) deliver(delivery []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	limit := maxQueuedBytes
+	if len(delivery) <= smallBytes {
+		limit *= 2
+	}
+	if s.queuedBytes >= limit {
+		return false
+	}
+	s.deliveries = append(s.deliveries, delivery)
+	s.queuedBytes += len(delivery)
+	s.queued(len(delivery))
+	return true
+}
+
+// probe sends a request for the sake of its echo.
+func (s *stream) probe() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.probing = true
+	s.queued(0)
+}
+
+// queued wakes the writer. It also finds a silent stream, with no timer of its
+// own: a route whose request goes unanswered sends another.
+func (s *stream) queued(bytes int) {
+	now := s.now()
+	if s.giveUpAt == 0 {
+		s.giveUpAt = now + silenceTimeout
+	} else if now > s.giveUpAt {
+		s.abort(errSilent)
+	}
+	s.giveUpAt += silencePerKiB * time.Duration(bytes>>10)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// heard notes a response, and the time at which the request that it echoes was sent.
+func (s *stream) heard(echo time.Duration) {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.giveUpAt = 0
+	if echo > 0 && echo <= now {
+		s.measured.Store(int64(s.clock.sample(now, now-echo)))
+	} else if s.clock.due(now) {
+		s.probing = true
+		s.queued(0)
+	}
+}
+
+func (s *stream) roundTrip() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return time.Duration(s.measured.Load())
+}
+
+// write sends what is queued until the stream ends. The reason is Receive's to report.
+func (s *stream) write(carry *ledger.Carry) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.wake:
+		}
+		for request := s.take(); request != nil; request = s.take() {
+			if carry.Send(request) != nil {
+				return
+			}
+		}
+	}
+}
+
+// take returns the next request, or nil if nothing is queued.
+func (s *stream) take() *ledgerv1.CarryRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.deliveries) == 0 {
+		return nil
+	}
+	s.probing = false
+	count, bytes := 0, 0
+	for ; count < len(s.deliveries) && bytes < requestBytes; count++ {
+		bytes += len(s.deliveries[count])
+	}
+	request := &ledgerv1.CarryRequest{
+		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming),
+		Deliveries: s.deliveries[:count:count], Echo: uint64(s.now()),
+	}
+	// The rest is copied, so that the queue does not keep sent bytes alive.
+	s.deliveries = append([][]byte(nil), s.deliveries[count:]...)
+	s.queuedBytes -= bytes
+	return request
+}
+
+func takeWatches(interests map[string]ledgerv1.Interest) []*ledgerv1.Watch {
+	var watches []*ledgerv1.Watch
+	for peer, interest := range interests {
+		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest})
+	}
+	clear(interests)
+	return watches
+}

@@ -1,0 +1,163 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/relay/sweep"
+)
+
+const (
+	// surveyTimeout also bounds how many rounds overlap behind a silent ledger.
+	surveyTimeout = 3 * time.Second
+	// A hurried round comes within hurryWithin, and at most once in hurryInterval.
+	hurryWithin   = time.Second
+	hurryInterval = 10 * time.Second
+	// maxNap is how late a change of the roster may reach the schedule.
+	maxNap = 10 * time.Second
+)
+
+// sweepForEver starts a round at each of this relay's turns.
+func (r *relay) sweepForEver(ctx context.Context) {
+	var hurriedAt, mayHurryAt time.Duration
+	for {
+		wait := r.untilTurn()
+		if hurriedAt != 0 {
+			wait = min(wait, hurriedAt-r.now())
+		}
+		timer := time.NewTimer(min(wait, maxNap))
+		select {
+		case <-ctx.Done():
+			timer.Stop()
+			return
+		case <-r.hurry:
+			timer.Stop()
+			if now := r.now(); now >= mayHurryAt {
+				hurriedAt, mayHurryAt = now+rand.N(hurryWithin), now+hurryInterval
+			}
+		case <-timer.C:
+			if v := r.view.Load(); wait <= maxNap && v.place >= 0 {
+				r.workers.Go(func() { r.sweep(ctx, v) })
+			}
+			if wait <= maxNap {
+				hurriedAt = 0
+			}
+		}
+	}
+}
+
+// untilTurn also sweeps for the relays whose routes this one has adopted: if
+// it holds a tenth of all routes, it takes the fleet to be ten at most. So the
+// rate holds up however few survive, and at worst doubles.
+func (r *relay) untilTurn() time.Duration {
+	v := r.view.Load()
+	adopted := 0
+	for _, t := range r.allTracks() {
+		if t.status().Rank >= decide.Watchers {
+			adopted++
+		}
+	}
+	fleet := max(v.roster.Len(), 1)
+	if adopted > 0 {
+		fleet = max(min(fleet, len(v.links)*(len(v.links)-1)/adopted), 1)
+	}
+	return sweep.Turn(time.Duration(time.Now().UnixNano()), max(v.place, 0)%fleet, fleet)
+}
+
+// sweep runs one round. Each ledger is surveyed, and then asked again about
+// its lagging cursors, at its own pace.
+func (r *relay) sweep(ctx context.Context, v *view) {
+	r.metrics.sweeps.Inc()
+	var (
+		mu                sync.Mutex
+		round             sweep.Round
+		surveys, rechecks sync.WaitGroup
+	)
+	lags := make(map[string]chan sweep.Lag, len(v.links))
+	for name, l := range v.links {
+		// A round finds at most one lag for each source.
+		queue := make(chan sweep.Lag, len(v.links))
+		lags[name] = queue
+		rechecks.Go(func() { r.recheck(ctx, v, l, queue) })
+	}
+	for name, l := range v.links {
+		surveys.Go(func() {
+			if survey, ok := l.survey(); ok {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, lag := range round.Add(name, survey) {
+					lags[lag.Destination] <- lag
+				}
+			}
+		})
+	}
+	surveys.Wait()
+	for _, queue := range lags {
+		close(queue)
+	}
+	rechecks.Wait()
+}
+
+// recheck adopts the routes whose cursors rest through every watcher's turn.
+func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <-chan sweep.Lag) {
+	for first := range queue {
+		batch := []sweep.Lag{first}
+		for len(queue) > 0 {
+			batch = append(batch, <-queue)
+		}
+		var farthest time.Duration
+		for _, lag := range batch {
+			farthest = max(farthest, v.links[lag.Source].roundTrip())
+		}
+		if !sleep(ctx, sweep.Grace(decide.Wait(farthest+destination.roundTrip(), 0))) {
+			return
+		}
+		survey, ok := destination.survey()
+		for _, lag := range batch {
+			if ok && lag.Neglected(survey) {
+				r.adopt(ends{v.links[lag.Source], destination}, lag.Head)
+			}
+		}
+	}
+}
+
+func (r *relay) adopt(e ends, head uint64) {
+	r.metrics.neglected.Inc()
+	for {
+		t := r.track(e)
+		if t.step(func(now time.Duration) { t.core.Neglected(now, head) }) {
+			return
+		}
+	}
+}
+
+func (l *link) survey() (sweep.Survey, bool) {
+	s := l.stream.Load()
+	if s == nil {
+		return sweep.Survey{}, false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
+	defer cancel()
+	response, err := l.client.Survey(ctx, &ledgerv1.SurveyRequest{})
+	if err != nil {
+		l.relay.config.Logger.Debug("survey failed", "ledger", l.name, "error", err)
+		return sweep.Survey{}, false
+	}
+	survey := sweep.Survey{
+		Heads:   make(map[string]uint64, len(response.GetHeads())),
+		Cursors: make(map[string]uint64, len(response.GetCursors())),
+	}
+	for _, head := range response.GetHeads() {
+		survey.Heads[head.GetPeer()] = head.GetSegment()
+	}
+	for _, cursor := range response.GetCursors() {
+		if !blocked(cursor) {
+			survey.Cursors[cursor.GetPeer()] = cursor.GetPending()
+		}
+	}
+	return survey, true
+}

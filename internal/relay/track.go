@@ -1,0 +1,263 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/route"
+)
+
+const (
+	fetchTimeout = 30 * time.Second
+	// complaintInterval spaces the warnings about one route.
+	complaintInterval = time.Minute
+)
+
+// A track is the relay's part in one route. It has no goroutine: whichever
+// brings an event performs the effects.
+type track struct {
+	relay *relay
+	ends
+	unit rank.Unit
+
+	mu     sync.Mutex
+	closed bool
+	core   *decide.Route
+	// from and to are the streams that core was last told of.
+	from, to *stream
+	// root is the destination's trust root for the source.
+	root route.TrustRoot
+	// fetching is the stream under which a read is running, if one is.
+	fetching *stream
+	carrying bool
+	// The timer rings at ringAt, or not at all if that is zero.
+	timer      *time.Timer
+	ringAt     time.Duration
+	complainAt time.Duration
+}
+
+func newTrack(r *relay, e ends) *track {
+	unit := rank.Route(e.source.name, e.destination.name)
+	t := &track{relay: r, ends: e, unit: unit, core: decide.New(r.rank(r.view.Load(), unit))}
+	t.carrying = t.core.Status().Carrying
+	return t
+}
+
+// step gives the core an event, which may be nil, and performs the effects. It
+// reports whether the track was still open.
+func (t *track) step(event func(now time.Duration)) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return false
+	}
+	if t.source.ctx.Err() != nil || t.destination.ctx.Err() != nil {
+		t.retire()
+		return true
+	}
+	if s := t.source.stream.Load(); s != t.from {
+		t.from = s
+		t.core.SourceConnected(s != nil)
+	}
+	if s := t.destination.stream.Load(); s != t.to {
+		t.to = s
+		t.core.DestinationConnected(s != nil)
+	}
+	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
+	now := t.relay.now()
+	if event != nil {
+		event(now)
+	}
+	for !t.perform(now, t.core.Next(now)) {
+		now = t.relay.now()
+	}
+	return true
+}
+
+// perform reports false if the core has heard of a failure, and must be asked again.
+func (t *track) perform(now time.Duration, fx decide.Effects) bool {
+	if fx.Done {
+		t.noteRole(false)
+		t.retire()
+		return true
+	}
+	sent := true
+	for _, parcel := range fx.Deliver {
+		if sent = t.send(now, parcel); !sent {
+			t.core.Unsent(now, parcel)
+			break
+		}
+	}
+	switch fx.WatchSource {
+	case decide.Heads:
+		t.from.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_PROGRESS)
+	case decide.Deliveries:
+		t.from.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_DELIVERIES)
+	case decide.Unchanged:
+	}
+	if fx.WatchDestination {
+		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
+	}
+	// A read that outlasts the core's patience is left to finish: on a very
+	// slow link, starting again would never end.
+	if from := t.from; fx.Fetch && t.fetching != from {
+		t.fetching = from
+		t.relay.workers.Go(func() { t.fetch(from, fx.FetchAfter) })
+	}
+	t.noteRole(t.core.Status().Carrying)
+	t.setTimer(now, fx.Deadline)
+	return sent
+}
+
+func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
+	if err := t.verify(parcel); err != nil {
+		t.relay.metrics.unverified.Inc()
+		t.complain(now, "not carrying a delivery that fails verification", err.Error())
+		return false
+	}
+	if !t.to.deliver(parcel.Bytes) {
+		t.relay.metrics.unqueued.Inc()
+		return false
+	}
+	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
+	return true
+}
+
+// verify checks a delivery from its own start. Whether that is the
+// destination's link is for the destination to judge, since it must see a fork
+// to freeze its peer (R15).
+func (t *track) verify(parcel decide.Parcel) error {
+	delivery, err := route.DecodeDelivery(parcel.Bytes)
+	if err != nil {
+		return err
+	}
+	if delivery.Start.Segment != parcel.After || delivery.Seal.Head.Segment != parcel.Last {
+		return errors.New("delivery is not of the segment that the source announced")
+	}
+	intake, err := route.Receiver{
+		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name,
+		Cursor: delivery.Start, Root: t.root,
+	}.Check(t.relay.config.Verifiers, delivery)
+	if err != nil {
+		return err
+	}
+	// What follows a rotation need not wait for the destination to announce it (R14).
+	t.root = intake.Next.Root
+	return nil
+}
+
+func (t *track) fetch(from *stream, after uint64) {
+	parcels, err := t.read(from.ctx, after)
+	t.step(func(now time.Duration) {
+		if t.fetching == from {
+			t.fetching = nil
+		}
+		if t.from != from {
+			return
+		}
+		if err != nil && from.ctx.Err() == nil {
+			t.complain(now, "cannot read the route from its source", err.Error())
+		}
+		t.core.Fetched(now, parcels)
+	})
+}
+
+func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	select {
+	case t.source.fetches <- struct{}{}:
+		defer func() { <-t.source.fetches }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	t.relay.metrics.fetches.Inc()
+	response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
+	if err != nil {
+		return nil, err
+	}
+	var parcels []decide.Parcel
+	for _, encoded := range response.GetDeliveries() {
+		delivery, err := route.DecodeDelivery(encoded)
+		if err != nil {
+			return nil, err
+		}
+		parcels = append(parcels, decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
+	}
+	return parcels, nil
+}
+
+func (t *track) setTimer(now, deadline time.Duration) {
+	switch {
+	case deadline == t.ringAt:
+	case deadline == 0:
+		t.timer.Stop()
+	case t.timer == nil:
+		t.timer = time.AfterFunc(deadline-now, func() { t.step(nil) })
+	default:
+		t.timer.Reset(deadline - now)
+	}
+	t.ringAt = deadline
+}
+
+func (t *track) noteRole(carrying bool) {
+	if carrying == t.carrying {
+		return
+	}
+	t.carrying = carrying
+	rank := t.core.Status().Rank
+	t.relay.config.Logger.Debug("role changed", "source", t.source.name, "destination", t.destination.name, "rank", rank, "carrying", carrying)
+	if !carrying {
+		t.relay.metrics.handovers.Inc()
+		return
+	}
+	t.relay.metrics.takeovers.WithLabelValues(roleOf(rank)).Inc()
+	if rank == decide.Watchers-1 {
+		// Where two relays of three are out, other routes have likely lost all three.
+		select {
+		case t.relay.hurry <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (t *track) complain(now time.Duration, message, detail string) {
+	if now >= t.complainAt {
+		t.complainAt = now + complaintInterval
+		t.relay.config.Logger.Warn(message, "source", t.source.name, "destination", t.destination.name, "error", detail)
+	}
+}
+
+func (t *track) status() decide.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Status()
+}
+
+func (t *track) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.retire()
+	}
+}
+
+// retire ends the watches before it leaves the map, so it cannot end a successor's.
+func (t *track) retire() {
+	t.closed = true
+	t.setTimer(0, 0)
+	if t.from != nil {
+		t.from.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+	if t.to != nil {
+		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+	t.relay.mu.Lock()
+	defer t.relay.mu.Unlock()
+	delete(t.relay.tracks, t.ends)
+}
