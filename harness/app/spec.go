@@ -61,7 +61,7 @@ const StallForever = math.MaxUint32
 // Spec is all that tells one call from another, apart from its ID.
 type Spec struct {
 	// PayloadBytes is raised to the size of the header, which is 11 bytes for a call with a result
-	// under 128 bytes and no stall, and never over 19.
+	// under 128 bytes and no stall, and never over 18.
 	PayloadBytes uint32
 	ResultBytes  uint32
 	// StallMs is the block time for which Execute answers "not ready".
@@ -82,8 +82,8 @@ func AppendPayload(dst []byte, id ID, spec Spec) []byte {
 	return appendNoise(dst, uint64(id), int(spec.PayloadBytes)-(len(dst)-start))
 }
 
-// maxResultBytes keeps a foreign payload from asking for gigabytes. It is over any ledger's limit.
-const maxResultBytes = 1 << 20
+// MaxBytes bounds the sizes in a Spec. It is far over any ledger's limit, so that load can pass that.
+const MaxBytes = 16 << 20
 
 var errPayload = errors.New("the payload is not one of the harness app's")
 
@@ -93,7 +93,7 @@ func ParsePayload(payload []byte) (ID, Spec, error) {
 		return 0, Spec{}, errPayload
 	}
 	result, size := binary.Uvarint(payload[9:])
-	if size <= 0 || result > maxResultBytes {
+	if size <= 0 || result > MaxBytes {
 		return 0, Spec{}, errPayload
 	}
 	stall, size := binary.Uvarint(payload[9+size:])
@@ -137,7 +137,7 @@ func Key(id ID, spec Spec) string {
 
 // ParseKey reverses Key. It fails for a key that the broker chose.
 func ParseKey(key string) (id ID, behaviour Behaviour, ok bool) {
-	if len(key) != keyLength || key[0] > '7' {
+	if len(key) != keyLength || key[0] > 'f' {
 		return 0, 0, false
 	}
 	for i := range keyLength {

@@ -95,8 +95,6 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin) {
 		j.violate(Split, index, "the app kept an execution that has no executed verdict")
 	case executed && s.execution.Height != s.verdict.Height:
 		j.violate(Split, index, "executed at height %d and decided at %d", s.execution.Height, s.verdict.Height)
-	case executed && s.execution.Detail != s.verdict.ResultSum:
-		j.violate(Altered, index, "the verdict's result is not the one that the app returned")
 	}
 	if s.verdict == nil {
 		return
@@ -121,8 +119,8 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin) {
 	if !grounded(s.verdict.Reason, known) {
 		j.violate(WrongVerdict, index, "%s, for a call with %+v", s.verdict.Reason, *known.spec)
 	}
-	if executed {
-		if j.buffer = app.AppendResult(j.buffer[:0], s.send.ID, s.send.Sum, known.spec.ResultBytes); app.Sum(j.buffer) != s.verdict.ResultSum {
+	if s.execution != nil {
+		if j.buffer = app.AppendResult(j.buffer[:0], s.send.ID, s.send.Sum, known.spec.ResultBytes); app.Sum(j.buffer) != s.execution.Detail {
 			j.violate(Altered, index, "the result is not the one that the payload asks for")
 		}
 	}
@@ -165,7 +163,7 @@ func (j *pairJudge) judgeSettlement(index uint32, s *slot, known origin) {
 		}
 	case s.verdict.Reason != s.outcome.Reason:
 		j.violate(Split, index, "%s on the destination and %s on the source", s.verdict.Reason, s.outcome.Reason)
-	case s.verdict.ResultSum != s.outcome.ResultSum:
+	case s.execution != nil && s.execution.Detail != s.outcome.ResultSum:
 		j.violate(Altered, index, "the result changed on its way back")
 	}
 	kind := app.RolledBack
@@ -212,7 +210,7 @@ func (j *pairJudge) judgeAnswers(index uint32, s *slot, call *record.Call) {
 		j.violate(Misheard, index, "the client heard %s, and the destination never decided it", call.Reason)
 	case call.Reason != s.verdict.Reason:
 		j.violate(Misheard, index, "the client heard %s, and the verdict is %s", call.Reason, s.verdict.Reason)
-	case call.ResultSum != s.verdict.ResultSum:
+	case s.outcome != nil && call.ResultSum != s.outcome.ResultSum:
 		j.violate(Misheard, index, "the client heard another result")
 	}
 }

@@ -30,7 +30,7 @@ type linePair struct {
 type lineVerdict struct {
 	Verdict   string `json:"verdict"`
 	Reason    string `json:"reason,omitempty"`
-	ResultSum uint32 `json:"result_sum"`
+	ResultSum uint32 `json:"result_sum,omitempty"`
 }
 
 func verdictOf(reason contract.Reason, resultSum uint32) *lineVerdict {

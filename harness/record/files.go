@@ -119,8 +119,8 @@ func (c *Client) load(path string, pairs int) error {
 	}
 	var open int64
 	for i := range calls {
-		if int(calls[i].Pair) >= pairs {
-			return fmt.Errorf("%s: call %d names an unknown pair", filepath.Base(path), i)
+		if int(calls[i].Pair) >= pairs || max(calls[i].Spec.PayloadBytes, calls[i].Spec.ResultBytes) > app.MaxBytes {
+			return fmt.Errorf("%s: call %d has an unknown pair or an impossible size", filepath.Base(path), i)
 		}
 		if !calls[i].Resolved() {
 			open++

@@ -49,10 +49,10 @@ type Run struct {
 // Verdict is the broker's word on one call.
 type Verdict struct {
 	Pair, Index, Height uint32
-	ResultSum           uint32
-	Reason              contract.Reason
-	// Waived is set in an outcome whose handler an admin waived.
-	Waived bool
+	// ResultSum and Waived are set in outcomes only.
+	ResultSum uint32
+	Reason    contract.Reason
+	Waived    bool
 }
 
 // End is the broker's counters and the app's account at one end of a pair, each with the height at which it was read.

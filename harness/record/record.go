@@ -7,6 +7,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/contract"
@@ -106,7 +107,7 @@ func (r *Record) Ledger(name string) *Ledger {
 // Merge moves the clients of another load machine's record into r. It comes before Collect.
 func (r *Record) Merge(other *Record) error {
 	if len(r.Ledgers)+len(other.Ledgers) > 0 {
-		return fmt.Errorf("records must be merged before their ledgers are collected")
+		return errors.New("records must be merged before their ledgers are collected")
 	}
 	for _, client := range other.Clients {
 		if r.Client(app.NewID(client.Origin, 0)) != nil {
