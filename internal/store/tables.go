@@ -58,6 +58,10 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 		},
 	}
 	options.Experimental.FileCacheShards = 1
+	// The default scheduler wakes ten times a second to see if its limit has changed, and ours is fixed.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	// Reads of absent keys would otherwise set off compactions that spare them nothing.
+	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = tableBytes
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
