@@ -92,9 +92,10 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	if plan.ValidatorCount < 0 || plan.ValidatorCount > maxValidators || plan.GatewayCount < 0 {
 		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", maxValidators)
 	}
+	var validators []ed25519.PrivateKey
 	for range cmp.Or(plan.ValidatorCount, 4) {
 		key := identity.NewKey()
-		s.keys[s.layout.ValidatorKey(l.Name, identity.Public(key))] = key
+		validators = append(validators, key)
 		l.Validators = append(l.Validators, identity.Public(key))
 	}
 
@@ -109,6 +110,9 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 			node.ConsensusAddress = hosts.address(host)
 		}
 		l.Nodes = append(l.Nodes, node)
+	}
+	for i, key := range validators {
+		s.keys[keyFile(s.layout.SigningKeys(&l, i%nodes), identity.Public(key))] = key
 	}
 	for i := range cmp.Or(plan.GatewayCount, 1) {
 		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)

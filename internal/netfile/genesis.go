@@ -3,6 +3,7 @@ package netfile
 import (
 	"crypto/ed25519"
 
+	"tidewater.example/ferry/internal/attest/comet"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/registry"
@@ -38,10 +39,13 @@ func (n *Network) Genesis(l *Ledger) registry.Genesis {
 }
 
 // TrustRoot is the trust root of a ledger when it has these validators.
-func (n *Network) TrustRoot(_ *Ledger, validators []identity.PublicKey) route.TrustRoot {
+func (n *Network) TrustRoot(l *Ledger, validators []identity.PublicKey) route.TrustRoot {
 	keys := make([]ed25519.PublicKey, len(validators))
 	for i := range validators {
 		keys[i] = validators[i][:]
+	}
+	if l.Engine == Comet {
+		return comet.Root(keys)
 	}
 	return quorum.Root(keys)
 }

@@ -29,7 +29,7 @@ func (l Layout) AdminKey(ledger string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "admin.key")
 }
 
-// ValidatorKeys is the directory of a ledger's validator keys, past and present.
+// ValidatorKeys is the directory of a simulated ledger's validator keys, past and present.
 func (l Layout) ValidatorKeys(ledger string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "validators")
 }

@@ -48,7 +48,7 @@ type Ledger struct {
 	GenesisUnixMS int64 `toml:"genesis_unix_ms"`
 
 	Admin identity.PublicKey `toml:"admin"`
-	// Validators is the set at genesis. On CometBFT, node i signs as validator i.
+	// Validators is the set at genesis. It stays as it is when they rotate.
 	Validators []identity.PublicKey `toml:"validators,multiline"`
 	Nodes      []Node               `toml:"nodes,multiline,inline"`
 	Gateways   []Gateway            `toml:"gateways,multiline,inline,omitempty"`

@@ -1,0 +1,39 @@
+package netfile
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewater.example/ferry/internal/identity"
+)
+
+// SigningKeys is the directory of the validator keys with which a ledger's node signs. A simulated
+// ledger's one node holds them all. A CometBFT node holds only its own, past and present.
+func (l Layout) SigningKeys(ledger *Ledger, node int) string {
+	if ledger.Engine == Comet {
+		return filepath.Join(l.ProcessKeys(ledger.Nodes[node].Name), "validators")
+	}
+	return l.ValidatorKeys(ledger.Name)
+}
+
+// NewValidator makes a validator key for a node. The node uses it once a rotation names it.
+func (l Layout) NewValidator(ledger *Ledger, node int) (identity.PublicKey, error) {
+	key := identity.NewKey()
+	public := identity.Public(key)
+	return public, identity.WriteKey(keyFile(l.SigningKeys(ledger, node), public), key)
+}
+
+// Successor is NewValidator for the node on this machine that holds the old key.
+func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.PublicKey, error) {
+	for node := range ledger.Nodes {
+		if _, err := os.Stat(keyFile(l.SigningKeys(ledger, node), old)); err == nil {
+			return l.NewValidator(ledger, node)
+		}
+	}
+	return identity.PublicKey{}, fmt.Errorf("no node of ledger %s keeps validator key %s in %s", ledger.Name, old, l.Keys)
+}
+
+func keyFile(dir string, key identity.PublicKey) string {
+	return filepath.Join(dir, key.String()+".key")
+}
