@@ -2,15 +2,97 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"os"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/relay"
+	"tidewater.example/ferry/internal/route"
 )
 
+// networkFilePoll is how often a relay looks for a change of the network file.
+// Linux gives a user 128 inotify instances, fewer than one machine may have relays.
+const networkFilePoll = 2 * time.Second
+
 func (a *app) relayCommand() *cobra.Command {
-	return a.processCommand(netfile.RoleRelay, "Run one relay", runRelay)
+	cmd := a.processCommand(netfile.RoleRelay, "Run one relay", runRelay)
+	cmd.Long = `Run one relay. It needs its key and the network file, and writes nothing to disk.
+
+It follows changes to the file's relays and ledgers without a restart.`
+	return cmd
 }
 
-func runRelay(context.Context, *process) error { return errors.ErrUnsupported }
+func runRelay(ctx context.Context, p *process) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	changes := make(chan relay.Topology)
+	watcher.Go(func() { watchTopology(ctx, p, changes) })
+	p.Ready(true)
+	return relay.Run(ctx, relay.Config{
+		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
+		Verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}, comet.Kind: comet.Verifier{}}),
+		Topology:  topologyOf(p.Network), Changes: changes,
+		Logger: p.Logger, Metrics: p.Metrics,
+	})
+}
+
+// watchTopology sends the topology whenever the network file changes. A file
+// that is missing or wrong is reported once, and changes nothing.
+func watchTopology(ctx context.Context, p *process, changes chan<- relay.Topology) {
+	ticker := time.NewTicker(networkFilePoll)
+	defer ticker.Stop()
+	// The first look reads the file again, since it may have changed since the process read it.
+	var seen os.FileInfo
+	for first := true; ; first = false {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		info, _ := os.Stat(p.Layout.File) // Load reports what is wrong
+		if !first && sameVersion(info, seen) {
+			continue
+		}
+		seen = info
+		network, err := netfile.Load(p.Layout.File)
+		switch {
+		case err != nil:
+			p.Logger.Error("ignoring the changed network file", "error", err)
+		case network.Name != p.Network.Name:
+			p.Logger.Error("ignoring the changed network file, which is for another network", "network", network.Name)
+		default:
+			select {
+			case changes <- topologyOf(network):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func sameVersion(a, b os.FileInfo) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return os.SameFile(a, b) && a.ModTime().Equal(b.ModTime()) && a.Size() == b.Size()
+}
+
+func topologyOf(network *netfile.Network) relay.Topology {
+	topology := relay.Topology{Ledgers: make(map[string][]ledger.Node, len(network.Ledgers))}
+	for _, r := range network.Relays {
+		topology.Roster = append(topology.Roster, r.Name)
+	}
+	for _, l := range network.Ledgers {
+		for _, node := range l.Nodes {
+			topology.Ledgers[l.Name] = append(topology.Ledgers[l.Name], ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
+		}
+	}
+	return topology
+}

@@ -87,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &relay{config: config, start: time.Now(), hurry: make(chan struct{}, 1), tracks: map[ends]*track{}}
-	r.view.Store(&view{})
+	r.view.Store(&view{roster: rank.NewRoster(nil)})
 	r.metrics = newMetrics(r)
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(r.metrics); err != nil {
@@ -171,7 +171,9 @@ func (r *relay) apply(ctx context.Context, topology Topology) error {
 	for _, l := range fresh {
 		r.workers.Go(l.run)
 	}
-	r.config.Logger.Info("relaying", "ledgers", len(next.links), "relays", next.roster.Len(), "routes", len(r.allTracks()))
+	if len(fresh) > 0 || len(next.links) != len(old.links) || !next.roster.Equal(old.roster) {
+		r.config.Logger.Info("relaying", "ledgers", len(next.links), "relays", next.roster.Len(), "routes", len(r.allTracks()))
+	}
 	return nil
 }
 

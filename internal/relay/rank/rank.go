@@ -48,6 +48,9 @@ func NewRoster(names []string) *Roster {
 // Len returns the number of relays.
 func (r *Roster) Len() int { return len(r.names) }
 
+// Equal reports whether two rosters name the same relays.
+func (r *Roster) Equal(other *Roster) bool { return slices.Equal(r.names, other.names) }
+
 // Has reports whether the relay is on the roster.
 func (r *Roster) Has(relay string) bool {
 	_, ok := r.seeds[relay]
