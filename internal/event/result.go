@@ -37,7 +37,7 @@ const (
 	Declined
 	// NotFound means that there is no such call to cancel or vote on.
 	NotFound
-	// TooLate answers a Cancel or Vote for a call that is decided, cancelled or voted on, or a vote of an old round.
+	// TooLate answers a Cancel or Vote for a call that is decided, a second vote that differs, or one of an old round.
 	TooLate
 	// Rejected answers an operation that its signer may not make, or an admin's change that is not valid.
 	Rejected

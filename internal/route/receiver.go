@@ -25,8 +25,9 @@ type Receiver struct {
 
 // Intake is what an accepted delivery brings.
 type Intake struct {
-	// Fresh are the bodies of the segments past the cursor.
-	Fresh [][]byte
+	// Fresh are the bodies of the segments past the cursor, and Cursors the place after each.
+	Fresh   [][]byte
+	Cursors []Cursor
 	// Next is the receiver once it has them, with the new trust root if they announce one.
 	Next Receiver
 }
@@ -67,11 +68,13 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 		return Intake{}, fmt.Errorf("%w at segment %d", ErrFork, r.Cursor.Segment)
 	}
 	r.Cursor = untrusted.Seal.Head
+	cursors := make([]Cursor, 0, len(chain[known:]))
 	for _, segment := range chain[known:] {
+		cursors = append(cursors, segment.cursor)
 		if segment.rotation != nil {
 			// A root that does not decode attests nothing, and the broker freezes its sender.
 			r.Root, _ = DecodeTrustRoot(segment.rotation[1:])
 		}
 	}
-	return Intake{Fresh: untrusted.Bodies[known:], Next: r}, nil
+	return Intake{Fresh: untrusted.Bodies[known:], Cursors: cursors, Next: r}, nil
 }

@@ -1,0 +1,119 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+)
+
+// administer applies one registry.Change, whole or not at all.
+func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
+	if signer != b.settings.Admin {
+		return refuse(event.Rejected, "only the ledger's admin may make changes")
+	}
+	change, field, err := registry.DecodeChange(encoded)
+	switch {
+	case err != nil:
+	case change.Thaw != "":
+		err = b.thaw(change.Thaw)
+	case change.Waive != nil:
+		err = b.waive(change.Waive)
+	case change.Rotate != nil:
+		err = b.rotate(*change.Rotate)
+	default:
+		err = b.register(change, field)
+	}
+	if err != nil {
+		return event.Result{Code: event.Rejected, Detail: cleanText(err.Error())}
+	}
+	return event.Result{Code: event.Done}
+}
+
+func (b *Block) register(change registry.Change, field string) error {
+	next, err := b.settings.With(change)
+	if err != nil {
+		return err
+	}
+	if change.SetService != nil {
+		if err := b.broker.checkService(change.SetService); err != nil {
+			return err
+		}
+	}
+	if peer := change.SetPeer; peer != nil {
+		if err := b.broker.checkPeer(peer); err != nil {
+			return err
+		}
+		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
+		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
+			b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+		}
+	}
+	b.setRegistry(next, field)
+	return nil
+}
+
+func (b *Block) setRegistry(next *registry.Registry, field string) {
+	saveRegistry(b.store, next)
+	b.settings = b.broker.settings(b.store)
+	for name, r := range b.routes {
+		r.peer = b.settings.peers[name]
+	}
+	b.notice(event.Changed, "", field)
+}
+
+// rotate has End announce the new root on every route, under the old validators' attestation (R14).
+func (b *Block) rotate(root route.TrustRoot) error {
+	switch {
+	case b.rotation != nil:
+		return errors.New("this block already has a rotation")
+	case root.Kind != b.settings.Root.Kind:
+		return fmt.Errorf("this ledger's trust root is of kind %s", b.settings.Root.Kind)
+	case root.Equal(b.settings.Root):
+		return nil
+	}
+	if err := b.broker.config.Verifier.CheckRoot(root); err != nil {
+		return err
+	}
+	if b.env.CheckRotation != nil {
+		if err := b.env.CheckRotation(root); err != nil {
+			return err
+		}
+	}
+	next := *b.settings.Registry
+	next.Root, next.Rotations = root, append(slices.Clip(next.Rotations), b.env.Height)
+	b.setRegistry(&next, "rotate")
+	b.rotation = &root
+	b.notice(event.Rotated, "", "this ledger has new validators")
+	return nil
+}
+
+// thaw resumes intake at the same cursor. The evidence stays.
+func (b *Block) thaw(peer string) error {
+	r := b.routesWith(peer)
+	if r == nil || r.frozen == "" {
+		return fmt.Errorf("%.80q is not a frozen peer", peer)
+	}
+	r.frozen, r.dirty = "", true
+	b.notice(event.Thawed, peer, "")
+	return nil
+}
+
+func (b *Block) waive(w *registry.Waiver) error {
+	r := b.routesWith(w.Peer)
+	if r == nil {
+		return fmt.Errorf("%.80q is not a peer", w.Peer)
+	}
+	p := b.pair(r, true, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
+	if w.Index <= p.done || w.Index > p.received {
+		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index, p.done, p.received)
+	}
+	m := b.mark(p, w.Index)
+	m.waived = true
+	b.setMark(p, w.Index, m)
+	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, index %d", w.From, w.To, w.Lane, w.Index))
+	return nil
+}

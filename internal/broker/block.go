@@ -1,0 +1,224 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/merkle"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Why Apply turns a transaction down, beside the errors of route.Receiver.
+var (
+	ErrUnknownSigner = errors.New("the signer is not a gateway or the admin of this ledger")
+	ErrOutOfTurn     = errors.New("the batch is not the next of its session")
+	ErrNoRoom        = errors.New("the block has no room for the batch")
+	ErrUnknownPeer   = errors.New("the source is not a registered peer")
+	ErrFrozen        = errors.New("the source is frozen")
+	ErrTooLarge      = errors.New("the delivery is over the size in the terms")
+)
+
+// Env is what the engine says about a block.
+type Env struct {
+	// Height counts from 1.
+	Height uint64
+	Time   time.Time
+	// Interval is the usual time between blocks, which turns rates into amounts.
+	Interval time.Duration
+	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
+	// itself bounds the bytes of its transactions.
+	Steps, Bytes int
+	// CheckRotation, if set, refuses a trust root that the engine could not move to.
+	CheckRotation func(route.TrustRoot) error
+}
+
+// MaxBatchOps is the largest batch that always finds room in a block of this many steps.
+func MaxBatchOps(steps int) int { return min(txn.MaxBatchOps, steps-steps/2) }
+
+// Stats counts what a block did.
+type Stats struct {
+	// Steps is Saved + Decided + Applied, and one for each operation that saved nothing.
+	Steps, Saved, Decided, Applied int
+	TransactionBytes, ProofBytes   int
+	// Held pairs and the Backlog of messages in inboxes are what the block leaves behind.
+	Held, Backlog uint64
+}
+
+// Output is what a block made.
+type Output struct {
+	// Segments are in order within each route. Statements[i] is the seal of Segments[i]; claims follow the seals.
+	Segments   []Sealed
+	Statements [][]byte
+	Events     event.Block
+	// Rotation is the trust root that attests all later blocks, if this block changed it.
+	Rotation *route.TrustRoot
+	// Due means that work is left, so the engine must make another block even with no transactions.
+	Due   bool
+	Stats Stats
+}
+
+// Block is a block being made. It is for one goroutine.
+type Block struct {
+	state
+	store  kv.Store
+	env    Env
+	nowMs  int64
+	agenda agenda
+
+	dirtyPairs  []*pair
+	dirtyShares []*share
+	events      event.Block
+	stats       Stats
+	rotation    *route.TrustRoot
+	// produced counts the bytes of the results and payloads that handlers made.
+	produced int
+	// brokerKeys counts the keys given to handlers' sends.
+	brokerKeys uint64
+
+	handler handlerContext
+	intake  intake
+	hasher  merkle.Builder
+	results []event.Result
+	// value is where a record is encoded before set copies it.
+	value []byte
+}
+
+// Begin starts a block on a store that has had Genesis.
+func (b *Broker) Begin(store kv.Store, env Env) *Block {
+	block := &Block{state: b.newState(store), store: store, env: env, nowMs: env.Time.UnixMilli()}
+	block.agenda = block.readAgenda()
+	block.handler.block = block
+	return block
+}
+
+func (b *Block) set(key, value []byte) {
+	b.store.Set(key, bytes.Clone(value))
+	b.value = value
+}
+
+// Room is how many more operations the block takes. Waiting calls and receipts have a claim on up to
+// half of it, so deliveries should be applied first.
+func (b *Block) Room() int {
+	return max(0, b.env.Steps-int(min(b.agenda.backlog, uint64(b.env.Steps/2)))-b.stats.Steps)
+}
+
+// Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
+func (b *Block) Apply(tx *txn.Tx) error {
+	if tx.Delivery != nil {
+		if err := b.deliver(tx); err != nil {
+			return err
+		}
+		b.stats.ProofBytes += tx.Delivery.ProofBytes()
+	} else if err := b.runBatch(tx.Batch); err != nil {
+		return err
+	}
+	b.stats.TransactionBytes += len(tx.Raw)
+	return nil
+}
+
+func (b *Block) runBatch(batch *txn.Batch) error {
+	if signer := batch.Session.Signer; signer != b.settings.Admin && !b.settings.gateways[signer] {
+		return ErrUnknownSigner
+	}
+	if next := b.nextSequence(batch.Session); batch.Sequence != next {
+		return fmt.Errorf("%w: it is %d, and the next is %d", ErrOutOfTurn, batch.Sequence, next)
+	}
+	if len(batch.Ops) > b.Room() {
+		return ErrNoRoom
+	}
+	b.set(b.keys.plain(tagSession, batch.Session.Append(nil)), codec.AppendUints(b.value[:0], batch.Sequence))
+
+	b.results = b.results[:0]
+	for i := range batch.Ops {
+		var result event.Result
+		switch op := &batch.Ops[i]; op.Kind {
+		case txn.Send:
+			result = b.send(op)
+		case txn.Withdraw:
+			result = b.withdraw(op)
+		case txn.Cancel:
+			result = b.cancel(op)
+		case txn.Vote:
+			result = b.vote(op)
+		case txn.Admin:
+			result = b.administer(batch.Session.Signer, op.Body)
+		}
+		if result.Code != event.Saved {
+			b.stats.Steps++
+		}
+		b.results = append(b.results, result)
+	}
+	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
+	b.events.Results = answer.AppendTo(b.events.Results)
+	return nil
+}
+
+// End does the queued work that fits, cuts segments and writes the block's state. A block with
+// nothing to do writes nothing and makes no statement.
+func (b *Block) End() Output {
+	b.retryHeld()
+	b.workReady()
+
+	if b.rotation != nil {
+		for _, peer := range b.settings.Peers {
+			b.routesWith(peer.Name)
+		}
+	}
+	out := Output{Rotation: b.rotation}
+	b.agenda.sealing = nil
+	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
+		r := b.routes[peer]
+		b.seal(r, &out)
+		if r.dirty {
+			b.saveQueue(&r.ready)
+			b.saveQueue(&r.unsealed)
+			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
+		}
+	}
+	for _, p := range b.dirtyPairs {
+		b.savePair(p)
+	}
+	for _, s := range b.dirtyShares {
+		b.saveShare(s)
+	}
+	b.saveQueue(&b.agenda.held)
+	if out.Due = b.agenda.due(); out.Due {
+		b.set(agendaKey, b.agenda.append(b.value[:0]))
+	} else if b.store.Get(agendaKey) != nil {
+		b.store.Delete(agendaKey)
+	}
+
+	if len(b.events.Outcomes) > 0 {
+		root, _, err := route.HashRecords(&b.hasher, b.events.Outcomes)
+		mustDecode("outcome", err)
+		out.Statements = append(out.Statements, b.claim(route.OutcomesTopic, root[:]))
+	}
+	if b.rotation != nil {
+		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
+	}
+	b.stats.Held, b.stats.Backlog = b.agenda.held.len(), b.agenda.backlog
+	out.Events, out.Stats = b.events, b.stats
+	return out
+}
+
+func (b *Block) claim(topic route.Topic, value []byte) []byte {
+	config := &b.broker.config
+	return route.Claim{Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value}.Statement()
+}
+
+func (b *Block) notice(kind event.NoticeKind, peer, text string) {
+	notice := event.Notice{Kind: kind, Peer: peer, Text: text}
+	b.events.Notices = notice.AppendTo(b.events.Notices)
+}
+
+func refuse(code event.Code, format string, args ...any) event.Result {
+	return event.Result{Code: code, Detail: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,163 @@
+// Package broker is the state machine that every Ferry ledger runs: rules R1 to R15 of docs/protocol.md.
+//
+// It is deterministic. It has no clock, goroutine or I/O, and all that it knows is in a kv.Store.
+// An engine makes a block with Begin, Apply and End, and owes the broker three things: block time
+// never falls, a block's writes are kept or dropped whole, and nothing of a block is shown or
+// attested until it is final and durable.
+//
+// Records are decoded once in a block and written once at its end. A message that arrives and is
+// dealt with in one block never touches the store.
+package broker
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+)
+
+// The contracts that every ledger has.
+const (
+	// Echo executes each call with its payload as the result.
+	Echo = "echo"
+	// Worker decides each call by the vote of a program outside the ledger.
+	Worker = "worker"
+)
+
+// Config is what must be the same on all validators of a ledger.
+type Config struct {
+	Network, Ledger string
+	// Contracts are those beside Echo and Worker, by name.
+	Contracts map[string]contract.Contract
+	Verifier  *route.Verifiers
+}
+
+// Broker makes blocks and views. It holds no state of the ledger, and is safe for concurrent use.
+type Broker struct {
+	config Config
+
+	mu sync.Mutex
+	// decoded remembers a few registries by the hash of their encoding.
+	decoded map[route.Hash]*settings
+}
+
+const rememberedRegistries = 8
+
+// New returns a ledger's broker.
+func New(config Config) *Broker {
+	return &Broker{config: config, decoded: map[route.Hash]*settings{}}
+}
+
+// Genesis writes a new ledger's first state.
+func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
+	if store.Get(registryKey) != nil {
+		return errors.New("the ledger already has a genesis")
+	}
+	errs := []error{genesis.Validate(), b.config.Verifier.CheckRoot(genesis.Root)}
+	for i := range genesis.Peers {
+		errs = append(errs, b.checkPeer(&genesis.Peers[i]))
+	}
+	for i := range genesis.Services {
+		errs = append(errs, b.checkService(&genesis.Services[i]))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("genesis of %s: %w", b.config.Ledger, err)
+	}
+	for _, peer := range genesis.Peers {
+		store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+	}
+	saveRegistry(store, &genesis)
+	return nil
+}
+
+func (b *Broker) checkPeer(peer *registry.Peer) error {
+	if peer.Name == b.config.Ledger {
+		return errors.New("a ledger cannot be its own peer")
+	}
+	if err := b.config.Verifier.CheckRoot(peer.Root); err != nil {
+		return fmt.Errorf("peer %s: %w", peer.Name, err)
+	}
+	return nil
+}
+
+func (b *Broker) checkService(service *registry.Service) error {
+	if _, known := b.contract(service.Contract); !known {
+		return fmt.Errorf("service %s: this program has no contract %.80q", service.Name, service.Contract)
+	}
+	return nil
+}
+
+func (b *Broker) contract(name string) (contract.Contract, bool) {
+	switch name {
+	case Echo:
+		return contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil }}, true
+	case Worker:
+		return contract.Contract{}, true
+	}
+	if found, known := b.config.Contracts[name]; known {
+		return found, true
+	}
+	// A program that lacks a registered contract must not skip its handlers (R6).
+	missing := fmt.Errorf("%w: this program has no contract %q", contract.ErrNotReady, name)
+	settle := func(contract.Context, contract.Outcome) error { return missing }
+	return contract.Contract{
+		Send:     func(contract.Context, contract.Call) error { return missing },
+		Execute:  func(contract.Context, contract.Call) ([]byte, error) { return nil, missing },
+		Callback: settle, Rollback: settle,
+	}, false
+}
+
+// settings is a registry, indexed.
+type settings struct {
+	*registry.Registry
+	peers    map[string]*registry.Peer
+	services map[string]*service
+	gateways map[registry.Key]bool
+}
+
+type service struct {
+	*registry.Service
+	handlers contract.Contract
+}
+
+func (s *service) isWorker() bool { return s != nil && s.Contract == Worker }
+
+func saveRegistry(store kv.Store, next *registry.Registry) {
+	encoded := next.Encode()
+	hash := sha256.Sum256(encoded)
+	store.Set(registryKey, encoded)
+	store.Set(registryHashKey, hash[:])
+}
+
+func (b *Broker) settings(reader kv.Reader) *settings {
+	var hash route.Hash
+	copy(hash[:], reader.Get(registryHashKey))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if found := b.decoded[hash]; found != nil {
+		return found
+	}
+	decoded, err := registry.Decode(reader.Get(registryKey))
+	mustDecode("registry", err)
+	s := &settings{decoded, map[string]*registry.Peer{}, map[string]*service{}, map[registry.Key]bool{}}
+	for i, peer := range decoded.Peers {
+		s.peers[peer.Name] = &decoded.Peers[i]
+	}
+	for i, registered := range decoded.Services {
+		handlers, _ := b.contract(registered.Contract)
+		s.services[registered.Name] = &service{&decoded.Services[i], handlers}
+	}
+	for _, gateway := range decoded.Gateways {
+		s.gateways[gateway.Key] = true
+	}
+	if len(b.decoded) >= rememberedRegistries {
+		clear(b.decoded)
+	}
+	b.decoded[hash] = s
+	return s
+}

@@ -1,0 +1,140 @@
+package broker
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// ruling is a verdict, or the hold that puts it off.
+type ruling struct {
+	hold   ferryv1.Hold
+	reason contract.Reason
+	// result is the receipt's body, or the text of a hold.
+	result []byte
+}
+
+// decide writes the one verdict for the pair's next index, or holds the pair (R3).
+func (b *Block) decide(p *pair) bool {
+	r := p.routes
+	if terms := &r.peer.Accept; p.usage.resultBytes > terms.PairBytes || r.inbound.resultBytes > terms.RouteBytes {
+		b.holdUp(p, ferryv1.Hold_HOLD_UNACKED, "")
+		return false
+	}
+	call := b.inbox(p, p.done+1)
+	m, service := b.mark(p, call.Index), b.settings.services[p.name.To]
+	ruled := b.rule(p, &call, service, m)
+	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
+		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {
+			b.holdUp(p, ruled.hold, string(ruled.result))
+			return false
+		}
+		ruled.reason = contract.Stalled
+	}
+
+	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason}
+	if service.isWorker() {
+		verdict.Payload, verdict.Result = call.Body, ruled.result
+		b.produced += len(call.Body)
+		// Unless the worker itself said no, it may have built its later votes on this call.
+		if ruled.reason != contract.Executed && (!m.voted || m.accept) {
+			p.round++
+		}
+	}
+	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
+	b.emit(outgoing{p, route.Message{Kind: route.Receipt, Pair: p.name, Index: call.Index, Reason: ruled.reason, Body: ruled.result}, uint64(len(call.Body))})
+	p.usage.resultBytes += uint64(len(ruled.result))
+	r.inbound.resultBytes += uint64(len(ruled.result))
+	b.produced += len(ruled.result)
+	r.undecided, r.decided = r.undecided-1, r.decided+1
+	b.stats.Decided++
+	b.finish(p, ruled.reason, m.stored)
+	return true
+}
+
+// waited is how long the pair's head has been not ready.
+func (b *Block) waited(p *pair) time.Duration {
+	if p.hold != ferryv1.Hold_HOLD_NOT_READY && p.hold != ferryv1.Hold_HOLD_WORKER {
+		return 0
+	}
+	return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
+}
+
+func (b *Block) rule(p *pair, call *route.Message, service *service, m mark) ruling {
+	switch {
+	case b.nowMs > call.DeadlineMs:
+		return ruling{reason: contract.Expired}
+	case m.cancelled:
+		return ruling{reason: contract.Cancelled}
+	case service == nil:
+		return ruling{reason: contract.UnknownService}
+	case !service.Allows(p.routes.peer.Name, p.name.From):
+		return ruling{reason: contract.NotAllowed}
+	case service.isWorker() && !m.voted:
+		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
+	case service.isWorker() && m.accept:
+		return ruling{result: m.result}
+	case service.isWorker():
+		return ruling{reason: contract.Refused, result: m.result}
+	case service.handlers.Execute == nil:
+		return ruling{reason: contract.Refused, result: []byte("the service takes no calls")}
+	}
+
+	var result []byte
+	oversized := false
+	h := b.open(service.Name, true)
+	failed := h.run(func() (err error) {
+		result, err = service.handlers.Execute(h, contract.Call{
+			Pair: b.addresses(p), Index: call.Index, Payload: call.Body,
+			Deadline: time.UnixMilli(call.DeadlineMs).UTC(), Waited: b.waited(p),
+		})
+		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
+			oversized = true
+			return fmt.Errorf("the result is %d bytes, and the caller's ledger takes %d at most", len(result), limit)
+		}
+		return err
+	})
+	switch {
+	case failed == nil:
+		return ruling{result: bytes.Clone(result)}
+	case failed.notReady:
+		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}
+	case failed.panicked || oversized:
+		return ruling{reason: contract.Failed, result: []byte(failed.text)}
+	}
+	return ruling{reason: contract.Refused, result: []byte(failed.text)}
+}
+
+// vote keeps a worker's answer until its call's turn. The first vote of a round stands.
+func (b *Block) vote(op *txn.Op) event.Result {
+	if !b.settings.services[op.Service].isWorker() {
+		return refuse(event.UnknownService, "%s has no worker's service %s", b.broker.config.Ledger, op.Service)
+	}
+	r := b.routesWith(op.Peer.Ledger)
+	if r == nil {
+		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
+	}
+	p := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane})
+	m := b.mark(p, op.Index)
+	switch limit := r.peer.Send.PayloadBytes; {
+	case op.Index == 0 || op.Index > p.received:
+		return refuse(event.NotFound, "call %d has not arrived", op.Index)
+	case op.Index <= p.done:
+		return refuse(event.TooLate, "call %d is already decided", op.Index)
+	case op.Round != p.round:
+		return refuse(event.TooLate, "the vote is of round %d, and the pair is in round %d", op.Round, p.round)
+	case m.voted && (m.accept != op.Accept || !bytes.Equal(m.result, op.Body)):
+		return refuse(event.TooLate, "call %d already has another vote", op.Index)
+	case uint64(len(op.Body)) > limit:
+		return refuse(event.TooLarge, "the result is %d bytes, and %s takes %d at most", len(op.Body), op.Peer.Ledger, limit)
+	}
+	m.voted, m.accept, m.round, m.result = true, op.Accept, op.Round, op.Body
+	b.setMark(p, op.Index, m)
+	return event.Result{Code: event.Done}
+}

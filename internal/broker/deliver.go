@@ -1,0 +1,236 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// intake is one delivery, vetted in full before any of it takes effect (R15).
+type intake struct {
+	// number tells this delivery's trials from those of earlier ones in the block.
+	number   uint64
+	releases []release
+	arrivals []arrival
+	// window is the route's inbound usage as it would be.
+	window usage
+}
+
+// release is the room that one acked receipt gives back.
+type release struct {
+	pair                   *pair
+	callBytes, resultBytes uint64
+}
+
+type arrival struct {
+	pair    *pair
+	message route.Message
+}
+
+// trial is a pair's counters as they would be, part way through the delivery being vetted.
+type trial struct{ number, received, calls, bytes uint64 }
+
+func (in *intake) trial(p *pair) *trial {
+	if p.trial.number != in.number {
+		p.trial = trial{in.number, p.received, p.usage.calls, p.usage.bytes}
+	}
+	return &p.trial
+}
+
+// deliver is R12. It returns an error for anything that a relay could have made up. What only the
+// peer's validators could have said is either taken or freezes the peer.
+func (b *Block) deliver(tx *txn.Tx) error {
+	delivery := tx.Delivery
+	r := b.routesWith(delivery.Seal.Source)
+	switch {
+	case r == nil:
+		return ErrUnknownPeer
+	case r.frozen != "":
+		return ErrFrozen
+	case uint64(delivery.Size) > r.peer.Accept.DeliveryBytes:
+		return ErrTooLarge
+	}
+	receiver := b.rewound(r, delivery.Seal.Head.Segment)
+	checked, err := receiver.Check(b.broker.config.Verifier, delivery)
+	if err != nil && !errors.Is(err, route.ErrFork) {
+		return err
+	}
+	if err == nil {
+		err = b.vet(r, delivery.Seal.Ack, checked.Fresh)
+	}
+	r.dirty = true
+	if err != nil {
+		r.frozen, r.frozenFrom = cleanText(err.Error()), b.env.Height
+		b.store.Set(b.keys.numbered(tagEvidence, r.id, b.env.Height), tx.Raw)
+		b.notice(event.Frozen, r.peer.Name, r.frozen)
+		return nil
+	}
+
+	b.takeAck(r, delivery.Seal.Ack)
+	for i := range b.intake.arrivals {
+		b.take(r, &b.intake.arrivals[i])
+	}
+	for _, cursor := range checked.Cursors {
+		b.set(b.keys.numbered(tagLink, r.id, cursor.Segment), append(b.value[:0], cursor.Link[:]...))
+	}
+	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
+	if !checked.Next.Root.Equal(receiver.Root) {
+		b.store.Set(b.keys.plain(tagRoot, r.id), checked.Next.Root.Encode())
+		b.notice(event.Rotated, r.peer.Name, "the peer has new validators")
+	}
+	return nil
+}
+
+// vet fills the intake, or says how the peer contradicts itself. It changes no record.
+func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
+	in := &b.intake
+	*in = intake{number: in.number + 1, releases: in.releases[:0], arrivals: in.arrivals[:0], window: r.inbound}
+	if err := b.vetAck(r, ack); err != nil {
+		return err
+	}
+	for i, body := range bodies {
+		if err := b.vetSegment(r, body); err != nil {
+			return fmt.Errorf("segment %d: %w", r.cursor.Segment+uint64(i)+1, err)
+		}
+	}
+	return nil
+}
+
+// vetAck comes before the calls, since the peer counted on the room that its ack gives back (R8).
+func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
+	if ack.Segment < r.acked.Segment {
+		return nil
+	}
+	made := r.acked
+	for made.Segment < min(ack.Segment, r.head.Segment) {
+		record := b.segmentRecord(r, made.Segment+1)
+		made = record.head
+		for tally := codec.NewReader(record.tally); tally.Len() > 0; {
+			freed := release{b.pair(r, false, route.ReadPair(&tally)), tally.Uint(), tally.Uint()}
+			mustDecode("tally", tally.Err())
+			t := b.intake.trial(freed.pair)
+			t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
+			b.intake.window.calls--
+			b.intake.window.bytes -= freed.callBytes
+			b.intake.releases = append(b.intake.releases, freed)
+		}
+	}
+	if made != ack {
+		return fmt.Errorf("it acks a segment %d that this ledger never made", ack.Segment)
+	}
+	return nil
+}
+
+func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
+	terms, in := &r.peer.Accept, &b.intake
+	if uint64(len(body)) > terms.SegmentBytes {
+		return errors.New("it is over the size in the terms")
+	}
+	for reader := codec.NewReader(body); reader.Len() > 0; {
+		message := route.ReadMessage(&reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if message.Kind == route.Rotation {
+			root, err := route.DecodeTrustRoot(message.Body)
+			if err != nil || reader.Len() > 0 {
+				return errors.New("a rotation is malformed or not the last message")
+			}
+			return b.broker.config.Verifier.CheckRoot(root)
+		}
+		p := b.pair(r, message.Kind == route.Receipt, message.Pair)
+		t, size := in.trial(p), uint64(len(message.Body))
+		problem := ""
+		switch {
+		case size > terms.PayloadBytes:
+			problem = "is over the size in the terms"
+		case message.Kind == route.Cancel:
+			if message.Index > t.received {
+				problem = "is cancelled before it was sent"
+			}
+		case message.Index != t.received+1:
+			problem = fmt.Sprintf("follows index %d", t.received)
+		case message.Kind == route.Receipt:
+			if t.received++; t.received > p.outbound {
+				problem = "has a receipt, but was never sent"
+			}
+		default:
+			t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
+			in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
+			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls || in.window.bytes > terms.RouteBytes {
+				problem = "is beyond the window"
+			}
+		}
+		if problem != "" {
+			return fmt.Errorf("index %d of %s to %s, lane %d, %s", message.Index, p.name.From, p.name.To, p.name.Lane, problem)
+		}
+		in.arrivals = append(in.arrivals, arrival{p, message})
+	}
+	return nil
+}
+
+// takeAck prunes what the peer has (R13).
+func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
+	if ack.Segment <= r.acked.Segment {
+		return
+	}
+	for _, freed := range b.intake.releases {
+		for _, window := range [2]*usage{&freed.pair.usage, &r.inbound} {
+			window.calls--
+			window.bytes -= freed.callBytes
+			window.resultBytes -= freed.resultBytes
+		}
+		b.touch(freed.pair)
+	}
+	for number := r.acked.Segment + 1; number <= ack.Segment; number++ {
+		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
+		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
+	}
+	r.acked = ack
+}
+
+// take puts a vetted message in its pair's inbox.
+func (b *Block) take(r *peerRoutes, a *arrival) {
+	p, message, size := a.pair, &a.message, uint64(len(a.message.Body))
+	r.owedMessages, r.owedBytes = r.owedMessages+1, r.owedBytes+size
+	switch message.Kind {
+	case route.Cancel:
+		if message.Index > p.done {
+			m := b.mark(p, message.Index)
+			m.cancelled = true
+			b.setMark(p, message.Index, m)
+		}
+		return
+	case route.Call:
+		for _, window := range [2]*usage{&p.usage, &r.inbound} {
+			window.calls, window.bytes = window.calls+1, window.bytes+size
+		}
+		r.undecided++
+	case route.Receipt:
+		callBytes := b.call(p, message.Index).size
+		for _, window := range b.windows(p) {
+			*window = usage{window.calls - 1, window.bytes - callBytes, window.outcomes + 1, window.resultBytes + size}
+		}
+	}
+	if p.done == p.received {
+		b.makeReady(p)
+	}
+	p.received++
+	p.arrived = append(p.arrived, *message)
+	b.agenda.backlog++
+	b.touch(p)
+}
+
+// Evidence returns the delivery for which a peer was last frozen, or nil.
+func (v *View) Evidence(peer string) []byte {
+	r := v.routesWith(peer)
+	if r == nil {
+		return nil
+	}
+	return bytes.Clone(v.reader.Get(v.keys.numbered(tagEvidence, r.id, r.frozenFrom)))
+}

@@ -1,0 +1,204 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Limits on one run of a handler.
+const (
+	MaxSends = 64
+	// MaxWrittenBytes bounds its keys, values and logs together.
+	MaxWrittenBytes = 4 << 20
+	// maxErrorBytes fits any peer's terms.
+	maxErrorBytes = registry.MinPayloadBytes
+)
+
+// handlerContext implements contract.Context. It holds a run's effects back until the run has
+// succeeded, so no handler ever sees the broker half way through a step.
+type handlerContext struct {
+	block   *Block
+	service string
+	// queued is set when the run is queued work and not part of a transaction.
+	queued bool
+
+	writes  []write
+	latest  map[string]int
+	written int
+	sends   []send
+	// logsFrom and keysFrom are the block's logs and broker keys before the run.
+	logsFrom int
+	keysFrom uint64
+	// inBroker is left set by a panic in the broker or the store, even if the contract recovers it.
+	inBroker bool
+}
+
+type write struct {
+	key   string
+	value []byte
+}
+
+// failure is how a handler failed.
+type failure struct {
+	text               string
+	notReady, panicked bool
+}
+
+// open starts a run, which ends with commit or discard.
+func (b *Block) open(service string, queued bool) *handlerContext {
+	h := &b.handler
+	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
+	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
+	if h.latest == nil || len(h.latest) > 8 {
+		h.latest = map[string]int{}
+	}
+	clear(h.latest)
+	return h
+}
+
+// guard runs contract code, and returns nil if it succeeded.
+func guard(inBroker *bool, handler func() error) (failed *failure) {
+	defer func() {
+		cause := recover()
+		if *inBroker {
+			if cause == nil {
+				cause = kv.Failure{Err: errors.New("a contract recovered from a failure of the ledger")}
+			}
+			panic(cause)
+		}
+		if cause != nil {
+			failed = &failure{text: cleanText("panic: " + describe(cause)), panicked: true}
+		}
+	}()
+	if err := handler(); err != nil {
+		return &failure{text: cleanText(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+	}
+	return nil
+}
+
+// describe avoids printing an arbitrary value, whose addresses would differ between validators.
+func describe(cause any) string {
+	switch cause.(type) {
+	case string, error:
+		return fmt.Sprint(cause)
+	}
+	return fmt.Sprintf("%T", cause)
+}
+
+func cleanText(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "")
+}
+
+// run commits the handler's effects if it succeeds, and discards them if not.
+func (h *handlerContext) run(handler func() error) *failure {
+	failed := guard(&h.inBroker, handler)
+	if failed != nil {
+		h.discard()
+	} else {
+		h.commit()
+	}
+	return failed
+}
+
+func (h *handlerContext) commit() {
+	b := h.block
+	for _, w := range h.writes {
+		if key := b.keys.named(tagApp, h.service, w.key); len(w.value) == 0 {
+			b.store.Delete(key)
+		} else {
+			b.store.Set(key, w.value)
+		}
+	}
+	for i := range h.sends {
+		b.save(&h.sends[i])
+	}
+}
+
+func (h *handlerContext) discard() {
+	b := h.block
+	for i := range h.sends {
+		b.unreserve(&h.sends[i])
+	}
+	b.events.Logs, b.brokerKeys = b.events.Logs[:h.logsFrom], h.keysFrom
+}
+
+func (h *handlerContext) Now() time.Time { return time.UnixMilli(h.block.nowMs).UTC() }
+
+func (h *handlerContext) Height() uint64 { return h.block.env.Height }
+
+func (h *handlerContext) Get(key string) []byte {
+	if at, found := h.latest[key]; found {
+		return bytes.Clone(h.writes[at].value)
+	}
+	return h.block.appValue(&h.inBroker, h.service, key)
+}
+
+func (s *state) appValue(inBroker *bool, service, key string) []byte {
+	before := *inBroker
+	*inBroker = true
+	value := s.reader.Get(s.keys.named(tagApp, service, key))
+	*inBroker = before
+	return bytes.Clone(value)
+}
+
+func (h *handlerContext) Set(key string, value []byte) {
+	h.charge(len(key) + len(value))
+	if len(value) == 0 {
+		value = nil
+	}
+	h.latest[key] = len(h.writes)
+	h.writes = append(h.writes, write{key, bytes.Clone(value)})
+}
+
+func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
+
+func (h *handlerContext) Log(data []byte) {
+	h.charge(len(data))
+	log := event.Log{Service: h.service, Data: data}
+	h.block.events.Logs = log.AppendTo(h.block.events.Logs)
+}
+
+func (h *handlerContext) charge(size int) {
+	if h.written += size + 1; h.written > MaxWrittenBytes {
+		panic("the handler wrote over " + strconv.Itoa(MaxWrittenBytes) + " bytes")
+	}
+}
+
+func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
+	if len(h.sends) >= MaxSends {
+		return contract.Call{}, fmt.Errorf("a handler may send %d calls at most", MaxSends)
+	}
+	op := txn.Op{
+		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
+		Timeout: request.Timeout, Body: bytes.Clone(request.Payload),
+	}
+	if err := op.Validate(); err != nil {
+		return contract.Call{}, err
+	}
+	b := h.block
+	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
+	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
+
+	before := h.inBroker
+	h.inBroker = true
+	call, refusal := h.reserve(&op)
+	h.inBroker = before
+	switch {
+	case refusal.RetryAfter > 0:
+		return contract.Call{}, fmt.Errorf("%w: %s", contract.ErrNotReady, refusal.Detail)
+	case refusal.Code.Refusal():
+		return contract.Call{}, errors.New(refusal.Detail)
+	}
+	b.brokerKeys++
+	return call, nil
+}

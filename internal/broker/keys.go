@@ -1,0 +1,73 @@
+package broker
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/route"
+)
+
+// A key's first byte says what its record is. These are part of the stored format.
+const (
+	tagApp      = 'a' // service, key: a contract's own state
+	tagBody     = 'b' // peer, segment: its messages, until acked
+	tagCall     = 'c' // pair, index: the source's record of a call, for good
+	tagEvidence = 'e' // peer, height: the delivery that froze the peer
+	tagHeld     = 'h' // position: a pair whose head cannot move
+	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
+	tagKey      = 'k' // service, key: the place of its call, or that it is barred, for good
+	tagLink     = 'l' // peer, segment: the link of a segment received, for good
+	tagMark     = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
+	tagSession  = 'n' // session: its last sequence
+	tagOutbox   = 'o' // pair, position: a message that waits to be sealed
+	tagPair     = 'p' // pair: its counters
+	tagReady    = 'q' // peer, position: a pair with work
+	tagRoute    = 'r' // peer: both routes' counters
+	tagSegment  = 's' // peer, segment: its place in the chain and its tally, until acked
+	tagRoot     = 't' // peer: its trust root in use
+	tagUsage    = 'u' // peer, end, service: its share of the route's window
+	tagUnsealed = 'w' // peer, position: a pair with an outbox
+)
+
+var (
+	registryKey     = []byte("R")
+	registryHashKey = []byte("H")
+	agendaKey       = []byte("A")
+)
+
+func peerKey(out []byte, tag byte, peer string) []byte {
+	return codec.AppendBytes(append(out, tag), peer)
+}
+
+// appendPairID names one end of a pair in keys and queues.
+func appendPairID(out []byte, source bool, peer string, name route.Pair) []byte {
+	return name.Append(codec.AppendBytes(codec.AppendBool(out, source), peer))
+}
+
+// keys builds keys in one buffer. Each is valid until the next is built.
+type keys struct{ buffer []byte }
+
+func (k *keys) plain(tag byte, owner []byte) []byte {
+	k.buffer = append(append(k.buffer[:0], tag), owner...)
+	return k.buffer
+}
+
+// numbered keeps one owner's records in order on disk.
+func (k *keys) numbered(tag byte, owner []byte, number uint64) []byte {
+	k.buffer = binary.BigEndian.AppendUint64(k.plain(tag, owner), number)
+	return k.buffer
+}
+
+func (k *keys) named(tag byte, service, name string) []byte {
+	k.buffer = append(codec.AppendBytes(append(k.buffer[:0], tag), service), name...)
+	return k.buffer
+}
+
+// mustDecode stops the ledger if one of the broker's own records is missing or damaged.
+func mustDecode(what string, err error) {
+	if err != nil {
+		panic(kv.Failure{Err: fmt.Errorf("%s record: %w", what, err)})
+	}
+}

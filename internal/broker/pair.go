@@ -1,0 +1,206 @@
+package broker
+
+import (
+	"bytes"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/route"
+)
+
+// pair is one end of a pair. Both ends take messages in index order into an inbox, and work through
+// it: the destination decides calls, and the source applies receipts.
+//
+// While done < received, the pair is in exactly one queue: the agenda's held, or its route's ready.
+type pair struct {
+	id     []byte
+	source bool
+	name   route.Pair
+	routes *peerRoutes
+
+	// The counters of R1. done is `callback` on the source and `inbound` on the destination.
+	outbound, received, done, rollback uint64
+	usage                              usage
+	// round rises when a worker's later votes are void.
+	round uint64
+	// marks counts the pair's mark records, so that most calls need not look for one.
+	marks       uint64
+	hold        ferryv1.Hold
+	heldSinceMs int64
+	holdDetail  string
+	outbox      queue
+
+	// The rest lasts for one block.
+	dirty bool
+	// arrived is the end of the inbox that is not stored.
+	arrived        []route.Message
+	caller, callee *share
+	trial          trial
+}
+
+func (p *pair) append(out []byte) []byte {
+	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
+	return codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail)
+}
+
+func (p *pair) read(r *codec.Reader) {
+	p.outbound, p.received, p.done, p.rollback, p.round, p.marks = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.usage.read(r)
+	p.outbox.read(r)
+	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
+}
+
+func (p *pair) place(index uint64) event.Place {
+	return event.Place{Peer: p.routes.peer.Name, Pair: p.name, Index: index}
+}
+
+// pair returns one end of a pair. One that has had no call is all zero, and is not written unless touched.
+func (s *state) pair(routes *peerRoutes, source bool, name route.Pair) *pair {
+	s.id = appendPairID(s.id[:0], source, routes.peer.Name, name)
+	if found := s.pairs[string(s.id)]; found != nil {
+		return found
+	}
+	p := &pair{id: bytes.Clone(s.id), source: source, name: name, routes: routes}
+	p.outbox.tag, p.outbox.owner = tagOutbox, p.id
+	if stored := s.reader.Get(s.keys.plain(tagPair, p.id)); stored != nil {
+		r := codec.NewReader(stored)
+		p.read(&r)
+		mustDecode("pair", r.Done())
+	}
+	s.pairs[string(p.id)] = p
+	return p
+}
+
+// pairByID is pair for an item of a queue.
+func (s *state) pairByID(id []byte) *pair {
+	if found := s.pairs[string(id)]; found != nil {
+		return found
+	}
+	r := codec.NewReader(id)
+	source, peer, name := r.Bool(), r.Text(), route.ReadPair(&r)
+	mustDecode("queue", r.Done())
+	return s.pair(s.routesWith(peer), source, name)
+}
+
+// addresses writes the pair as contracts see it.
+func (s *state) addresses(p *pair) contract.Pair {
+	from, to := p.routes.peer.Name, s.broker.config.Ledger
+	if p.source {
+		from, to = to, from
+	}
+	return contract.Pair{
+		From: contract.Address{Ledger: from, Service: p.name.From},
+		To:   contract.Address{Ledger: to, Service: p.name.To},
+		Lane: p.name.Lane,
+	}
+}
+
+// touch has the pair, and every record that counts its calls, written at the end of the block.
+func (b *Block) touch(p *pair) {
+	if !p.dirty {
+		p.dirty, p.routes.dirty = true, true
+		b.dirtyPairs = append(b.dirtyPairs, p)
+	}
+	for _, s := range [2]*share{p.caller, p.callee} {
+		if s != nil && !s.dirty {
+			s.dirty = true
+			b.dirtyShares = append(b.dirtyShares, s)
+		}
+	}
+}
+
+// inbox returns the message at an index from done+1 to received.
+func (s *state) inbox(p *pair, index uint64) route.Message {
+	if fromEnd := p.received - index; fromEnd < uint64(len(p.arrived)) {
+		return p.arrived[uint64(len(p.arrived))-1-fromEnd]
+	}
+	r := codec.NewReader(s.reader.Get(s.keys.numbered(tagInbox, p.id, index)))
+	message := route.ReadMessage(&r)
+	mustDecode("inbox", r.Done())
+	return message
+}
+
+// finish takes the head off the inbox, with its mark.
+func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
+	p.done++
+	if p.received-p.done < uint64(len(p.arrived)) {
+		p.arrived = p.arrived[1:]
+	} else {
+		b.store.Delete(b.keys.numbered(tagInbox, p.id, p.done))
+	}
+	if marked {
+		b.store.Delete(b.keys.numbered(tagMark, p.id, p.done))
+		p.marks--
+	}
+	if reason != contract.Executed {
+		p.rollback = p.done
+	}
+	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold_HOLD_UNSPECIFIED, 0, ""
+	b.agenda.backlog--
+	b.stats.Steps++
+	b.touch(p)
+}
+
+// holdUp records why the head cannot move. The time held counts from the first hold of this kind.
+func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
+	if p.hold == hold && p.holdDetail == detail {
+		return
+	}
+	if p.hold != hold {
+		p.heldSinceMs = b.nowMs
+	}
+	p.hold, p.holdDetail = hold, detail
+	b.touch(p)
+}
+
+func (b *Block) savePair(p *pair) {
+	for i := range p.arrived {
+		message := &p.arrived[i]
+		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
+	}
+	b.saveQueue(&p.outbox)
+	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
+	if !p.source && p.done < p.received && b.settings.services[p.name.To].isWorker() {
+		offer := event.Offer{Place: p.place(p.done + 1), Last: p.received, Round: p.round}
+		b.events.Offers = offer.AppendTo(b.events.Offers)
+	}
+}
+
+// mark is what has been said about a message in an inbox before its turn.
+type mark struct {
+	stored            bool
+	cancelled, waived bool
+	// A worker's vote counts only in the round that it was cast in.
+	voted, accept bool
+	round         uint64
+	result        []byte
+}
+
+func (s *state) mark(p *pair, index uint64) mark {
+	if p.marks == 0 {
+		return mark{}
+	}
+	stored := s.reader.Get(s.keys.numbered(tagMark, p.id, index))
+	if stored == nil {
+		return mark{}
+	}
+	r := codec.NewReader(stored)
+	m := mark{stored: true, cancelled: r.Bool(), waived: r.Bool(), voted: r.Bool(), accept: r.Bool(), round: r.Uint(), result: r.Rest()}
+	mustDecode("mark", r.Done())
+	m.voted = m.voted && m.round == p.round
+	return m
+}
+
+func (b *Block) setMark(p *pair, index uint64, m mark) {
+	if !m.stored {
+		p.marks++
+		b.touch(p)
+	}
+	out := b.value[:0]
+	for _, flag := range [...]bool{m.cancelled, m.waived, m.voted, m.accept} {
+		out = codec.AppendBool(out, flag)
+	}
+	b.set(b.keys.numbered(tagMark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
+}

@@ -1,0 +1,149 @@
+package broker
+
+import (
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// state decodes records on first use and remembers them. Block and View share it.
+type state struct {
+	broker   *Broker
+	reader   kv.Reader
+	settings *settings
+	routes   map[string]*peerRoutes
+	pairs    map[string]*pair
+	keys     keys
+	id       []byte
+}
+
+func (b *Broker) newState(reader kv.Reader) state {
+	return state{broker: b, reader: reader, settings: b.settings(reader), routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}}
+}
+
+// peerRoutes is this ledger's end of the route to a peer and of the route from it.
+type peerRoutes struct {
+	id   []byte
+	peer *registry.Peer
+
+	// head is the last segment cut, acked the last that the peer has, and cursor the last received.
+	head, acked, cursor route.Cursor
+	// outbound is the window of calls to the peer, and inbound that of calls from it.
+	outbound, inbound usage
+	// owedMessages and owedBytes arrived after the last seal, which carried the last ack.
+	owedMessages, owedBytes uint64
+	// ready holds the pairs that have work, and unsealed those that have an outbox.
+	ready, unsealed                     queue
+	unsealedMessages, undecided         uint64
+	saved, settled, decided, frozenFrom uint64
+	receivedMs                          int64
+	frozen                              string
+
+	// The rest lasts for one block.
+	dirty            bool
+	fresh            []outgoing
+	callers, callees map[string]*share
+}
+
+func (r *peerRoutes) append(out []byte) []byte {
+	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
+	out = codec.AppendUints(r.unsealed.append(r.ready.append(out)), r.owedMessages, r.owedBytes,
+		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, uint64(r.receivedMs))
+	return codec.AppendBytes(out, r.frozen)
+}
+
+func (r *peerRoutes) read(in *codec.Reader) {
+	r.head, r.acked, r.cursor = route.ReadCursor(in), route.ReadCursor(in), route.ReadCursor(in)
+	r.outbound.read(in)
+	r.inbound.read(in)
+	r.ready.read(in)
+	r.unsealed.read(in)
+	r.owedMessages, r.owedBytes, r.unsealedMessages, r.undecided = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	r.saved, r.settled, r.decided, r.frozenFrom = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	r.receivedMs, r.frozen = in.Int(), in.Text()
+}
+
+// routesWith returns nil if the peer is not registered.
+func (s *state) routesWith(peer string) *peerRoutes {
+	if found := s.routes[peer]; found != nil {
+		return found
+	}
+	registered := s.settings.peers[peer]
+	if registered == nil {
+		return nil
+	}
+	id := codec.AppendBytes(nil, peer)
+	r := &peerRoutes{id: id, peer: registered, ready: queue{tag: tagReady, owner: id}, unsealed: queue{tag: tagUnsealed, owner: id}}
+	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {
+		in := codec.NewReader(stored)
+		r.read(&in)
+		mustDecode("route", in.Done())
+	}
+	s.routes[registered.Name] = r
+	return r
+}
+
+func (s *state) receiver(r *peerRoutes) route.Receiver {
+	root, err := route.DecodeTrustRoot(s.reader.Get(s.keys.plain(tagRoot, r.id)))
+	mustDecode("trust root", err)
+	config := &s.broker.config
+	return route.Receiver{Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root}
+}
+
+// rewound returns the receiver as it stood after a segment that it has, so that an old delivery can be
+// compared with what was taken then.
+func (s *state) rewound(r *peerRoutes, segment uint64) route.Receiver {
+	receiver := s.receiver(r)
+	if segment < r.cursor.Segment {
+		receiver.Cursor = route.Cursor{Segment: segment}
+		copy(receiver.Cursor.Link[:], s.reader.Get(s.keys.numbered(tagLink, r.id, segment)))
+	}
+	return receiver
+}
+
+func (s *state) nextSequence(session txn.Session) uint64 {
+	s.id = session.Append(s.id[:0])
+	r := codec.NewReader(s.reader.Get(s.keys.plain(tagSession, s.id)))
+	return r.Uint() + 1
+}
+
+// agenda is the work that waits for the end of a block. Its size does not depend on idle pairs or routes (R9).
+type agenda struct {
+	// ready is the routes whose ready queue is not empty, in turn order, and sealing those with unsealed messages.
+	ready, sealing []*peerRoutes
+	held           queue
+	// backlog counts the messages in all inboxes.
+	backlog uint64
+}
+
+func (a *agenda) due() bool { return a.backlog > 0 || len(a.sealing) > 0 }
+
+func (a *agenda) append(out []byte) []byte {
+	for _, list := range [2][]*peerRoutes{a.ready, a.sealing} {
+		out = codec.AppendUints(out, uint64(len(list)))
+		for _, r := range list {
+			out = append(out, r.id...)
+		}
+	}
+	return codec.AppendUints(a.held.append(out), a.backlog)
+}
+
+func (s *state) readAgenda() agenda {
+	a := agenda{held: queue{tag: tagHeld}}
+	stored := s.reader.Get(agendaKey)
+	if stored == nil {
+		return a
+	}
+	r := codec.NewReader(stored)
+	for _, list := range [2]*[]*peerRoutes{&a.ready, &a.sealing} {
+		for range r.UpTo(uint64(r.Len())) {
+			*list = append(*list, s.routesWith(r.Text()))
+		}
+	}
+	a.held.read(&r)
+	a.backlog = r.Uint()
+	mustDecode("agenda", r.Done())
+	return a
+}

@@ -1,0 +1,176 @@
+package broker
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Bounds on one answer.
+const (
+	maxInboxBytes = 4 << 20
+	maxHeldScan   = 1 << 18
+)
+
+// find returns this ledger's end of a pair.
+func (v *View) find(named *ferryv1.Pair) (*pair, error) {
+	own := v.broker.config.Ledger
+	fromLedger, from, _ := strings.Cut(named.GetFrom(), "/")
+	toLedger, to, _ := strings.Cut(named.GetTo(), "/")
+	if !route.ValidName(from) || !route.ValidName(to) || named.GetLane() > math.MaxUint8 {
+		return nil, fmt.Errorf("%.140q to %.140q, lane %d, is not a pair of ledger/service names on a lane up to 255", named.GetFrom(), named.GetTo(), named.GetLane())
+	}
+	source, peer := fromLedger == own, fromLedger
+	if source {
+		peer = toLedger
+	}
+	r := v.routesWith(peer)
+	if r == nil || !source && toLedger != own {
+		return nil, fmt.Errorf("%.80q to %.80q is not a route between %s and one of its peers", fromLedger, toLedger, own)
+	}
+	return v.pair(r, source, route.Pair{From: from, To: to, Lane: uint8(named.GetLane())}), nil
+}
+
+func (v *View) pairName(p *pair) *ferryv1.Pair {
+	named := v.addresses(p)
+	return &ferryv1.Pair{From: named.From.String(), To: named.To.String(), Lane: uint32(named.Lane)}
+}
+
+// LookupKey returns the status of the call that a service sent under a key.
+func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
+	switch known := v.keyed(service, key); {
+	case known.barred:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key}
+	case known.pair == nil:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
+	default:
+		return v.callStatus(known.pair, known.index)
+	}
+}
+
+// LookupIndex returns the status of a call on a pair whose source is this ledger.
+func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStatus, error) {
+	p, err := v.find(named)
+	switch {
+	case err != nil:
+		return nil, err
+	case !p.source:
+		return nil, fmt.Errorf("calls are looked up on their source, and %s is this pair's destination", v.broker.config.Ledger)
+	case index == 0 || index > p.outbound:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Pair: named, Index: index}, nil
+	}
+	return v.callStatus(p, index), nil
+}
+
+func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
+	record := v.call(p, index)
+	status := &ferryv1.CallStatus{
+		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
+		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,
+		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived, Result: record.result,
+	}
+	switch {
+	case index > p.received:
+		return status
+	case index > p.done:
+		receipt := v.inbox(p, index)
+		status.Stage, status.Result, record.reason = ferryv1.Stage_STAGE_DECIDED, receipt.Body, receipt.Reason
+	default:
+		status.Stage = ferryv1.Stage_STAGE_SETTLED
+	}
+	status.Verdict, status.Reason = ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(record.reason)
+	if record.reason == contract.Executed {
+		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
+	}
+	return status
+}
+
+// Pair returns this ledger's end of a pair. A pair that has had no call is all zero.
+func (v *View) Pair(named *ferryv1.Pair) (*ferryv1.PairStatus, error) {
+	p, err := v.find(named)
+	if err != nil {
+		return nil, err
+	}
+	return v.pairStatus(p), nil
+}
+
+func (u *usage) window(source bool, maxCalls, maxBytes uint64) *ferryv1.Window {
+	window := &ferryv1.Window{Calls: u.calls + u.outcomes, Bytes: u.bytes, MaxCalls: maxCalls, MaxBytes: maxBytes}
+	if source {
+		window.Bytes += u.resultBytes
+	}
+	return window
+}
+
+func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
+	status := &ferryv1.PairStatus{
+		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
+		Unsealed: p.outbox.len(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs, HoldDetail: p.holdDetail, Round: p.round,
+	}
+	terms := &p.routes.peer.Send
+	if p.source {
+		status.Callback = p.done
+	} else {
+		status.Inbound, terms = p.done, &p.routes.peer.Accept
+	}
+	status.Window = p.usage.window(p.source, terms.PairCalls, terms.PairBytes)
+	return status
+}
+
+// Held returns up to limit pairs whose head cannot move, of one local service or of all, and the
+// number of all held pairs.
+func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, total uint64) {
+	held := v.readAgenda().held
+	for position := held.head; position < min(held.tail, held.head+maxHeldScan) && len(pairs) < limit; position++ {
+		p := v.pairByID(v.reader.Get(v.keys.numbered(held.tag, held.owner, position)))
+		if service == "" || p.source && p.name.From == service || !p.source && p.name.To == service {
+			pairs = append(pairs, v.pairStatus(p))
+		}
+	}
+	return pairs, held.len()
+}
+
+// Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.
+// It shows none from a caller that the service does not allow.
+func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
+	p, err := v.find(named)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.source {
+		return nil, nil, fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
+	}
+	var calls []*ferryv1.WaitingCall
+	if service := v.settings.services[p.name.To]; service != nil && service.Allows(p.routes.peer.Name, p.name.From) {
+		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit && size < maxInboxBytes; index++ {
+			call := v.inbox(p, index+1)
+			calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
+			size += len(call.Body)
+		}
+	}
+	return v.pairStatus(p), calls, nil
+}
+
+// Routes returns the routes with each peer, in the order of registration.
+func (v *View) Routes() []*ferryv1.RouteStatus {
+	statuses := make([]*ferryv1.RouteStatus, len(v.settings.Peers))
+	for i, peer := range v.settings.Peers {
+		r := v.routesWith(peer.Name)
+		statuses[i] = &ferryv1.RouteStatus{
+			Peer: peer.Name, Head: r.head.Segment, Acked: r.acked.Segment, Cursor: r.cursor.Segment,
+			HeadLink: r.head.Link[:], CursorLink: r.cursor.Link[:],
+			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
+			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
+			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages, Undecided: r.undecided,
+			ReceivedUnixMs: r.receivedMs, Frozen: r.frozen,
+		}
+		if r.acked != r.head {
+			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs
+		}
+	}
+	return statuses
+}

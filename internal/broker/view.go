@@ -1,0 +1,116 @@
+package broker
+
+import (
+	"errors"
+
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// View reads the state between blocks. It remembers what it has read, so it is for one goroutine
+// and one unchanging state.
+type View struct{ state }
+
+// View returns a view of a state that has had Genesis.
+func (b *Broker) View(reader kv.Reader) *View { return &View{b.newState(reader)} }
+
+// Registry must not be changed. It is usually the same pointer for as long as the registry is the same.
+func (v *View) Registry() *registry.Registry { return v.settings.Registry }
+
+// CheckContracts reports services whose contracts this program lacks. Such a program should not start.
+func (v *View) CheckContracts() error {
+	var errs []error
+	for i := range v.settings.Services {
+		errs = append(errs, v.broker.checkService(&v.settings.Services[i]))
+	}
+	return errors.Join(errs...)
+}
+
+// Due is the last block's Output.Due.
+func (v *View) Due() bool { return v.reader.Get(agendaKey) != nil }
+
+// NextSequence is the batch that a session may run next.
+func (v *View) NextSequence(session txn.Session) uint64 { return v.nextSequence(session) }
+
+// Receiver is the end of the route from a peer; known is false if there is no such peer.
+func (v *View) Receiver(peer string) (receiver route.Receiver, frozen, known bool) {
+	r := v.routesWith(peer)
+	if r == nil {
+		return route.Receiver{}, false, false
+	}
+	return v.receiver(r), r.frozen != "", true
+}
+
+// Forks reports whether a delivery that ends before the cursor proves that its source has since made
+// another history, as one restored from a backup does. Such a delivery belongs in a block (R15).
+func (v *View) Forks(untrusted *route.Delivery) bool {
+	r := v.routesWith(untrusted.Seal.Source)
+	if r == nil {
+		return false
+	}
+	_, err := v.rewound(r, untrusted.Seal.Head.Segment).Check(v.broker.config.Verifier, untrusted)
+	return errors.Is(err, route.ErrFork)
+}
+
+// Outgoing is the route to a peer: the segments after acked, up to head, are kept.
+func (v *View) Outgoing(peer string) (head, acked route.Cursor, known bool) {
+	r := v.routesWith(peer)
+	if r == nil {
+		return route.Cursor{}, route.Cursor{}, false
+	}
+	return r.head, r.acked, true
+}
+
+// Segment is a segment that the peer has not acked.
+type Segment struct {
+	Head     route.Cursor
+	Previous route.Hash
+	// Its seal is the statement at Position in the block at Height.
+	Height   uint64
+	Position int
+	// Rotation means that a delivery must end here (R14).
+	Rotation bool
+	Body     []byte
+}
+
+// Segment returns false if the segment is acked or not cut yet.
+func (v *View) Segment(peer string, number uint64) (Segment, bool) {
+	r := v.routesWith(peer)
+	if r == nil || number <= r.acked.Segment || number > r.head.Segment {
+		return Segment{}, false
+	}
+	record := v.segmentRecord(r, number)
+	body := v.reader.Get(v.keys.numbered(tagBody, r.id, number))
+	return Segment{record.head, record.previous, record.height, int(record.position), record.rotation, body}, true
+}
+
+// appReader is a service's state for its Query handler.
+type appReader struct {
+	view     *View
+	service  string
+	inBroker bool
+}
+
+func (a *appReader) Get(key string) []byte { return a.view.appValue(&a.inBroker, a.service, key) }
+
+// ErrNoQuery means that the service does not exist or has no Query handler.
+var ErrNoQuery = errors.New("the service does not exist or answers no queries")
+
+// QueryContract runs a service's Query handler.
+func (v *View) QueryContract(service string, input []byte) (output []byte, err error) {
+	found := v.settings.services[service]
+	if found == nil || found.handlers.Query == nil {
+		return nil, ErrNoQuery
+	}
+	reader := &appReader{view: v, service: service}
+	failed := guard(&reader.inBroker, func() (err error) {
+		output, err = found.handlers.Query(reader, input)
+		return err
+	})
+	if failed != nil {
+		return nil, errors.New(failed.text)
+	}
+	return output, nil
+}

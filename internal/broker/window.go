@@ -1,0 +1,90 @@
+package broker
+
+import (
+	"fmt"
+
+	"tidewater.example/ferry/internal/codec"
+)
+
+// usage is what holds slots in one window (R8).
+//
+// On the source, calls and bytes are those whose receipts have not arrived, and outcomes and
+// resultBytes the receipts that wait to be applied. On the destination, calls and bytes are those
+// whose receipts are not acked, and resultBytes the results in those receipts.
+type usage struct{ calls, bytes, outcomes, resultBytes uint64 }
+
+func (u *usage) append(out []byte) []byte {
+	return codec.AppendUints(out, u.calls, u.bytes, u.outcomes, u.resultBytes)
+}
+
+func (u *usage) read(r *codec.Reader) {
+	u.calls, u.bytes, u.outcomes, u.resultBytes = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+}
+
+// share is one service's usage of a route, at one of its ends.
+type share struct {
+	usage
+	id    []byte
+	dirty bool
+}
+
+func (s *state) share(r *peerRoutes, source bool, service string) *share {
+	shares := &r.callees
+	if source {
+		shares = &r.callers
+	}
+	found := (*shares)[service]
+	if found != nil {
+		return found
+	}
+	found = &share{id: append(codec.AppendBool(append(make([]byte, 0, len(r.id)+1+len(service)), r.id...), source), service...)}
+	if stored := s.reader.Get(s.keys.plain(tagUsage, found.id)); stored != nil {
+		reader := codec.NewReader(stored)
+		found.read(&reader)
+		mustDecode("usage", reader.Done())
+	}
+	if *shares == nil {
+		*shares = map[string]*share{}
+	}
+	(*shares)[service] = found
+	return found
+}
+
+// windows lists the four in which a source's call holds a slot.
+func (s *state) windows(p *pair) [4]*usage {
+	if p.caller == nil {
+		p.caller, p.callee = s.share(p.routes, true, p.name.From), s.share(p.routes, false, p.name.To)
+	}
+	return [4]*usage{&p.usage, &p.caller.usage, &p.callee.usage, &p.routes.outbound}
+}
+
+// fullWindow names a window with no room for a call of this size, or returns "". Outcomes that wait
+// do not count against a handler, since it may be the one that they wait for.
+func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
+	terms := &p.routes.peer.Send
+	maxCalls := [4]uint64{terms.PairCalls, terms.RouteCalls / 2, terms.RouteCalls / 2, terms.RouteCalls}
+	maxBytes := [4]uint64{terms.PairBytes, terms.RouteBytes / 2, terms.RouteBytes / 2, terms.RouteBytes}
+	names := [4]string{"the pair", "the caller's half of the route", "the callee's half of the route", "the route"}
+	for i, window := range b.windows(p) {
+		calls, bytes := window.calls+1, window.bytes+size
+		if !fromHandler {
+			calls, bytes = calls+window.outcomes, bytes+window.resultBytes
+		}
+		if calls > maxCalls[i] {
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i], p.routes.peer.Name, maxCalls[i])
+		}
+		if bytes > maxBytes[i] {
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i], p.routes.peer.Name, maxBytes[i])
+		}
+	}
+	return ""
+}
+
+func (b *Block) saveShare(s *share) {
+	key := b.keys.plain(tagUsage, s.id)
+	if s.usage == (usage{}) {
+		b.store.Delete(key)
+		return
+	}
+	b.set(key, s.append(b.value[:0]))
+}
