@@ -302,7 +302,6 @@ type StaleReadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Share         float64                `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
 	Blocks        uint32                 `protobuf:"varint,2,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Seed          uint64                 `protobuf:"varint,3,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,13 +350,6 @@ func (x *StaleReadsRequest) GetBlocks() uint32 {
 	return 0
 }
 
-func (x *StaleReadsRequest) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
 type StaleReadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -397,7 +389,6 @@ func (*StaleReadsResponse) Descriptor() ([]byte, []int) {
 type DropTransactionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Share         float64                `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
-	Seed          uint64                 `protobuf:"varint,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,13 +426,6 @@ func (*DropTransactionsRequest) Descriptor() ([]byte, []int) {
 func (x *DropTransactionsRequest) GetShare() float64 {
 	if x != nil {
 		return x.Share
-	}
-	return 0
-}
-
-func (x *DropTransactionsRequest) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
 	}
 	return 0
 }
@@ -499,15 +483,13 @@ const file_ferry_sim_v1_control_proto_rawDesc = "" +
 	"\x04seed\x18\x03 \x01(\x04R\x04seed\"Z\n" +
 	"\rReorgResponse\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\rR\x06blocks\x121\n" +
-	"\x14dropped_transactions\x18\x02 \x01(\rR\x13droppedTransactions\"U\n" +
+	"\x14dropped_transactions\x18\x02 \x01(\rR\x13droppedTransactions\"A\n" +
 	"\x11StaleReadsRequest\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06blocks\x18\x02 \x01(\rR\x06blocks\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\x04R\x04seed\"\x14\n" +
-	"\x12StaleReadsResponse\"C\n" +
+	"\x06blocks\x18\x02 \x01(\rR\x06blocks\"\x14\n" +
+	"\x12StaleReadsResponse\"/\n" +
 	"\x17DropTransactionsRequest\x12\x14\n" +
-	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\x1a\n" +
+	"\x05share\x18\x01 \x01(\x01R\x05share\"\x1a\n" +
 	"\x18DropTransactionsResponse2\x93\x03\n" +
 	"\x0eControlService\x12=\n" +
 	"\x04Halt\x12\x19.ferry.sim.v1.HaltRequest\x1a\x1a.ferry.sim.v1.HaltResponse\x12L\n" +
