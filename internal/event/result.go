@@ -2,6 +2,7 @@ package event
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"tidewater.example/ferry/internal/codec"
@@ -94,7 +95,7 @@ func Results(section []byte) iter.Seq2[BatchResult, error] {
 				continue
 			}
 			result.Place, result.SavedHeight = ReadPlace(r), r.Uint()
-			result.RetryAfter, result.Detail = time.Duration(r.Int())*time.Millisecond, r.Text()
+			result.RetryAfter, result.Detail = time.Duration(r.UpTo(math.MaxInt64/1_000_000))*time.Millisecond, r.Text()
 		}
 		return batch
 	})
