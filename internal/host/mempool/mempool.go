@@ -31,11 +31,11 @@ type Config struct {
 	BlockSteps, BlockBytes int
 }
 
-// State is the ledger's state after its last block, final or not. It must not change until replaced.
+// State is the ledger's state after its last block, final or not: a *broker.View. It must not change
+// until it is replaced.
 type State interface {
 	Registry() *registry.Registry
-	// Receiver returns the end of the route from a registered peer.
-	Receiver(peer string) (receiver route.Receiver, frozen bool)
+	Receiver(peer string) (receiver route.Receiver, frozen, known bool)
 	NextSequence(txn.Session) uint64
 }
 
@@ -178,7 +178,7 @@ func (p *Pool) adopt(state State) {
 func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 	p.delivered = load{}
 	for _, l := range p.lanes {
-		l.pending, l.frozen = p.state.Receiver(l.peer)
+		l.pending, l.frozen, _ = p.state.Receiver(l.peer)
 		l.included = l.pending.Cursor.Segment
 		for _, e := range l.empty() {
 			if !lost[e.tx] && !l.frozen {

@@ -1,0 +1,87 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+)
+
+const (
+	// One read brings readBytes, about 13,000 calls of 300 bytes, so a relay that reads again at once
+	// fills any block in a few round trips. It comes in deliveries of pieceBytes: their proofs cost under
+	// 0.1%, and the destination can share a block between routes that finely.
+	readBytes  = 4 << 20
+	pieceBytes = 1 << 20
+	// readSegments bounds the work of a read, when segments are tiny.
+	readSegments = route.MaxDeliverySegments
+)
+
+// ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
+// after the segment, or if the peer has acked the next one, which is then pruned.
+func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+	return read(ctx, s, Relay, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
+		peers := p.Registry().Peers
+		at := slices.IndexFunc(peers, func(peer registry.Peer) bool { return peer.Name == request.GetPeer() })
+		if at < 0 {
+			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a peer of ledger %s", request.GetPeer(), s.config.Ledger)
+		}
+		response := &ledgerv1.ReadRouteResponse{Head: p.head(request.GetPeer())}
+		after := request.GetAfter()
+		if after >= response.Head.GetSegment() {
+			return response, nil
+		}
+		last := min(response.Head.GetSegment(), after+readSegments)
+		for size := 0; after < last && size+pieceBytes <= readBytes; {
+			delivery, segments, err := s.rebuild(p, &peers[at], after, last)
+			if err != nil || segments == 0 {
+				return response, err
+			}
+			response.Deliveries = append(response.Deliveries, delivery)
+			after, size = after+segments, size+len(delivery)
+		}
+		return response, nil
+	})
+}
+
+// rebuild makes one delivery of the segments that follow after, up to last at most, and says how many
+// it holds.
+func (h *Host) rebuild(p reading, peer *registry.Peer, after, last uint64) (delivery []byte, segments uint64, err error) {
+	var (
+		start  route.Hash
+		bodies [][]byte
+		end    broker.Segment
+	)
+	// The terms promise that one segment always fits, so the first is taken without counting.
+	room := min(pieceBytes, int(peer.Send.DeliveryBytes)-route.MaxProofBytes)
+	for number := after + 1; number <= last; number++ {
+		segment, kept := p.Segment(peer.Name, number)
+		if room -= len(segment.Body) + binary.MaxVarintLen32; !kept || (room < 0 && len(bodies) > 0) {
+			break
+		}
+		if len(bodies) == 0 {
+			start = segment.Previous
+		}
+		bodies, end = append(bodies, segment.Body), segment
+		if segment.Rotation {
+			break // only the new validators attest what follows (R14)
+		}
+	}
+	if segments = uint64(len(bodies)); segments == 0 {
+		return nil, 0, nil
+	}
+	block, err := h.record(p.Publication, end.Height)
+	if err != nil {
+		return nil, 0, err
+	}
+	if end.Position >= len(block.GetStatements()) {
+		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s", end.Height, h.config.Ledger, after+segments, peer.Name)
+	}
+	return route.EncodeDelivery(start, bodies, route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
+}

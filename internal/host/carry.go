@@ -1,0 +1,163 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+const (
+	// maxWatches bounds the routes that one stream watches in each direction.
+	maxWatches = 4096
+	// maxRequestTransactions bounds the deliveries or batches of one request.
+	maxRequestTransactions = 4096
+)
+
+var errDone = errors.New("the relay has nothing more to send")
+
+// A carry is the receiving half of one relay's stream.
+type carry struct {
+	*Host
+	stream *stream
+	outbox *outbox
+	// outgoing and incoming are the peers that it watches.
+	outgoing, incoming map[string]bool
+}
+
+// Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
+func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCarryServerStream) error {
+	stream, err := s.openStream(ctx, Relay)
+	if err != nil {
+		return err
+	}
+	defer s.closeStream(stream)
+	c := &carry{s.Host, stream, newOutbox(), map[string]bool{}, map[string]bool{}}
+	s.readers.Go(func() {
+		defer c.unwatch()
+		stream.end(c.receive(link))
+	})
+	for {
+		select {
+		case <-c.outbox.ready:
+		case <-stream.ctx.Done():
+		}
+		// A relay that has stopped sending still gets its answers. One that has lost its role gets nothing more.
+		cause := context.Cause(stream.ctx)
+		if cause != nil && !errors.Is(cause, errDone) {
+			return cause
+		}
+		response, shed := c.outbox.next()
+		if response == nil {
+			if cause != nil {
+				return nil
+			}
+			continue
+		}
+		s.counts.shed.Add(uint64(shed))
+		if err := link.Send(response); err != nil {
+			return err
+		}
+		c.outbox.wake()
+	}
+}
+
+func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) error {
+	for c.stream.ctx.Err() == nil {
+		if c.outbox.congested() {
+			select {
+			case <-c.outbox.drained:
+			case <-c.stream.ctx.Done():
+			}
+			continue
+		}
+		request, err := link.Receive()
+		if errors.Is(err, io.EOF) {
+			return errDone
+		}
+		if err != nil {
+			return refusalOf(err)
+		}
+		if err := c.handle(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refusalOf words an error from Receive, such as that for an oversized message, as this handler's own.
+func refusalOf(err error) error {
+	if known, ok := errors.AsType[*connect.Error](err); ok {
+		return connect.NewError(known.Code(), known.Message())
+	}
+	return err
+}
+
+func (c *carry) handle(request *ledgerv1.CarryRequest) error {
+	if err := checkCount("deliveries", len(request.GetDeliveries()), maxRequestTransactions); err != nil {
+		return err
+	}
+	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {
+		return err
+	}
+	if err := c.watch(request.GetIncoming(), c.incoming, c.intake.watch); err != nil {
+		return err
+	}
+	from := origin{client: true, carrier: c.chain.latest.Load().roles.relays[c.stream.key], submitter: c.outbox}
+	for _, raw := range request.GetDeliveries() {
+		if c.stream.ctx.Err() != nil {
+			break
+		}
+		if len(raw) > 0 && raw[0] == txn.BatchTag {
+			return connect.NewError(connect.CodeInvalidArgument, "Carry takes deliveries; a member sends batches by Submit")
+		}
+		c.counts.deliveries[c.admit(raw, from).Admission].Add(1)
+	}
+	if echo := request.GetEcho(); echo != 0 {
+		c.outbox.setEcho(echo)
+	}
+	c.outbox.wake()
+	return nil
+}
+
+func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set func(*outbox, string, ledgerv1.Interest)) error {
+	if err := checkCount("watches", len(watches), maxWatches); err != nil {
+		return err
+	}
+	for _, watch := range watches {
+		peer := watch.GetPeer()
+		if !route.ValidName(peer) {
+			return connect.Errorf(connect.CodeInvalidArgument, "peer %.80q: a name is %s", peer, route.NameRule)
+		}
+		if watched[peer] = true; watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+			delete(watched, peer)
+		}
+		if err := checkCount("watched routes", len(watched), maxWatches); err != nil {
+			return err
+		}
+		set(c.outbox, peer, watch.GetInterest())
+	}
+	return nil
+}
+
+func (c *carry) unwatch() {
+	for peer := range c.outgoing {
+		c.feed.watch(c.outbox, peer, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+	for peer := range c.incoming {
+		c.intake.watch(c.outbox, peer, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+}
+
+func checkCount(what string, count, limit int) error {
+	if count > limit {
+		return connect.Errorf(connect.CodeResourceExhausted, "%d %s are over the limit of %d", count, what, limit)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package host
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+)
+
+// Follow queues nothing: a slow follower falls behind and reads the history. One that asks for a height
+// which this node has not reached waits for it.
+func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, link ledgerv1connect.LedgerServiceFollowServerStream) error {
+	stream, err := s.openStream(ctx, Member)
+	if err != nil {
+		return err
+	}
+	defer s.closeStream(stream)
+	wanted, err := sectionsOf(request)
+	if err != nil {
+		return err
+	}
+	height := request.GetFrom()
+	if height == 0 {
+		height = s.chain.latest.Load().block.GetHeight() + 1
+	}
+	if err := link.SendHeaders(); err != nil {
+		return err
+	}
+	for request.GetTo() == 0 || height <= request.GetTo() {
+		latest := s.chain.latest.Load()
+		if stream.ctx.Err() != nil {
+			return context.Cause(stream.ctx)
+		}
+		if height > latest.block.GetHeight() {
+			select {
+			case <-latest.superseded:
+			case <-stream.ctx.Done():
+			}
+			continue
+		}
+		block, err := s.record(latest, height)
+		if err != nil {
+			return err
+		}
+		response := &ledgerv1.FollowResponse{Block: wanted.of(block)}
+		if height == latest.block.GetHeight() {
+			response.CutsInUs = s.cutsInMicros()
+		}
+		if err := link.Send(response); err != nil {
+			return err
+		}
+		height++
+	}
+	return nil
+}
+
+// record returns the record of a height that is no later than the publication's.
+func (h *Host) record(p *Publication, height uint64) (*ledgerv1.Block, error) {
+	if height == p.block.GetHeight() {
+		return p.block, nil
+	}
+	block, err := h.config.Blocks.Block(height)
+	if err != nil {
+		h.config.Logger.Error("cannot read a finalized block", "height", height, "error", err)
+		return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read block %d", h.config.Ledger, height)
+	}
+	return block, nil
+}
+
+type sections [ledgerv1.Section_SECTION_PROOF + 1]bool
+
+func sectionsOf(request *ledgerv1.FollowRequest) (wanted sections, err error) {
+	if request.GetTo() != 0 && request.GetTo() < request.GetFrom() {
+		return wanted, connect.Errorf(connect.CodeInvalidArgument, "the last height, %d, is before the first, %d", request.GetTo(), request.GetFrom())
+	}
+	for _, section := range request.GetSections() {
+		if section <= 0 || int(section) >= len(wanted) {
+			return wanted, connect.Errorf(connect.CodeInvalidArgument, "there is no section %d", section)
+		}
+		wanted[section] = true
+	}
+	return wanted, nil
+}
+
+func (wanted *sections) of(block *ledgerv1.Block) *ledgerv1.Block {
+	pick := func(section ledgerv1.Section, events []byte) []byte {
+		if wanted[section] {
+			return events
+		}
+		return nil
+	}
+	part := &ledgerv1.Block{
+		Height: block.GetHeight(), TimeUnixMs: block.GetTimeUnixMs(), CutUnixUs: block.GetCutUnixUs(),
+		Steps: block.GetSteps(), TransactionBytes: block.GetTransactionBytes(), ProofBytes: block.GetProofBytes(),
+		Results:     pick(ledgerv1.Section_SECTION_RESULTS, block.GetResults()),
+		Outcomes:    pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetOutcomes()),
+		Verdicts:    pick(ledgerv1.Section_SECTION_VERDICTS, block.GetVerdicts()),
+		Offers:      pick(ledgerv1.Section_SECTION_OFFERS, block.GetOffers()),
+		Logs:        pick(ledgerv1.Section_SECTION_LOGS, block.GetLogs()),
+		Notices:     pick(ledgerv1.Section_SECTION_NOTICES, block.GetNotices()),
+		Attestation: pick(ledgerv1.Section_SECTION_PROOF, block.GetAttestation()),
+	}
+	if wanted[ledgerv1.Section_SECTION_PROOF] {
+		part.Statements = block.GetStatements()
+	}
+	return part
+}

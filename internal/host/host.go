@@ -1,0 +1,176 @@
+// Package host serves the ledger interface for any engine. The engine makes blocks; the host does all
+// that relays, gateways and admins see: roles, admission, pushes and reads. docs/engines.md walks
+// through an engine's side.
+//
+// An engine reports each block twice. [Host.Executed] gives the state after it, final or not, and moves
+// the mempool. [Host.Prepare] and [Host.Publish] give it once it is final, durable and attested.
+//
+// Invariants:
+//   - Nothing of a block is shown before its Publish (R11), but for cursors and sequences, which are hints.
+//   - No client can make the engine or another client wait. Signatures are checked outside all locks,
+//     and each stream has a bounded queue of its own.
+//   - A caller's role is that of the last published registry, on open streams too.
+package host
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// State is the state after one block. It never changes, and is safe for concurrent use. The host owns
+// each State that it is given, and releases it once.
+type State interface {
+	kv.Reader
+	Release()
+}
+
+// Blocks is an engine's history.
+type Blocks interface {
+	// Block returns the record of any height from 1 to the last prepared, with its attestation.
+	Block(height uint64) (*ledgerv1.Block, error)
+}
+
+// Config is what an engine gives its host.
+type Config struct {
+	Network, Ledger string
+	// Engine is the engine's name, for Info.
+	Engine    string
+	Broker    *broker.Broker
+	Verifiers *route.Verifiers
+	// Interval is the usual time between blocks, and BlockSteps and BlockBytes are their capacity.
+	Interval               time.Duration
+	BlockSteps, BlockBytes int
+	Blocks                 Blocks
+	// Cuts, if set, returns when the next few blocks will be cut.
+	Cuts func(now time.Time) []time.Time
+	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
+	// the relay's name if it is a delivery. It must not block or call the host.
+	Gossip  func(raw []byte, carrier string)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Faults are what a simulated ledger does wrong on request. The zero value is none.
+type Faults struct {
+	// StaleShare of reads come from StaleBlocks earlier, or from when the fault began if that is later.
+	StaleShare  float64
+	StaleBlocks int
+	// DropShare of the transactions that are offered to a block vanish.
+	DropShare float64
+}
+
+// Host is the ledger interface of one node. It is safe for concurrent use.
+type Host struct {
+	config  Config
+	limits  mempool.Config
+	started time.Time
+	faults  atomic.Pointer[Faults]
+	counts  counts
+
+	// Each has a lock of its own, so that publishing never waits for admission.
+	chain   chain
+	feed    feed
+	intake  intake
+	streams streams
+	// readers are the goroutines that receive from Carry streams.
+	readers sync.WaitGroup
+}
+
+// New returns a host, which answers Unavailable until Start.
+func New(config Config) (*Host, error) {
+	if config.Broker == nil || config.Verifiers == nil || config.Blocks == nil || config.BlockSteps <= 0 || config.BlockBytes <= 0 {
+		return nil, errors.New("a host needs a broker, verifiers, a history and a block capacity")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	h := &Host{
+		config: config,
+		limits: mempool.Config{
+			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
+			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
+		},
+		started: time.Now(),
+		feed:    feed{watchers: watchers{}},
+		intake:  intake{watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]string{}, arrived: make(chan struct{}, 1)},
+		streams: streams{open: map[*stream]struct{}{}},
+	}
+	h.faults.Store(&Faults{})
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(collector{h}); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// Register adds the LedgerService to a server, whose handlers must learn the caller's key by rpc.Caller.
+func (h *Host) Register(server *connect.Server) {
+	ledgerv1connect.RegisterLedgerServiceHandler(server, service{h})
+}
+
+// service keeps the handlers out of the API that engines see.
+type service struct{ *Host }
+
+// Start is called once, with the last final block and the state after the last executed one. Height 0
+// is the genesis, whose record needs only a time. Segments are not needed.
+func (h *Host) Start(final Final, tip State) {
+	h.intake.mu.Lock()
+	h.intake.tip, h.intake.pool = tip, mempool.New(h.limits, h.config.Broker.View(tip))
+	h.intake.announceAll()
+	h.intake.mu.Unlock()
+
+	first := h.newPublication(final)
+	first.heads = headsIn(h.config.Broker.View(final.State))
+	h.chain.prepared = first
+	h.Publish(first)
+}
+
+// SetServing(false) ends all streams and answers every request with Unavailable, which sends clients to
+// another node. It is for a node that is catching up or cut off. The engine's own calls work as before.
+func (h *Host) SetServing(serving bool) {
+	h.streams.paused.Store(!serving)
+	h.review()
+}
+
+// SetFaults replaces the faults in force.
+func (h *Host) SetFaults(faults Faults) { h.faults.Store(&faults) }
+
+// Close releases the states that the host holds. The engine calls it last, after its server has
+// returned, and releases any Publication that it did not publish with Discard.
+func (h *Host) Close() {
+	h.SetServing(false)
+	h.readers.Wait()
+	h.chain.close()
+	h.intake.mu.Lock()
+	defer h.intake.mu.Unlock()
+	if h.intake.tip != nil {
+		h.intake.tip.Release()
+	}
+	h.intake.tip, h.intake.pool = nil, nil
+}
+
+func (h *Host) cutsInMicros() []int64 {
+	if h.config.Cuts == nil {
+		return nil
+	}
+	now := time.Now()
+	var left []int64
+	for _, cut := range h.config.Cuts(now) {
+		left = append(left, cut.Sub(now).Microseconds())
+	}
+	return left
+}

@@ -1,0 +1,262 @@
+package host
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Fate is what a block makes of a transaction that Fill offers it.
+type Fate = mempool.Fate
+
+// The fates, as in package mempool.
+const (
+	Taken  = mempool.Taken
+	NoRoom = mempool.NoRoom
+	Failed = mempool.Failed
+)
+
+// intake is the mempool and those who watch its cursors. One lock covers both, so every watcher hears
+// of a route's moves in the order in which they happened.
+type intake struct {
+	mu   sync.Mutex
+	pool *mempool.Pool
+	tip  State
+
+	watchers watchers
+	// told is what watchers last heard of each route, and carriers the last relay to move each.
+	told     map[string]mempool.Route
+	carriers map[string]string
+	arrived  chan struct{}
+}
+
+// with runs f under the lock, unless the host has not started or is closed.
+func (in *intake) with(f func(*mempool.Pool)) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.pool != nil {
+		f(in.pool)
+	}
+	return in.pool != nil
+}
+
+// Fill offers take the transactions for one block, in the order to run them and within BlockBytes. It
+// holds no lock meanwhile. Those that are taken stay until Executed shows that they ran, so a block
+// that is proposed and never made costs nothing.
+func (h *Host) Fill(take func(*txn.Tx) Fate) {
+	var plan *mempool.Plan
+	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
+		return
+	}
+	dropShare := h.faults.Load().DropShare
+	failed := plan.Fill(func(tx *txn.Tx) Fate {
+		if rand.Float64() < dropShare {
+			return Failed
+		}
+		return take(tx)
+	})
+	if len(failed) > 0 {
+		h.counts.dropped.Add(uint64(len(failed)))
+		h.intake.with(func(pool *mempool.Pool) {
+			pool.Drop(failed)
+			h.intake.announceAll()
+		})
+	}
+}
+
+// Into returns the argument of Fill for an engine that executes a block as it fills it. Each transaction
+// that ran is passed to applied.
+func Into(block *broker.Block, applied func(*txn.Tx)) func(*txn.Tx) Fate {
+	return func(tx *txn.Tx) Fate {
+		switch err := block.Apply(tx); {
+		case errors.Is(err, broker.ErrNoRoom):
+			return NoRoom
+		case err != nil:
+			return Failed
+		}
+		applied(tx)
+		return Taken
+	}
+}
+
+// Executed reports the state after one more block, final or not.
+func (h *Host) Executed(tip State) { h.moveTip(tip, (*mempool.Pool).Advance) }
+
+// Reorg reports that the last blocks are lost and tip is the state before them. The orphans, those of
+// their transactions that survive, in their old order, wait for a block again.
+func (h *Host) Reorg(tip State, orphans []*txn.Tx) {
+	h.moveTip(tip, func(pool *mempool.Pool, state mempool.State) { pool.Rewind(state, orphans) })
+	raise(h.intake.arrived)
+}
+
+func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
+	state := h.config.Broker.View(tip)
+	h.intake.with(func(pool *mempool.Pool) {
+		move(pool, state)
+		h.intake.announceAll()
+		tip, h.intake.tip = h.intake.tip, tip
+	})
+	tip.Release()
+}
+
+// Offer admits a transaction that another node passed on, and does not gossip it. The carrier, if any,
+// is the relay that brought it there.
+func (h *Host) Offer(raw []byte, carrier string) (admission ledgerv1.Admission, detail string) {
+	c := h.admit(raw, origin{carrier: carrier})
+	return ledgerv1.Admission(c.Admission), c.Detail
+}
+
+// Parse is txn.Parse, but does no work twice for a transaction that is in the mempool.
+func (h *Host) Parse(raw []byte) (*txn.Tx, error) {
+	var tx *txn.Tx
+	if h.intake.with(func(pool *mempool.Pool) { tx = pool.Find(raw) }); tx != nil {
+		return tx, nil
+	}
+	return txn.Parse(h.limits.Target, raw)
+}
+
+// Pending lists the mempool, in an order in which another node would admit it.
+func (h *Host) Pending() (txs []*txn.Tx) {
+	h.intake.with(func(pool *mempool.Pool) { txs = pool.Pending() })
+	return txs
+}
+
+// Backlogged reports whether any transaction waits for a block.
+func (h *Host) Backlogged() bool {
+	waiting := 0
+	h.intake.with(func(pool *mempool.Pool) { waiting, _ = pool.Size() })
+	return waiting > 0
+}
+
+// Arrived has a value after a transaction is accepted. It is for one receiver, which then asks Backlogged.
+func (h *Host) Arrived() <-chan struct{} { return h.intake.arrived }
+
+// origin is where a transaction comes from.
+type origin struct {
+	// client is false if it comes from another node.
+	client  bool
+	carrier string
+	// submitter, if set, is owed an answer.
+	submitter *outbox
+}
+
+func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
+	in := &h.intake
+	c := &mempool.Candidate{Admission: mempool.Full}
+	if !in.with(func(pool *mempool.Pool) { c = pool.Screen(raw) }) {
+		return c
+	}
+	c.Verify()
+	decide := func(pool *mempool.Pool) {
+		pool.Add(c)
+		if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
+			h.config.Gossip(raw, from.carrier)
+		}
+		in.report(c, from)
+	}
+	if !in.with(decide) {
+		c.Admission = mempool.Full
+	}
+	if c.Admission == mempool.Accepted {
+		raise(in.arrived)
+	}
+	return c
+}
+
+// report tells a route's watchers of an offer, and its submitter of the answer.
+func (in *intake) report(c *mempool.Candidate, from origin) {
+	now, registered := in.pool.Route(c.Peer)
+	notice := &ledgerv1.Cursor{Peer: c.Peer}
+	if registered {
+		var changed bool
+		notice, changed = in.notice(now)
+		// A duplicate is news too: it shows a standby that the owner is back.
+		offered := c.Admission == mempool.Accepted || c.Admission == mempool.Duplicate
+		if offered && from.carrier != "" {
+			notice.Carrier, notice.Offered = from.carrier, c.Offered
+		}
+		if c.Admission == mempool.Accepted {
+			in.carriers[c.Peer] = from.carrier
+		}
+		if changed || notice.Carrier != "" {
+			in.tell(notice, from.submitter)
+		}
+	}
+	if from.submitter != nil {
+		answer := copyCursor(notice)
+		answer.Carrier, answer.Offered = from.carrier, c.Offered
+		answer.Admission, answer.Detail = ledgerv1.Admission(c.Admission), c.Detail
+		from.submitter.addCursor(answer)
+	}
+}
+
+// notice describes a route, with its root if that is new, and says whether watchers have yet to hear it.
+// If so, the caller must tell them.
+func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bool) {
+	told, known := in.told[now.Peer]
+	in.told[now.Peer] = now
+	notice = cursorOf(now)
+	if !known || !told.Root.Equal(now.Root) {
+		notice.TrustRoot = now.Root.Encode()
+		return notice, true
+	}
+	return notice, told.Pending != now.Pending || told.Frozen != now.Frozen || told.Full != now.Full
+}
+
+func (in *intake) tell(notice *ledgerv1.Cursor, except *outbox) {
+	for _, w := range in.watchers[notice.GetPeer()] {
+		if w.outbox != except {
+			w.outbox.addCursor(notice)
+			w.outbox.wake()
+		}
+	}
+}
+
+func (in *intake) announce(now mempool.Route) {
+	if notice, changed := in.notice(now); changed {
+		in.tell(notice, nil)
+	}
+}
+
+func (in *intake) announceAll() {
+	for _, now := range in.pool.Routes() {
+		in.announce(now)
+	}
+}
+
+// watch sets a relay's interest in an incoming route, and answers with the cursor.
+func (in *intake) watch(box *outbox, peer string, interest ledgerv1.Interest) {
+	in.with(func(pool *mempool.Pool) {
+		if in.watchers.set(peer, box, interest); interest == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+			return
+		}
+		now, registered := pool.Route(peer)
+		if !registered {
+			// The watch stands, since the admin may be about to register the peer.
+			box.addCursor(&ledgerv1.Cursor{Peer: peer, Frozen: true, Detail: "not a registered peer"})
+			return
+		}
+		in.announce(now)
+		answer := cursorOf(now)
+		answer.TrustRoot = now.Root.Encode()
+		box.addCursor(answer)
+	})
+}
+
+func cursorOf(r mempool.Route) *ledgerv1.Cursor {
+	link := r.Pending.Link
+	return &ledgerv1.Cursor{Peer: r.Peer, Pending: r.Pending.Segment, PendingLink: link[:], Included: r.Included, Frozen: r.Frozen, Full: r.Full}
+}
+
+// copyCursor is for changing a notice, which several streams may share.
+func copyCursor(c *ledgerv1.Cursor) *ledgerv1.Cursor {
+	return &ledgerv1.Cursor{
+		Peer: c.Peer, Pending: c.Pending, PendingLink: c.PendingLink, Included: c.Included, TrustRoot: c.TrustRoot,
+		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission, Detail: c.Detail,
+	}
+}

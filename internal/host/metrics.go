@@ -1,0 +1,102 @@
+package host
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
+)
+
+// counts are totals since the process started.
+type counts struct {
+	// deliveries and batches are those that clients brought, by their admission.
+	deliveries, batches                 [mempool.Frozen + 1]atomic.Uint64
+	steps, transactionBytes, proofBytes atomic.Uint64
+	dropped, shed                       atomic.Uint64
+}
+
+func (c *counts) published(block *ledgerv1.Block) {
+	c.steps.Add(block.GetSteps())
+	c.transactionBytes.Add(block.GetTransactionBytes())
+	c.proofBytes.Add(block.GetProofBytes())
+}
+
+// collector reads everything when it is scraped, so that blocks pay nothing for metrics. Its labels are
+// peers, which the admin registers, and admissions.
+type collector struct{ *Host }
+
+// Describe sends nothing, which leaves the collector unchecked: its series depend on the registry.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64, labels prometheus.Labels) {
+		kind := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			kind = prometheus.CounterValue
+		}
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ferry_ledger_"+name, help, nil, labels), kind, value)
+	}
+	c.collectTraffic(emit)
+	if p := c.chain.hold(0); p != nil {
+		defer p.release()
+		c.collectState(c.reading(p), emit)
+	}
+}
+
+type emitter func(name, help string, value float64, labels prometheus.Labels)
+
+func (c collector) collectTraffic(emit emitter) {
+	total := func(name, help string, count *atomic.Uint64) { emit(name, help, float64(count.Load()), nil) }
+	total("steps_total", "Steps in finalized blocks.", &c.counts.steps)
+	total("transaction_bytes_total", "Bytes of transactions in finalized blocks.", &c.counts.transactionBytes)
+	total("proof_bytes_total", "Bytes of proof in finalized blocks.", &c.counts.proofBytes)
+	total("mempool_dropped_total", "Admitted transactions that a block turned down.", &c.counts.dropped)
+	total("pushes_shed_total", "Deliveries not pushed because the relay was not reading.", &c.counts.shed)
+	for admission := mempool.Accepted; admission <= mempool.Frozen; admission++ {
+		labels := prometheus.Labels{"admission": strings.ToLower(strings.TrimPrefix(ledgerv1.Admission(admission).String(), "ADMISSION_"))}
+		emit("deliveries_total", "Deliveries that relays submitted.", float64(c.counts.deliveries[admission].Load()), labels)
+		emit("batches_total", "Batches that members submitted.", float64(c.counts.batches[admission].Load()), labels)
+	}
+
+	var transactions, size int
+	c.intake.with(func(pool *mempool.Pool) { transactions, size = pool.Size() })
+	emit("mempool_transactions", "Transactions that wait for a block.", float64(transactions), nil)
+	emit("mempool_bytes", "Bytes that wait for a block.", float64(size), nil)
+
+	c.streams.mu.Lock()
+	open := len(c.streams.open)
+	c.streams.mu.Unlock()
+	emit("streams", "Open Carry and Follow streams.", float64(open), nil)
+	emit("serving", "0 while the node refuses requests because it is catching up.", oneIf(!c.streams.paused.Load()), nil)
+}
+
+func (c collector) collectState(p reading, emit emitter) {
+	emit("height", "The last finalized block.", float64(p.block.GetHeight()), nil)
+	emit("block_time_seconds", "The last finalized block's own time.", float64(p.block.GetTimeUnixMs())/1e3, nil)
+	emit("block_steps_limit", "The steps that one block holds.", float64(c.config.BlockSteps), nil)
+	_, held := p.Held("", 0)
+	emit("held_pairs", "Pairs whose head cannot move.", float64(held), nil)
+	for _, status := range p.Routes() {
+		peer := prometheus.Labels{"peer": status.GetPeer()}
+		oldest := 0.0
+		if cut := status.GetOldestUnackedUnixMs(); cut != 0 {
+			oldest = float64(p.block.GetTimeUnixMs()-cut) / 1e3
+		}
+		emit("unsettled_calls", "Calls to the peer that await their receipt.", float64(status.GetOutbound().GetCalls()), peer)
+		emit("unsealed_messages", "Messages to the peer that wait to be cut into a segment.", float64(status.GetUnsealed()), peer)
+		emit("undecided_calls", "Calls from the peer that wait in inboxes.", float64(status.GetUndecided()), peer)
+		emit("unacked_segments", "Segments that the peer has not acked.", float64(status.GetHead()-status.GetAcked()), peer)
+		emit("oldest_unacked_seconds", "Age of the oldest such segment. Acks ride on traffic, so it also grows on a quiet route.", oldest, peer)
+		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

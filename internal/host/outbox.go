@@ -1,0 +1,134 @@
+package host
+
+import (
+	"slices"
+	"sync"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+const (
+	// responseBytes of deliveries end a response, so that a relay forwards one while the next travels.
+	responseBytes = 1 << 20
+	// maxQueuedBytes is half a second of the largest route on a fast link. Streams share these bytes.
+	maxQueuedBytes = 32 << 20
+	// queuedNotices is where a queue of heads or cursors starts to keep only the latest for each route.
+	queuedNotices = 1024
+)
+
+// An outbox is what waits to be written to one relay. Adding never blocks. If the relay does not read,
+// it loses bodies and superseded notices, but never a route's latest head or cursor, or an answer.
+type outbox struct {
+	// ready has a value when the writer should look, and drained when it has left no answer waiting.
+	ready, drained chan struct{}
+
+	mu        sync.Mutex
+	heads     []*ledgerv1.Head
+	bodyBytes int
+	cursors   []*ledgerv1.Cursor
+	echo      uint64
+	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
+	keptHeads, keptCursors int
+	// shed counts the bodies lost since the writer last asked.
+	shed int
+}
+
+func newOutbox() *outbox {
+	return &outbox{ready: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+}
+
+func (b *outbox) wake() { raise(b.ready) }
+
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (b *outbox) addHead(head *ledgerv1.Head) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.heads = append(b.heads, head)
+	if b.bodyBytes += len(head.GetDelivery()); b.bodyBytes <= maxQueuedBytes && len(b.heads) <= b.keptHeads+queuedNotices {
+		return
+	}
+	// Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if not.
+	latest := lastOfEachPeer(b.heads)
+	var kept []*ledgerv1.Head
+	for i, h := range b.heads {
+		if len(h.GetDelivery()) > 0 {
+			b.shed++
+		}
+		if latest[h.GetPeer()] == i {
+			kept = append(kept, &ledgerv1.Head{Peer: h.GetPeer(), Segment: h.GetSegment(), Link: h.GetLink(), Bytes: h.GetBytes()})
+		}
+	}
+	b.heads, b.keptHeads, b.bodyBytes = kept, len(kept), 0
+}
+
+func (b *outbox) addCursor(cursor *ledgerv1.Cursor) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.cursors = append(b.cursors, cursor); len(b.cursors) <= b.keptCursors+queuedNotices {
+		return
+	}
+	latest := lastOfEachPeer(b.cursors)
+	roots := map[string][]byte{}
+	var kept []*ledgerv1.Cursor
+	for i, c := range b.cursors {
+		peer := c.GetPeer()
+		if c.GetTrustRoot() != nil {
+			roots[peer] = c.GetTrustRoot()
+		}
+		if latest[peer] == i || c.GetAdmission() != ledgerv1.Admission_ADMISSION_UNSPECIFIED {
+			// A root that a dropped notice announced rides on the next that is kept.
+			c = copyCursor(c)
+			c.TrustRoot, roots[peer] = roots[peer], nil
+			kept = append(kept, c)
+		}
+	}
+	b.cursors, b.keptCursors = kept, len(kept)
+}
+
+func lastOfEachPeer[T interface{ GetPeer() string }](notices []T) map[string]int {
+	last := map[string]int{}
+	for i, notice := range notices {
+		last[notice.GetPeer()] = i
+	}
+	return last
+}
+
+func (b *outbox) setEcho(echo uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.echo = echo
+}
+
+// congested tells the stream's reader to wait for drained, which is what bounds the answers.
+func (b *outbox) congested() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.cursors) > queuedNotices
+}
+
+// next takes one response, or nil, and the number of bodies that were lost before it.
+func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.heads) == 0 && len(b.cursors) == 0 && b.echo == 0 {
+		return nil, 0
+	}
+	count, size := 0, 0
+	for ; count < len(b.heads) && size < responseBytes; count++ {
+		size += len(b.heads[count].GetDelivery())
+	}
+	response, shed = &ledgerv1.CarryResponse{Heads: b.heads[:count], Cursors: b.cursors}, b.shed
+	b.heads, b.bodyBytes = slices.Clone(b.heads[count:]), b.bodyBytes-size
+	b.cursors, b.keptHeads, b.keptCursors, b.shed = nil, min(b.keptHeads, len(b.heads)), 0, 0
+	if len(b.heads) == 0 {
+		response.Echo, b.echo, b.heads = b.echo, 0, nil
+	}
+	raise(b.drained)
+	return response, shed
+}

@@ -1,0 +1,186 @@
+package host
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/route"
+)
+
+// maxStaleBlocks bounds the states that the stale_reads fault keeps.
+const maxStaleBlocks = 256
+
+// Final is a block that is final, durable and attested.
+type Final struct {
+	Block *ledgerv1.Block
+	// Segments are those that the block cut, in the order of its statements.
+	Segments []broker.Sealed
+	State    State
+}
+
+// Record returns the record of an executed block, for the engine to add the attestation to.
+func Record(height uint64, blockTime, cut time.Time, out broker.Output) *ledgerv1.Block {
+	return &ledgerv1.Block{
+		Height: height, TimeUnixMs: blockTime.UnixMilli(), CutUnixUs: cut.UnixMicro(),
+		Results: out.Events.Results, Outcomes: out.Events.Outcomes, Verdicts: out.Events.Verdicts,
+		Offers: out.Events.Offers, Logs: out.Events.Logs, Notices: out.Events.Notices,
+		Statements: out.Statements,
+		Steps:      uint64(out.Stats.Steps), TransactionBytes: uint64(out.Stats.TransactionBytes), ProofBytes: uint64(out.Stats.ProofBytes),
+	}
+}
+
+// A Publication is a final block with all that clients will ask of it worked out.
+type Publication struct {
+	block *ledgerv1.Block
+	state State
+	roles *roles
+	// heads has the bare head of every route that has a segment.
+	heads  map[string]*ledgerv1.Head
+	pushes []push
+	// superseded is closed when the next block is published.
+	superseded chan struct{}
+	holders    atomic.Int32
+}
+
+// A push is one new segment, as relays that carry its route and relays that only watch get it.
+type push struct{ full, bare *ledgerv1.Head }
+
+func (h *Host) newPublication(final Final) *Publication {
+	p := &Publication{block: final.Block, state: final.State, superseded: make(chan struct{})}
+	p.holders.Store(1)
+	current := h.config.Broker.View(final.State).Registry()
+	if last := h.chain.prepared; last != nil && last.roles.registry == current {
+		p.roles = last.roles
+	} else {
+		p.roles = newRoles(current)
+	}
+	return p
+}
+
+// Prepare does the work of publishing a block, and shows nobody anything. One goroutine at a time calls
+// it, for each height in turn; it may run several blocks ahead of Publish.
+func (h *Host) Prepare(final Final) (*Publication, error) {
+	last := h.chain.prepared
+	if height := final.Block.GetHeight(); last == nil || height != last.block.GetHeight()+1 || len(final.Segments) > len(final.Block.GetStatements()) {
+		final.State.Release()
+		return nil, fmt.Errorf("ledger %s: block %d does not follow the last prepared, or lacks its seals", h.config.Ledger, height)
+	}
+	p := h.newPublication(final)
+	p.heads = last.heads
+	if len(final.Segments) > 0 {
+		p.heads = maps.Clone(last.heads)
+		commitment := route.Commit(final.Block.GetStatements())
+		for i, segment := range final.Segments {
+			seal := segment.Seal
+			delivery := route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, final.Block.GetAttestation()))
+			bare := &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(delivery))}
+			full := &ledgerv1.Head{Peer: bare.Peer, Segment: bare.Segment, Link: bare.Link, Bytes: bare.Bytes, Delivery: delivery}
+			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full, bare})
+		}
+	}
+	h.chain.prepared = p
+	return p, nil
+}
+
+// Publish shows a prepared block to everyone. It waits for no client. One goroutine at a time calls it,
+// in order of height.
+func (h *Host) Publish(p *Publication) {
+	// The state goes first, so that whoever hears of the block can read it.
+	last, expired := h.chain.advance(p, h.faults.Load())
+	if last == nil || last.roles != p.roles {
+		h.review()
+	}
+	h.feed.publish(p.heads, p.pushes)
+	p.pushes = nil
+	h.counts.published(p.block)
+	if last != nil {
+		close(last.superseded)
+	}
+	for _, old := range expired {
+		old.release()
+	}
+}
+
+// Discard frees a publication that will never be published, because the engine is stopping.
+func (p *Publication) Discard() { p.release() }
+
+func (p *Publication) release() {
+	if p.holders.Add(-1) == 0 {
+		p.state.Release()
+	}
+}
+
+func (p *Publication) head(peer string) *ledgerv1.Head { return headOf(p.heads, peer) }
+
+func headOf(heads map[string]*ledgerv1.Head, peer string) *ledgerv1.Head {
+	if head := heads[peer]; head != nil {
+		return head
+	}
+	return &ledgerv1.Head{Peer: peer}
+}
+
+func headsIn(view *broker.View) map[string]*ledgerv1.Head {
+	heads := map[string]*ledgerv1.Head{}
+	for _, status := range view.Routes() {
+		if status.GetHead() > 0 {
+			heads[status.GetPeer()] = &ledgerv1.Head{Peer: status.GetPeer(), Segment: status.GetHead(), Link: status.GetHeadLink()}
+		}
+	}
+	return heads
+}
+
+// chain is the published blocks whose states are still held.
+type chain struct {
+	// prepared belongs to the goroutine that calls Prepare.
+	prepared *Publication
+	// latest may be read without a hold, except for its state.
+	latest atomic.Pointer[Publication]
+
+	mu sync.Mutex
+	// held is the latest alone, unless reads are to be stale.
+	held []*Publication
+}
+
+func (c *chain) advance(p *Publication, faults *Faults) (last *Publication, expired []*Publication) {
+	keep := 1
+	if faults.StaleShare > 0 {
+		keep += min(max(faults.StaleBlocks, 0), maxStaleBlocks)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = append(c.held, p)
+	cut := max(0, len(c.held)-keep)
+	expired, c.held = c.held[:cut], slices.Clone(c.held[cut:])
+	return c.latest.Swap(p), expired
+}
+
+// hold returns the block to read from, for the caller to release, or nil before Start and after Close.
+func (c *chain) hold(staleShare float64) *Publication {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.held) == 0 {
+		return nil
+	}
+	p := c.held[len(c.held)-1]
+	if rand.Float64() < staleShare {
+		p = c.held[0]
+	}
+	p.holders.Add(1)
+	return p
+}
+
+func (c *chain) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.held {
+		p.release()
+	}
+	c.held = nil
+}

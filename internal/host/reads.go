@@ -1,0 +1,175 @@
+package host
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host/mempool"
+)
+
+const (
+	// maxReadItems bounds the calls, pairs or inputs of one request, and the entries of a list.
+	maxReadItems = 10_000
+	// defaultListItems is for a request that names no limit.
+	defaultListItems = 1000
+	// maxReadBytes bounds the results in one response, well within what a client accepts.
+	maxReadBytes = 16 << 20
+)
+
+// A reading is one request's look at one finalized block.
+type reading struct {
+	*Publication
+	*broker.View
+	height uint64
+}
+
+func (h *Host) reading(p *Publication) reading {
+	return reading{p, h.config.Broker.View(p.state), p.block.GetHeight()}
+}
+
+func read[Response any](ctx context.Context, s service, allowed Role, answer func(reading) (*Response, error)) (*Response, error) {
+	if err := s.Authorize(ctx, allowed); err != nil {
+		return nil, err
+	}
+	p := s.chain.hold(s.faults.Load().StaleShare)
+	if p == nil {
+		return nil, s.unavailable()
+	}
+	defer p.release()
+	return answer(s.reading(p))
+}
+
+// each answers every item of a request, within the limits on their number and the answers' size.
+func each[Item, Answer any](what string, items []Item, answer func(Item) (Answer, int, error)) ([]Answer, error) {
+	if err := checkCount(what, len(items), maxReadItems); err != nil {
+		return nil, err
+	}
+	answers, total := make([]Answer, len(items)), 0
+	for i, item := range items {
+		got, size, err := answer(item)
+		if err != nil {
+			return nil, refuseRead(err)
+		}
+		if answers[i], total = got, total+size; total > maxReadBytes {
+			return nil, connect.Errorf(connect.CodeResourceExhausted, "the answers to %d %s are over %d bytes; ask for %d or fewer", len(items), what, maxReadBytes, max(i, 1))
+		}
+	}
+	return answers, nil
+}
+
+// refuseRead words a view's error, which is always about what was asked.
+func refuseRead(err error) error {
+	if errors.Is(err, broker.ErrNoQuery) {
+		return connect.NewError(connect.CodeNotFound, err.Error())
+	}
+	return connect.NewError(connect.CodeInvalidArgument, err.Error())
+}
+
+func listLimit(asked uint32) int {
+	if asked == 0 {
+		return defaultListItems
+	}
+	return int(min(asked, maxReadItems))
+}
+
+func (s service) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+	return read(ctx, s, Relay|Member, func(r reading) (*ledgerv1.SurveyResponse, error) {
+		response := &ledgerv1.SurveyResponse{}
+		for _, peer := range r.Registry().Peers {
+			response.Heads = append(response.Heads, r.head(peer.Name))
+		}
+		s.intake.with(func(pool *mempool.Pool) {
+			for _, now := range pool.Routes() {
+				cursor := cursorOf(now)
+				cursor.Carrier = s.intake.carriers[now.Peer]
+				response.Cursors = append(response.Cursors, cursor)
+			}
+		})
+		return response, nil
+	})
+}
+
+// Info is open to relays too, whose clients compare the nodes' heights.
+func (s service) Info(ctx context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	return read(ctx, s, Relay|Member, func(r reading) (*ledgerv1.InfoResponse, error) {
+		response := &ledgerv1.InfoResponse{
+			Ledger: s.config.Ledger, Engine: s.config.Engine, Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(),
+			MaxBatchOps: uint64(s.limits.MaxBatchOps()), MaxTransactionBytes: uint64(s.limits.MaxBatchBytes()),
+			DuplicateDeliveries: s.counts.deliveries[mempool.Duplicate].Load(),
+			InvalidDeliveries:   s.counts.deliveries[mempool.Invalid].Load(),
+			StartedUnixMs:       s.started.UnixMilli(),
+		}
+		for admission := range s.counts.deliveries {
+			response.Deliveries += s.counts.deliveries[admission].Load()
+		}
+		return response, nil
+	})
+}
+
+func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.LookupResponse, error) {
+		calls, err := each("calls", request.GetCalls(), func(ref *ledgerv1.CallRef) (status *ferryv1.CallStatus, size int, err error) {
+			if ref.GetPair() != nil {
+				status, err = r.LookupIndex(ref.GetPair(), ref.GetIndex())
+			} else {
+				status = r.LookupKey(ref.GetService(), ref.GetKey())
+			}
+			return status, len(status.GetResult()), err
+		})
+		return &ledgerv1.LookupResponse{Height: r.height, Calls: calls}, err
+	})
+}
+
+func (s service) Pairs(ctx context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.PairsResponse, error) {
+		pairs, err := each("pairs", request.GetPairs(), func(pair *ferryv1.Pair) (*ferryv1.PairStatus, int, error) {
+			status, err := r.Pair(pair)
+			return status, len(status.GetHoldDetail()), err
+		})
+		return &ledgerv1.PairsResponse{Height: r.height, Pairs: pairs}, err
+	})
+}
+
+func (s service) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.HeldResponse, error) {
+		pairs, total := r.Held(request.GetService(), listLimit(request.GetLimit()))
+		return &ledgerv1.HeldResponse{Height: r.height, Pairs: pairs, Total: total}, nil
+	})
+}
+
+func (s service) Routes(ctx context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.RoutesResponse, error) {
+		return &ledgerv1.RoutesResponse{Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: r.Routes()}, nil
+	})
+}
+
+func (s service) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.InboxResponse, error) {
+		pair, calls, err := r.Inbox(request.GetPair(), request.GetAfter(), listLimit(request.GetLimit()))
+		if err != nil {
+			return nil, refuseRead(err)
+		}
+		return &ledgerv1.InboxResponse{Height: r.height, Pair: pair, Calls: calls}, nil
+	})
+}
+
+func (s service) Registry(ctx context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.RegistryResponse, error) {
+		return &ledgerv1.RegistryResponse{Height: r.height, Registry: r.Registry().Encode()}, nil
+	})
+}
+
+func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+	return read(ctx, s, Member, func(r reading) (*ledgerv1.QueryResponse, error) {
+		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
+			output, err := r.QueryContract(request.GetService(), input)
+			return output, len(output), err
+		})
+		return &ledgerv1.QueryResponse{Height: r.height, Outputs: outputs}, err
+	})
+}

@@ -1,0 +1,149 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/rpc"
+)
+
+// Role is a set of the parts that a key plays on a ledger.
+type Role uint8
+
+// The roles. A Member is one of the ledger's own.
+const (
+	Relay Role = 1 << iota
+	Gateway
+	Admin
+
+	Member = Gateway | Admin
+)
+
+func (r Role) String() string {
+	return [...]string{"nobody", "a relay", "a gateway", "a relay or gateway", "the admin", "a relay or the admin",
+		"a gateway or the admin", "a relay, a gateway or the admin"}[r&(Relay|Member)]
+}
+
+// maxCarries bounds a relay's streams. It needs one; others are left from before a cut or a restart.
+const maxCarries = 4
+
+// roles is a registry by key.
+type roles struct {
+	registry *registry.Registry
+	byKey    map[registry.Key]Role
+	relays   map[registry.Key]string
+}
+
+func newRoles(current *registry.Registry) *roles {
+	r := &roles{current, map[registry.Key]Role{current.Admin: Admin}, map[registry.Key]string{}}
+	for _, gateway := range current.Gateways {
+		r.byKey[gateway.Key] |= Gateway
+	}
+	for _, relay := range current.Relays {
+		r.byKey[relay.Key] |= Relay
+		r.relays[relay.Key] = relay.Name
+	}
+	return r
+}
+
+// Authorize returns the error with which to refuse a request, unless its caller has one of the roles.
+func (h *Host) Authorize(ctx context.Context, allowed Role) error {
+	key, ok := rpc.Caller(ctx)
+	if !ok {
+		return connect.Errorf(connect.CodeUnauthenticated, "ledger %s knows its callers by a TLS client key, and this one showed none", h.config.Ledger)
+	}
+	return h.permit(registry.Key(key), allowed)
+}
+
+func (h *Host) permit(key registry.Key, allowed Role) error {
+	latest := h.chain.latest.Load()
+	if latest == nil || h.streams.paused.Load() {
+		return h.unavailable()
+	}
+	switch role := latest.roles.byKey[key]; {
+	case role == 0:
+		return connect.Errorf(connect.CodePermissionDenied, "key %s is not registered on ledger %s; its admin can add it", key, h.config.Ledger)
+	case role&allowed == 0:
+		return connect.Errorf(connect.CodePermissionDenied, "on ledger %s this request is for %s, and key %s is that of %s", h.config.Ledger, allowed, key, role)
+	}
+	return nil
+}
+
+func (h *Host) unavailable() error {
+	return connect.Errorf(connect.CodeUnavailable, "this node of ledger %s is starting, catching up or stopping", h.config.Ledger)
+}
+
+// streams is the open streams, which must stay authorized.
+type streams struct {
+	paused atomic.Bool
+
+	mu     sync.Mutex
+	open   map[*stream]struct{}
+	opened uint64
+}
+
+type stream struct {
+	key     registry.Key
+	allowed Role
+	serial  uint64
+	// ctx ends with the request's, or with the error that the stream is to end with as its cause.
+	ctx context.Context
+	end context.CancelCauseFunc
+}
+
+// openStream authorizes a stream now and after every change. The caller owes a closeStream.
+func (h *Host) openStream(ctx context.Context, allowed Role) (*stream, error) {
+	// Holding the lock means that a change either is seen here or finds the stream open.
+	h.streams.mu.Lock()
+	defer h.streams.mu.Unlock()
+	if err := h.Authorize(ctx, allowed); err != nil {
+		return nil, err
+	}
+	key, _ := rpc.Caller(ctx)
+	h.streams.opened++
+	s := &stream{key: registry.Key(key), allowed: allowed, serial: h.streams.opened}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	h.streams.open[s] = struct{}{}
+	if allowed == Relay {
+		h.streams.limitCarries(s)
+	}
+	return s, nil
+}
+
+// limitCarries ends the oldest and not the newest, so that dead streams never lock a relay out.
+func (all *streams) limitCarries(newest *stream) {
+	count, oldest := 0, newest
+	for s := range all.open {
+		if s.key == newest.key && s.allowed == Relay {
+			if count++; s.serial < oldest.serial {
+				oldest = s
+			}
+		}
+	}
+	if count > maxCarries {
+		oldest.end(connect.Errorf(connect.CodeAborted, "the relay has opened %d newer streams", maxCarries))
+		delete(all.open, oldest)
+	}
+}
+
+func (h *Host) closeStream(s *stream) {
+	s.end(nil)
+	h.streams.mu.Lock()
+	defer h.streams.mu.Unlock()
+	delete(h.streams.open, s)
+}
+
+// review ends the streams that could not be opened now.
+func (h *Host) review() {
+	h.streams.mu.Lock()
+	defer h.streams.mu.Unlock()
+	for s := range h.streams.open {
+		if err := h.permit(s.key, s.allowed); err != nil {
+			s.end(err)
+		}
+	}
+}
