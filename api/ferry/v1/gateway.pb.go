@@ -485,7 +485,7 @@ type Answer struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Fate     Fate   `protobuf:"varint,2,opt,name=fate,proto3,enum=ferry.v1.Fate" json:"fate,omitempty"`
 	Index    uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// The finalized block that saved or refused the call; 0 if the gateway answered.
+	// The finalized block that saved or refused the call, an earlier one for a duplicate; 0 if the gateway answered.
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// An earlier attempt saved the call.
 	Duplicate bool `protobuf:"varint,5,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
@@ -582,7 +582,9 @@ type Outcome struct {
 	// An admin waived the source's handler.
 	Waived bool `protobuf:"varint,9,opt,name=waived,proto3" json:"waived,omitempty"`
 	// In a stream, its place in the block: resume after it at position + 1.
-	Position      uint32 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint32 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
+	// The block that saved the call.
+	SavedHeight   uint64 `protobuf:"varint,11,opt,name=saved_height,json=savedHeight,proto3" json:"saved_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +685,13 @@ func (x *Outcome) GetWaived() bool {
 func (x *Outcome) GetPosition() uint32 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Outcome) GetSavedHeight() uint64 {
+	if x != nil {
+		return x.SavedHeight
 	}
 	return 0
 }
@@ -2684,7 +2693,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
-	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\"\xb8\x02\n" +
+	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\"\xdb\x02\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -2696,7 +2705,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04json\x18\b \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x16\n" +
 	"\x06waived\x18\t \x01(\bR\x06waived\x12\x1a\n" +
 	"\bposition\x18\n" +
-	" \x01(\rR\bposition\"E\n" +
+	" \x01(\rR\bposition\x12!\n" +
+	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\"E\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +

@@ -153,7 +153,8 @@ type GatewayServiceClient interface {
 	Call(context.Context, *v1.CallRequest) (*v1.CallResponse, error)
 	// CallBatch submits calls in order and answers each one.
 	CallBatch(context.Context, *v1.CallBatchRequest) (*v1.CallBatchResponse, error)
-	// CallStream submits calls in order, without waiting, and answers each one once.
+	// CallStream submits calls in order, without waiting, and answers each one once. If the stream ends
+	// with an error, the fate of every call that it has not answered is unknown.
 	CallStream(context.Context) (GatewayServiceCallStreamClientStream, error)
 	// Lookup reads the source's record of a call.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
@@ -286,7 +287,8 @@ type GatewayServiceHandler interface {
 	Call(context.Context, *v1.CallRequest) (*v1.CallResponse, error)
 	// CallBatch submits calls in order and answers each one.
 	CallBatch(context.Context, *v1.CallBatchRequest) (*v1.CallBatchResponse, error)
-	// CallStream submits calls in order, without waiting, and answers each one once.
+	// CallStream submits calls in order, without waiting, and answers each one once. If the stream ends
+	// with an error, the fate of every call that it has not answered is unknown.
 	CallStream(context.Context, GatewayServiceCallStreamServerStream) error
 	// Lookup reads the source's record of a call.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)

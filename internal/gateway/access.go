@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/registry"
+)
+
+// access is the registry as of one finalized block. It is replaced whole.
+type access struct {
+	grants map[registry.Key]*grant
+	// contracts gives each registered service's contract.
+	contracts map[string]string
+}
+
+// grant is what one token may do. When the token changes or goes, the grant ends, and with it every
+// request that runs under it.
+type grant struct {
+	ledger string
+	// services holds "*" if the token covers all.
+	services map[string]bool
+	all      bool
+	// only is the token's service, if it has just one.
+	only  string
+	open  atomic.Int32
+	life  context.Context
+	close context.CancelCauseFunc
+}
+
+// replace installs a registry. Tokens that it leaves as they were keep their grants.
+func (g *gateway) replace(r *registry.Registry) {
+	next := &access{grants: map[registry.Key]*grant{}, contracts: map[string]string{}}
+	for _, service := range r.Services {
+		next.contracts[service.Name] = service.Contract
+	}
+	for _, token := range r.Tokens {
+		t := next.grants[token.Hash]
+		if t == nil {
+			t = &grant{ledger: g.name, services: map[string]bool{}}
+			t.life, t.close = context.WithCancelCause(context.Background())
+			next.grants[token.Hash] = t
+		}
+		for _, service := range token.Services {
+			t.services[service], t.only = true, service
+		}
+		if t.all = t.services["*"]; t.all || len(t.services) != 1 {
+			t.only = ""
+		}
+	}
+	var before map[registry.Key]*grant
+	if old := g.access.Load(); old != nil {
+		before = old.grants
+	}
+	for hash, old := range before {
+		if t := next.grants[hash]; t != nil && maps.Equal(t.services, old.services) {
+			next.grants[hash] = old
+		}
+	}
+	g.access.Store(next)
+	for hash, old := range before {
+		if t := next.grants[hash]; t == nil {
+			old.close(fail(final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has been revoked")))
+		} else if t != old {
+			old.close(fail(unavailable("the token's services have changed; send the request again")))
+		}
+	}
+}
+
+// ended returns the error for a request whose grant is over. Cancellation reaches a request's context a
+// moment later, so whatever acts for a long-lived request asks here first.
+func (t *grant) ended() error { return context.Cause(t.life) }
+
+func (t *grant) covers(service string) bool { return t.all || t.services[service] }
+
+// service resolves a name as an app wrote it to a local service that the token covers.
+func (t *grant) service(name string) (string, *ferryv1.Failure) {
+	if name == "" {
+		if t.only == "" {
+			return "", invalid("name the service: the token does not have exactly one")
+		}
+		return t.only, nil
+	}
+	if ledger, service, qualified := strings.Cut(name, "/"); qualified {
+		if ledger != t.ledger {
+			return "", invalid("service %.140q is not on ledger %s, which this gateway serves", name, t.ledger)
+		}
+		name = service
+	}
+	if !t.covers(name) {
+		return "", final(ferryv1.Cause_CAUSE_NOT_PERMITTED, "the token does not cover service %.80q", name)
+	}
+	return name, nil
+}
+
+// registered is grant.service for a request that would otherwise wait for ever on a mistyped name.
+func (g *gateway) registered(t *grant, name string) (service, contract string, failure *ferryv1.Failure) {
+	if service, failure = t.service(name); failure != nil {
+		return "", "", failure
+	}
+	contract, ok := g.access.Load().contracts[service]
+	if !ok {
+		return "", "", final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, service)
+	}
+	return service, contract, nil
+}
+
+// Info implements the API.
+func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.InfoResponse, error) {
+	t := grantOf(ctx)
+	services := slices.Sorted(maps.Keys(g.access.Load().contracts))
+	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
+	return &ferryv1.InfoResponse{Ledger: g.name, Height: g.feed.height(), Services: services}, nil
+}
+
+type grantKey struct{}
+
+func grantOf(ctx context.Context) *grant { return ctx.Value(grantKey{}).(*grant) }
+
+// admit checks the token before any of the request is read, and gives every error its Failure.
+func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		t, failure := g.authenticate(ctx)
+		if failure != nil {
+			return fail(failure)
+		}
+		g.metrics.requests.Inc()
+		defer g.metrics.requests.Dec()
+		defer t.open.Add(-1)
+		if t.open.Add(1) > maxOpenRequests {
+			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, "the token has too many requests in progress; send calls in batches"))
+		}
+		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
+		defer cancel()
+		defer context.AfterFunc(t.life, cancel)()
+
+		err := next(ctx, spec, stream)
+		rpcErr, isRPC := errors.AsType[*connect.Error](err)
+		switch {
+		case err == nil, isRPC && len(rpcErr.Details()) > 0:
+			return err
+		case t.ended() != nil:
+			return t.ended()
+		case isRPC && !rpcErr.IsRemote() && (rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
+			// The transport could not read the request, or found it too large.
+			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))
+		default:
+			return fail(unavailable("the gateway is stopping, or has lost its ledger"))
+		}
+	}
+}
+
+func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
+	access := g.access.Load()
+	if access == nil {
+		return nil, unavailable("the gateway has not yet reached ledger " + g.name)
+	}
+	info, _ := connect.CallInfoForServerContext(ctx)
+	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		g.metrics.badTokens.Inc()
+		return nil, final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
+	}
+	t := access.grants[registry.Key(identity.HashToken(token))]
+	if t == nil {
+		g.metrics.badTokens.Inc()
+		return nil, final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)
+	}
+	return t, nil
+}
+
+type controllerKey struct{}
+
+// withInterrupt lets a handler call interrupt.
+func withInterrupt(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
+	})
+}
+
+// interrupt fails a Receive in progress, which the end of a context does not.
+func interrupt(ctx context.Context) {
+	_ = ctx.Value(controllerKey{}).(*http.ResponseController).SetReadDeadline(time.Unix(1, 0))
+}

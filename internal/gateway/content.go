@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// bodyOf returns content that came in one of its three forms. Equal JSON values give equal bytes, so a
+// resend is recognised however the app orders its keys.
+func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Failure) {
+	switch {
+	case text == "" && value == nil:
+		return raw, nil
+	case len(raw) > 0 || text != "" && value != nil:
+		return nil, invalid("content may be given as bytes, as text or as json, but in only one form")
+	case value == nil:
+		return []byte(text), nil
+	}
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value.AsInterface()); err != nil {
+		return nil, invalid("json: %v", err)
+	}
+	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
+}
+
+// encodingOf is the form in which content came, which is the form for its answer.
+func encodingOf(text string, value *structpb.Value) ferryv1.Encoding {
+	switch {
+	case value != nil:
+		return ferryv1.Encoding_ENCODING_JSON
+	case text != "":
+		return ferryv1.Encoding_ENCODING_TEXT
+	default:
+		return ferryv1.Encoding_ENCODING_UNSPECIFIED
+	}
+}
+
+// render puts content in the form asked for, or in the nearest that loses nothing.
+func render(body []byte, encoding ferryv1.Encoding) (raw []byte, text string, value *structpb.Value) {
+	if encoding == ferryv1.Encoding_ENCODING_UNSPECIFIED || !utf8.Valid(body) {
+		return body, "", nil
+	}
+	if encoding == ferryv1.Encoding_ENCODING_JSON && checkJSON(body, maxJSONDepth) == nil {
+		if value = new(structpb.Value); protojson.Unmarshal(body, value) == nil {
+			return nil, "", value
+		}
+	}
+	return nil, string(body), nil
+}
+
+// checkJSON refuses JSON that a protobuf Value would change or that is too costly to decode. It leaves
+// the syntax to the decoder.
+func checkJSON(data []byte, maxDepth int) error {
+	depth, items := 0, 0
+	for i := 0; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '"':
+			for i++; i < len(data) && data[i] != '"'; i++ {
+				if data[i] == '\\' {
+					i++
+				}
+			}
+		case c == '{' || c == '[':
+			if depth, items = depth+1, items+1; depth > maxDepth {
+				return errors.New("the JSON is nested too deeply; send such a payload as text")
+			}
+		case c == '}' || c == ']':
+			depth--
+		case c == ',':
+			items++
+		case c >= '0' && c <= '9':
+			start := i
+			for i+1 < len(data) && strings.IndexByte("0123456789.eE+-", data[i+1]) >= 0 {
+				i++
+			}
+			if number := data[start : i+1]; !fitsDouble(number) {
+				return fmt.Errorf("the number %.40s would be rounded; send it as a string, or the payload as text", number)
+			}
+		}
+	}
+	if items > maxRequestItems {
+		return fmt.Errorf("the JSON has over %d values", maxRequestItems)
+	}
+	return nil
+}
+
+// fitsDouble reports whether an unsigned number keeps its digits on the way through a float64.
+func fitsDouble(number []byte) bool {
+	const alwaysExactDigits = 15
+	if len(number) <= alwaysExactDigits && !bytes.ContainsAny(number, "eE") {
+		return true
+	}
+	digits := func(text string) string {
+		mantissa, _, _ := strings.Cut(strings.ToLower(text), "e")
+		return strings.Trim(strings.Replace(mantissa, ".", "", 1), "0")
+	}
+	value, err := strconv.ParseFloat(string(number), 64)
+	return err == nil && digits(string(number)) == digits(strconv.FormatFloat(value, 'e', -1, 64))
+}

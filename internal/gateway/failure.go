@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/event"
+)
+
+var codes = map[ferryv1.Cause]connect.Code{
+	ferryv1.Cause_CAUSE_INVALID:       connect.CodeInvalidArgument,
+	ferryv1.Cause_CAUSE_BAD_TOKEN:     connect.CodeUnauthenticated,
+	ferryv1.Cause_CAUSE_NOT_PERMITTED: connect.CodePermissionDenied,
+	ferryv1.Cause_CAUSE_GATEWAY_FULL:  connect.CodeResourceExhausted,
+	ferryv1.Cause_CAUSE_UNAVAILABLE:   connect.CodeUnavailable,
+	ferryv1.Cause_CAUSE_BACKPRESSURE:  connect.CodeResourceExhausted,
+	ferryv1.Cause_CAUSE_CONFLICT:      connect.CodeAlreadyExists,
+	ferryv1.Cause_CAUSE_WITHDRAWN:     connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_OUT_OF_ORDER:  connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_CONTRACT:      connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_NOT_FOUND:     connect.CodeNotFound,
+	ferryv1.Cause_CAUSE_FROZEN:        connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_UNANSWERED:    connect.CodeUnavailable,
+}
+
+// refusals says what each of the ledger's refusals means to an app. The text is for one with no detail.
+var refusals = map[event.Code]struct {
+	cause ferryv1.Cause
+	retry ferryv1.Retry
+	text  string
+}{
+	event.Conflict:       {ferryv1.Cause_CAUSE_CONFLICT, ferryv1.Retry_RETRY_NEW_KEY, "a call with other content is saved under this key"},
+	event.Barred:         {ferryv1.Cause_CAUSE_WITHDRAWN, ferryv1.Retry_RETRY_NEW_KEY, "the key was withdrawn"},
+	event.AfterMissing:   {ferryv1.Cause_CAUSE_OUT_OF_ORDER, ferryv1.Retry_RETRY_SAME_KEY, "the call named by after is not saved on this pair"},
+	event.UnknownService: {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "the service is not registered"},
+	event.UnknownPeer:    {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "the other ledger is not a registered peer"},
+	event.TooLarge:       {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is larger than the terms with the other ledger allow"},
+	event.Full:           {ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Retry_RETRY_SAME_KEY, "too many calls are unsettled"},
+	event.PeerFrozen:     {ferryv1.Cause_CAUSE_FROZEN, ferryv1.Retry_RETRY_NEVER, "the other ledger is frozen until an admin thaws it"},
+	event.Declined:       {ferryv1.Cause_CAUSE_CONTRACT, ferryv1.Retry_RETRY_NEVER, "the service's contract declined the call"},
+	event.NotFound:       {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "there is no such call"},
+	event.TooLate:        {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is too late"},
+	event.Rejected:       {ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it"},
+}
+
+func refusalOf(result *event.Result) *ferryv1.Failure {
+	meaning := refusals[result.Code]
+	// A contract's error text may be any bytes, and one bad string would spoil a whole response.
+	message := strings.Clone(strings.ToValidUTF8(cmp.Or(result.Detail, meaning.text), "\uFFFD"))
+	if result.RetryAfter > 0 {
+		return retryable(meaning.cause, result.RetryAfter, message)
+	}
+	return &ferryv1.Failure{Cause: meaning.cause, Retry: meaning.retry, Message: message}
+}
+
+func final(cause ferryv1.Cause, format string, args ...any) *ferryv1.Failure {
+	return &ferryv1.Failure{Cause: cause, Retry: ferryv1.Retry_RETRY_NEVER, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "\uFFFD")}
+}
+
+func invalid(format string, args ...any) *ferryv1.Failure {
+	return final(ferryv1.Cause_CAUSE_INVALID, format, args...)
+}
+
+func retryable(cause ferryv1.Cause, after time.Duration, message string) *ferryv1.Failure {
+	return &ferryv1.Failure{Cause: cause, Retry: ferryv1.Retry_RETRY_SAME_KEY, RetryAfterMs: uint32(after.Milliseconds()), Message: message}
+}
+
+func unavailable(message string) *ferryv1.Failure {
+	return retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, 100*time.Millisecond, message)
+}
+
+func unanswered(why string) *ferryv1.Failure {
+	return retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, "unknown: "+why+"; it may still take effect, so send it again unchanged")
+}
+
+// fail is a failure as an RPC error.
+func fail(failure *ferryv1.Failure) error { return failWith(codes[failure.Cause], failure) }
+
+func failWith(code connect.Code, failure *ferryv1.Failure) error {
+	detail, _ := connectproto.NewErrorDetail(failure) // Without a detail the error still has its code.
+	return connect.NewError(code, failure.Message).WithDetail(detail)
+}
+
+// failKey is fail for a request about one key. Failures may be shared, so it changes a copy.
+func failKey(failure *ferryv1.Failure, key string) error {
+	failure = proto.CloneOf(failure)
+	failure.Key = fmt.Sprintf("%.128s", key)
+	return fail(failure)
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/registry"
+)
+
+// persist repeats step until it succeeds, ctx ends or the ledger refuses the gateway's key.
+func (g *gateway) persist(ctx context.Context, what string, step func(context.Context) error) error {
+	var warned time.Time
+	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+		err := step(ctx)
+		if code := connect.CodeOf(err); err == nil || ctx.Err() != nil || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
+			return err
+		}
+		// A ledger that starts together with its gateway is not worth a warning.
+		if pause == lastRetry && time.Since(warned) > time.Minute {
+			warned = time.Now()
+			g.log.Warn(what, "error", err)
+		}
+		sleep(ctx, pause)
+	}
+}
+
+// start learns the ledger's limits and registry. Requests are answered from then on.
+func (g *gateway) start(ctx context.Context) error {
+	info, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{})
+	if err != nil {
+		return err
+	}
+	g.queue.fit(info.MaxBatchOps, info.MaxTransactionBytes)
+	g.feed.start(info.Height)
+	return g.loadRegistry(ctx, info.Height)
+}
+
+func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
+	res, err := g.ledger.Registry(ctx, &ledgerv1.RegistryRequest{})
+	if err != nil {
+		return err
+	}
+	if res.Height < height {
+		return fmt.Errorf("the registry was read at block %d, before block %d", res.Height, height)
+	}
+	r, err := registry.Decode(res.Registry)
+	if err != nil {
+		return fmt.Errorf("registry at block %d: %w", res.Height, err)
+	}
+	g.replace(r)
+	return nil
+}
+
+// follow acts on each finalized block. A block whose handling fails is handled again from the start.
+func (g *gateway) follow(ctx context.Context) error {
+	req := &ledgerv1.FollowRequest{From: g.feed.height() + 1, Sections: []ledgerv1.Section{
+		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
+		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
+	}}
+	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+		block := res.Block
+		// The registry comes first, so that a token sees nothing of the block that revokes it.
+		if len(block.Notices) > 0 {
+			if err := g.loadRegistry(ctx, block.Height); err != nil {
+				return err
+			}
+		}
+		if err := g.submitter.settle(block.Height, block.Results); err != nil {
+			return err
+		}
+		block.Results = nil
+		g.feed.publish(block)
+		return g.waiters.wake(block)
+	})
+}
+
+// read asks the ledger, and takes no answer older than minHeight or than a block that the gateway has
+// reported. So what an app has heard is never missing from a later read.
+func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Context, g *gateway, minHeight uint64,
+	method func(context.Context, Request) (Response, error), req Request,
+) (res Response, failure *ferryv1.Failure) {
+	minHeight = max(minHeight, g.feed.height())
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	problem := "the gateway cannot reach ledger " + g.name
+	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+		res, err := method(ctx, req)
+		switch {
+		case err == nil && res.GetHeight() >= minHeight:
+			return res, nil
+		case err == nil:
+			problem = fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name, res.GetHeight(), minHeight)
+		case ledger.Refusal(err):
+			return res, readRefusal(err)
+		}
+		sleep(ctx, pause)
+	}
+	return res, unavailable(problem)
+}
+
+func readRefusal(err error) *ferryv1.Failure {
+	switch connect.CodeOf(err) {
+	case connect.CodeNotFound:
+		return final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err)
+	case connect.CodeFailedPrecondition:
+		return final(ferryv1.Cause_CAUSE_CONTRACT, "%v", err)
+	case connect.CodePermissionDenied, connect.CodeUnauthenticated:
+		return unavailable("the ledger refuses this gateway")
+	default:
+		return invalid("%v", err)
+	}
+}

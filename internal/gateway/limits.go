@@ -1,0 +1,77 @@
+package gateway
+
+import "time"
+
+// Limits bounds the operations that a gateway holds between accepting them and their finalized block.
+type Limits struct {
+	Calls, Bytes int
+	// RetryAfter is what a refusal for want of room advises.
+	RetryAfter time.Duration
+}
+
+// LimitsFor sizes a gateway for a ledger's block capacity, block interval and finality delay. It holds
+// what the blocks that await finality can take, and a few blocks more. A longer queue would not be
+// served faster: it would only make every service wait behind the one that floods.
+func LimitsFor(blockSteps, blockBytes int, interval, finality time.Duration) Limits {
+	interval = max(interval, time.Millisecond)
+	// Fast blocks are small ones, so the margin is also counted in time.
+	blocks := int((finality + max(spareBlocks*interval, spareTime) + interval - 1) / interval)
+	return Limits{
+		Calls:      min(blockSteps*blocks, maxHeldCalls),
+		Bytes:      min(max(blockBytes*blocks, 2*maxRequestBytes), maxHeldBytes),
+		RetryAfter: interval,
+	}
+}
+
+const (
+	spareBlocks = 6
+	spareTime   = 3 * time.Second
+	// One service may hold half: 3 s of calls at 170,000 a second, or its pair's whole window of bytes.
+	maxHeldCalls = 1 << 20
+	maxHeldBytes = 256 << 20
+
+	// maxRequestBytes bounds a message from an app. It holds 30 of the largest payloads.
+	maxRequestBytes = 8 << 20
+	// maxRequestItems bounds the calls of a message, or the values of a JSON one, before it is decoded:
+	// an empty item takes two bytes to send and a hundred times that to hold.
+	maxRequestItems = 1 << 18
+	// maxJSONDepth stays within what the protobuf libraries of other languages will nest.
+	maxJSONDepth = 30
+	// maxOpenRequests bounds one token's requests and streams in progress.
+	maxOpenRequests = 16_384
+	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
+	maxUnsentAnswers = 1 << 16
+	maxIdleShares    = 1 << 16
+	maxPairsRead     = 1024
+	// responseBytes is where a stream's response is cut. With one more event it stays under the 4 MiB
+	// that gRPC clients accept by default.
+	responseBytes = 1 << 20
+
+	// A block takes batches whole, so small ones fill it better. At this size a signature costs under
+	// 0.1 µs a call.
+	maxBatchOps    = 1024
+	maxBatchBytes  = 1 << 20
+	maxSubmitBytes = 4 << 20
+
+	// The feed keeps this much for streams that run a little behind. Slower ones read from the ledger.
+	feedBlocks = 64
+	feedBytes  = 16 << 20
+
+	// answerWait is how long a unary request waits for its block before it says "unknown".
+	answerWait = 30 * time.Second
+	// readWait is how long a read tries to reach a node that is up to date.
+	readWait = 3 * time.Second
+	// outageGrace is how long calls are still accepted while submissions fail. It rides out a failover.
+	outageGrace = 3 * time.Second
+	// stallWait is how long batches may go unanswered before another node of the ledger is tried.
+	stallWait  = 10 * time.Second
+	ledgerPing = 3 * time.Second
+
+	// Pauses after a failure double between these bounds.
+	firstRetry = 2 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+	// With nothing new to submit, the gateway asks whether its batches are still in the mempool after
+	// pauses that double between these bounds.
+	firstProbe = 250 * time.Millisecond
+	lastProbe  = time.Second
+)

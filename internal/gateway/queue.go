@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// usage is a share of the gateway's limits.
+type usage struct{ calls, bytes int }
+
+// ticket is what the gateway remembers of an operation until its block.
+type ticket struct {
+	box      *mailbox
+	position uint64
+	share    *usage
+	size     int
+}
+
+// queue admits operations within the limits, and holds them until the submitter signs them.
+type queue struct {
+	limits Limits
+	// alarm fires when the submitter has work. Handlers move it rather than wake the submitter.
+	alarm *time.Timer
+
+	mu sync.Mutex
+	// ops and tickets are the operations that wait to be signed. They must go by due.
+	ops     []txn.Op
+	tickets []ticket
+	bytes   int
+	due     time.Time
+	pace    pace
+	// held counts operations from admission until their block, and shares does so for each service.
+	held   usage
+	shares map[string]*usage
+	// batchOps and batchBytes are what one transaction may hold.
+	batchOps, batchBytes int
+	// outage is the refusal to give while the ledger cannot be reached.
+	outage *ferryv1.Failure
+}
+
+func newQueue(limits Limits) *queue {
+	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}}
+	q.alarm.Stop()
+	return q
+}
+
+// fit takes the ledger's bounds on a transaction.
+func (q *queue) fit(ops, bytes uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.batchOps, q.batchBytes = int(min(ops, maxBatchOps)), int(min(bytes, maxBatchBytes))-txn.BatchOverhead
+}
+
+// entry is an operation on its way into the queue, unless failure already refuses it.
+type entry struct {
+	op      txn.Op
+	failure *ferryv1.Failure
+}
+
+// add admits the entries in order, numbered from first. Each gets one reply in box, now or later.
+func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
+	var refusals []reply
+	q.mu.Lock()
+	waiting := len(q.ops)
+	var full *ferryv1.Failure
+	for i := range entries {
+		e, position := &entries[i], first+uint64(i)
+		size, share := e.op.MaxSize(), q.shares[e.op.Service]
+		failure := e.failure
+		switch {
+		case failure != nil:
+		case q.outage != nil:
+			failure = q.outage
+		case size > q.batchBytes:
+			failure = invalid("%d bytes is more than a transaction of this ledger holds", size)
+		case !q.room(share, size):
+			if full == nil {
+				full = q.full()
+			}
+			failure = full
+		}
+		if failure != nil {
+			refusals = append(refusals, reply{position: position, failure: failure})
+			continue
+		}
+		if share == nil {
+			share = new(usage)
+			q.shares[strings.Clone(e.op.Service)] = share
+		}
+		q.charge(share, 1, size)
+		q.ops, q.tickets, q.bytes = append(q.ops, e.op), append(q.tickets, ticket{box, position, share, size}), q.bytes+size
+	}
+	if len(q.ops) >= q.batchOps || q.bytes >= q.batchBytes {
+		q.due = time.Now()
+		q.alarm.Reset(0)
+	} else if waiting == 0 && len(q.ops) > 0 {
+		now := time.Now()
+		hold := q.pace.hold(now)
+		q.due = now.Add(hold)
+		q.alarm.Reset(hold)
+	}
+	q.mu.Unlock()
+	if len(refusals) > 0 {
+		box.put(refusals)
+		box.signal()
+	}
+	return len(refusals)
+}
+
+// room lets a service hold no more than is free. One that floods gets half, two get a third each, and
+// there is always room for a service that holds little.
+func (q *queue) room(share *usage, size int) bool {
+	var own usage
+	if share != nil {
+		own = *share
+	}
+	return own.calls+1 <= q.limits.Calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
+}
+
+func (q *queue) full() *ferryv1.Failure {
+	return retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, q.limits.RetryAfter, fmt.Sprintf(
+		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.limits.Calls, q.limits.Bytes))
+}
+
+func (q *queue) charge(share *usage, calls, bytes int) {
+	share.calls, share.bytes = share.calls+calls, share.bytes+bytes
+	q.held.calls, q.held.bytes = q.held.calls+calls, q.held.bytes+bytes
+}
+
+// release frees the room of answered operations.
+func (q *queue) release(tickets []ticket) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range tickets {
+		q.charge(t.share, -1, -t.size)
+	}
+	// Idle shares are kept, to spare an allocation for most calls, until there are too many.
+	if len(q.shares) > q.held.calls+maxIdleShares {
+		maps.DeleteFunc(q.shares, func(_ string, share *usage) bool { return share.calls == 0 })
+	}
+}
+
+// take returns the waiting operations if they are due. The queue reuses spare for the next ones.
+func (q *queue) take(spare []txn.Op) ([]txn.Op, []ticket) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.ops) == 0 || time.Now().Before(q.due) {
+		return spare, nil
+	}
+	ops, tickets := q.ops, q.tickets
+	q.ops, q.tickets, q.bytes = spare, nil, 0
+	return ops, tickets
+}
+
+// arm sets the alarm for the waiting operations, or else for idle if that is positive.
+func (q *queue) arm(idle time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case len(q.ops) > 0:
+		q.alarm.Reset(time.Until(q.due))
+	case idle > 0:
+		q.alarm.Reset(idle)
+	default:
+		q.alarm.Stop()
+	}
+}
+
+// reached notes the ledger's reply to a submission. The plan in it may shorten the present hold.
+func (q *queue) reached(sent, received time.Time, cutsInMicros []int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.outage = nil
+	q.pace.learn(sent, received, cutsInMicros)
+	if due := received.Add(q.pace.hold(received)); due.Before(q.due) {
+		q.due = due
+	}
+}
+
+func (q *queue) setOutage(failure *ferryv1.Failure) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.outage = failure
+}
+
+func (q *queue) state() (held usage, outage bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.held, q.outage != nil
+}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"math"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
+	res, failure := read(ctx, g, minHeight, g.ledger.Lookup, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}})
+	if failure != nil {
+		return nil, 0, failure
+	}
+	if len(res.Calls) != 1 {
+		return nil, 0, unavailable("the ledger gave no record")
+	}
+	return res.Calls[0], res.Height, nil
+}
+
+// ends resolves a pair that has one end here to that service, and writes the pair in full.
+func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, service string, source bool, failure *ferryv1.Failure) {
+	full = &ferryv1.Pair{From: pair.GetFrom(), To: pair.GetTo(), Lane: pair.GetLane()}
+	local, remote := &full.From, addressOf(full.To)
+	if from := addressOf(full.From); from.Service != "" && from.Ledger != g.name {
+		local, remote = &full.To, from
+	}
+	if service, failure = t.service(*local); failure != nil {
+		return nil, "", false, failure
+	}
+	if !route.ValidName(service) || !route.ValidName(remote.Ledger) || !route.ValidName(remote.Service) || remote.Ledger == g.name || full.Lane > math.MaxUint8 {
+		return nil, "", false, invalid("a pair is a service of ledger %s, a ledger/service elsewhere, and a lane from 0 to 255", g.name)
+	}
+	*local = g.name + "/" + service
+	return full, service, local == &full.From, nil
+}
+
+func (g *gateway) refOf(t *grant, req *ferryv1.LookupRequest) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
+	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= txn.MaxKeyBytes {
+		service, failure = t.service(req.Service)
+		return &ledgerv1.CallRef{Service: service, Key: req.Key}, service, failure
+	}
+	if req.Pair == nil || req.Index == 0 || req.Key != "" {
+		return nil, "", invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
+	}
+	pair, service, source, failure := g.ends(t, req.Pair)
+	if failure == nil && !source {
+		failure = invalid("a call's record is on its source; ask a gateway of ledger %s", addressOf(pair.From).Ledger)
+	}
+	return &ledgerv1.CallRef{Pair: pair, Index: req.Index}, service, failure
+}
+
+func unsettled(call *ferryv1.CallStatus) bool {
+	return call.GetStage() == ferryv1.Stage_STAGE_SAVED || call.GetStage() == ferryv1.Stage_STAGE_DECIDED
+}
+
+// Lookup implements the API.
+func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferryv1.LookupResponse, error) {
+	ref, service, failure := g.refOf(grantOf(ctx), req)
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	res := &ferryv1.LookupResponse{}
+	res.Call, res.Height, failure = g.lookup(ctx, ref, req.MinHeight)
+	if req.Wait && unsettled(res.Call) {
+		outcome, stop := g.waiters.watch(service, res.Call.Key)
+		defer stop()
+		// Only a block that the gateway saw after the read can have slipped past the watch.
+		if g.feed.height() > res.Height {
+			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
+		}
+		if unsettled(res.Call) {
+			select {
+			case o := <-outcome:
+				res.Call, res.Height, failure = g.lookup(ctx, ref, o.height)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	res.Call.Result, res.Text, res.Json = render(res.Call.Result, req.Encoding)
+	return res, nil
+}
+
+// Pairs implements the API.
+func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv1.PairsResponse, error) {
+	if len(req.Pairs) > maxPairsRead {
+		return nil, fail(invalid("%d pairs is over the limit of %d for one request", len(req.Pairs), maxPairsRead))
+	}
+	pairs := make([]*ferryv1.Pair, len(req.Pairs))
+	for i, pair := range req.Pairs {
+		var failure *ferryv1.Failure
+		if pairs[i], _, _, failure = g.ends(grantOf(ctx), pair); failure != nil {
+			return nil, fail(failure)
+		}
+	}
+	res, failure := read(ctx, g, 0, g.ledger.Pairs, &ledgerv1.PairsRequest{Pairs: pairs})
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	return &ferryv1.PairsResponse{Height: res.Height, Pairs: res.Pairs}, nil
+}
+
+// Query implements the API.
+func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv1.QueryResponse, error) {
+	service, _, failure := g.registered(grantOf(ctx), req.Service)
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	input, failure := bodyOf(req.Input, req.Text, req.Json)
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	if len(input) > txn.MaxPayloadBytes {
+		return nil, fail(invalid("%d bytes is over the limit of %d for a query", len(input), txn.MaxPayloadBytes))
+	}
+	answer, failure := read(ctx, g, 0, g.ledger.Query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
+	if failure != nil {
+		return nil, fail(failure)
+	}
+	if len(answer.Outputs) != 1 {
+		return nil, fail(unavailable("the ledger gave no output"))
+	}
+	res := &ferryv1.QueryResponse{Height: answer.Height}
+	res.Output, res.Text, res.Json = render(answer.Outputs[0], encodingOf(req.Text, req.Json))
+	return res, nil
+}

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/txn"
+)
+
+const (
+	workerContract = "worker"
+	// An offer stream reads so many inboxes at once, and so many calls from each.
+	inboxReads = 8
+	inboxCalls = 4096
+	// heldPairs is how many waiting pairs a stream lists at a time.
+	heldPairs = 1000
+)
+
+func (g *gateway) worker(t *grant, name string) (string, *ferryv1.Failure) {
+	service, contract, failure := g.registered(t, name)
+	if failure == nil && contract != workerContract {
+		failure = invalid("service %s runs contract %q, not %q", service, contract, workerContract)
+	}
+	return service, failure
+}
+
+// Vote implements the API.
+func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
+	var entries []entry
+	for _, ballot := range req.Ballots {
+		service, failure := g.worker(grantOf(ctx), ballot.Pair.GetTo())
+		if failure != nil {
+			return nil, fail(failure)
+		}
+		if len(entries)+len(ballot.Votes) > maxRequestItems {
+			return nil, fail(invalid("the request has over %d votes", maxRequestItems))
+		}
+		entries = slices.Grow(entries, len(ballot.Votes))
+		for _, vote := range ballot.Votes {
+			e := entry{op: txn.Op{
+				Kind: txn.Vote, Service: service, Peer: addressOf(ballot.Pair.GetFrom()),
+				Index: vote.Index, Round: ballot.Round, Accept: !vote.Refuse,
+			}}
+			e.op.Body, e.failure = bodyOf(vote.Result, vote.Text, vote.Json)
+			if e.check(ballot.Pair.GetLane()); e.failure != nil {
+				return nil, fail(invalid("vote for index %d: %s", vote.Index, e.failure.Message))
+			}
+			entries = append(entries, e)
+		}
+	}
+	req.Ballots = nil // As in CallBatch.
+	res := &ferryv1.VoteResponse{}
+	for _, r := range g.submit(ctx, entries...) {
+		if r.code == event.TooLate || r.code == event.NotFound {
+			res.Void++
+		} else if r.failure != nil {
+			return nil, fail(r.failure)
+		}
+		res.Height = max(res.Height, r.height)
+	}
+	return res, nil
+}
+
+// caller is the far end of a worker's pair.
+type caller struct {
+	ledger, service string
+	lane            uint8
+}
+
+// offered is how far a stream has offered one pair's calls, and the block that it read them at.
+type offered struct{ last, round, height uint64 }
+
+// offerStream offers one service's undecided calls. Events only say which inboxes to read.
+type offerStream struct {
+	*gateway
+	stream   ferryv1connect.GatewayServiceOffersServerStream
+	service  string
+	encoding ferryv1.Encoding
+
+	// pairs has those with offered calls that are undecided; due, those whose inbox is to be read.
+	pairs map[caller]offered
+	due   map[caller]bool
+	// floor is the latest height read. Reads never go back behind it.
+	floor uint64
+	// unlisted says that pairs may be waiting which no event will announce.
+	unlisted bool
+}
+
+// Offers implements the API.
+func (g *gateway) Offers(ctx context.Context, req *ferryv1.OffersRequest, stream ferryv1connect.GatewayServiceOffersServerStream) error {
+	service, failure := g.worker(grantOf(ctx), req.Service)
+	if failure != nil {
+		return fail(failure)
+	}
+	if err := stream.Send(&ferryv1.OffersResponse{}); err != nil {
+		return err
+	}
+	s := &offerStream{
+		gateway: g, stream: stream, service: service, encoding: req.Encoding,
+		pairs: map[caller]offered{}, due: map[caller]bool{}, floor: req.MinHeight, unlisted: true,
+	}
+	from := g.feed.height() + 1
+	if err := s.offer(ctx); err != nil {
+		return err
+	}
+	return g.blocks(ctx, from, func(block *ledgerv1.Block) error {
+		if err := s.note(block); err != nil {
+			return fmt.Errorf("events of block %d: %w", block.Height, err)
+		}
+		return s.offer(ctx)
+	}, ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS)
+}
+
+func (s *offerStream) note(block *ledgerv1.Block) error {
+	for verdict, err := range event.Verdicts(block.Verdicts) {
+		if err != nil {
+			return err
+		}
+		if verdict.Pair.To == s.service {
+			from := caller{verdict.Peer, verdict.Pair.From, verdict.Pair.Lane}
+			if verdict.Index >= s.pairs[from].last {
+				delete(s.pairs, from)
+			}
+		}
+	}
+	for offer, err := range event.Offers(block.Offers) {
+		if err != nil {
+			return err
+		}
+		if offer.Pair.To == s.service {
+			from := caller{strings.Clone(offer.Peer), strings.Clone(offer.Pair.From), offer.Pair.Lane}
+			if known := s.pairs[from]; block.Height > known.height && (offer.Last > known.last || offer.Round != known.round) {
+				s.due[from] = true
+			}
+		}
+	}
+	return nil
+}
+
+// list finds the pairs that were waiting before the stream began.
+func (s *offerStream) list(ctx context.Context) error {
+	res, failure := read(ctx, s.gateway, s.floor, s.ledger.Held, &ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
+	if failure != nil {
+		return fail(failure)
+	}
+	for _, status := range res.Pairs {
+		address := addressOf(status.Pair.GetFrom())
+		from := caller{address.Ledger, address.Service, uint8(status.Pair.GetLane())}
+		if _, known := s.pairs[from]; !status.Source && !known {
+			s.due[from] = true
+		}
+	}
+	// The rest come into view as the worker clears these.
+	s.unlisted = len(res.Pairs) == heldPairs
+	return nil
+}
+
+// offer sends all that the due pairs have not been offered, taking the pairs in turns.
+func (s *offerStream) offer(ctx context.Context) error {
+	if s.unlisted {
+		if err := s.list(ctx); err != nil {
+			return err
+		}
+	}
+	turn := make([]caller, 0, len(s.due))
+	for from := range s.due {
+		turn = append(turn, from)
+	}
+	clear(s.due)
+	res, size := &ferryv1.OffersResponse{}, 0
+	for len(turn) > 0 {
+		runs, more := make([]*ferryv1.Run, min(len(turn), inboxReads)), [inboxReads]bool{}
+		var reads errgroup.Group
+		for i := range runs {
+			reads.Go(func() (err error) {
+				runs[i], more[i], err = s.readRun(ctx, turn[i])
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		for i, run := range runs {
+			s.floor = max(s.floor, run.Height)
+			if len(run.Offers) == 0 {
+				continue
+			}
+			s.pairs[turn[i]] = offered{run.Offers[len(run.Offers)-1].Index, run.Round, run.Height}
+			if more[i] {
+				turn = append(turn, turn[i])
+			}
+			var part *ferryv1.Run
+			for j, offer := range run.Offers {
+				if part == nil {
+					part = &ferryv1.Run{Pair: run.Pair, Round: run.Round, Restart: run.Restart && j == 0, Height: run.Height}
+					res.Runs = append(res.Runs, part)
+				}
+				part.Offers, size = append(part.Offers, offer), size+len(offer.Payload)+eventOverheadBytes
+				offer.Payload, offer.Text, offer.Json = render(offer.Payload, s.encoding)
+				if size >= responseBytes {
+					if err := s.send(ctx, res); err != nil {
+						return err
+					}
+					res, size, part = &ferryv1.OffersResponse{}, 0, nil
+				}
+			}
+		}
+		turn = turn[len(runs):]
+	}
+	return s.send(ctx, res)
+}
+
+func (s *offerStream) send(ctx context.Context, res *ferryv1.OffersResponse) error {
+	if err := grantOf(ctx).ended(); err != nil || len(res.Runs) == 0 {
+		return err
+	}
+	return s.stream.Send(res)
+}
+
+// readRun reads the pair's next calls, from the first undecided one if earlier offers no longer stand.
+func (s *offerStream) readRun(ctx context.Context, from caller) (run *ferryv1.Run, more bool, err error) {
+	pair := &ferryv1.Pair{From: from.ledger + "/" + from.service, To: s.name + "/" + s.service, Lane: uint32(from.lane)}
+	known, floor := s.pairs[from], s.floor
+	for {
+		res, failure := read(ctx, s.gateway, floor, s.ledger.Inbox, &ledgerv1.InboxRequest{Pair: pair, After: known.last, Limit: inboxCalls})
+		if failure != nil {
+			return nil, false, fail(failure)
+		}
+		if known.last > 0 && res.Pair.GetRound() != known.round {
+			known, floor = offered{}, res.Height
+			continue
+		}
+		run = &ferryv1.Run{Pair: pair, Round: res.Pair.GetRound(), Restart: known.last == 0, Height: res.Height}
+		for _, call := range res.Calls {
+			run.Offers = append(run.Offers, &ferryv1.Offer{Index: call.Index, DeadlineUnixMs: call.DeadlineUnixMs, Payload: call.Payload})
+			more = call.Index < res.Pair.GetReceived()
+		}
+		return run, more, nil
+	}
+}
