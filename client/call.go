@@ -106,6 +106,7 @@ type Pending struct {
 
 	// The rest is guarded by the pipeline's mutex.
 	chain *chain
+	place int
 	// attempts counts those sent. Only the latest one's refusal is acted on.
 	attempts int
 	// open counts the attempts that may still save the call.

@@ -23,11 +23,11 @@ const (
 )
 
 // chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
-// refusal it goes back to its first unanswered call, because all that follow will be refused too.
+// refusal it goes back to that call, because all that follow will be refused too.
 type chain struct {
 	calls []*Pending
-	// next is the first of calls that has yet to be sent.
-	next int
+	// gone counts the calls that have left its front, and next is the first of calls yet to be sent.
+	gone, next int
 	// queued says that the chain is in the pipeline's ready list; paused, that it waits out a refusal.
 	queued, paused bool
 	// last is the key of its latest call.
@@ -78,7 +78,7 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	} else {
 		p.call.After, p.follows = p.chain.last, true
 	}
-	p.chain.last = p.Key()
+	p.chain.last, p.place = p.Key(), p.chain.gone+len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
 	if l.closed {
@@ -145,6 +145,7 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	switch {
 	case again:
 		l.trouble = errors.New(a.Failure.GetMessage())
+		p.chain.next = min(p.chain.next, p.place-p.chain.gone)
 		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
 	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
 		// A used or barred key refuses every other attempt as well.
@@ -155,7 +156,7 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	}
 }
 
-// pause resends the chain from its start after the given time.
+// pause holds the chain back for the given time.
 func (l *pipeline) pause(c *chain, wait time.Duration) {
 	if c.paused {
 		return
@@ -164,7 +165,7 @@ func (l *pipeline) pause(c *chain, wait time.Duration) {
 	time.AfterFunc(wait, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		c.paused, c.next = false, 0
+		c.paused = false
 		l.enqueue(c)
 	})
 }
@@ -210,7 +211,7 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 		// Only the first call's failure dooms the rest: those before a later one may yet be saved.
 		c.broken = c.broken || c.calls[0].err != nil
 		c.calls[0] = nil
-		c.calls, c.next = c.calls[1:], max(c.next-1, 0)
+		c.calls, c.gone, c.next = c.calls[1:], c.gone+1, max(c.next-1, 0)
 	}
 	if len(c.calls) == 0 {
 		delete(l.chains, c)

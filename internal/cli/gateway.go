@@ -2,10 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -13,4 +14,15 @@ func (a *app) gatewayCommand() *cobra.Command {
 	return a.processCommand(netfile.RoleGateway, "Run one gateway", runGateway)
 }
 
-func runGateway(context.Context, *process) error { return errors.ErrUnsupported }
+func runGateway(ctx context.Context, p *process) error {
+	l := p.Ledger
+	var nodes []ledger.Node
+	for _, node := range l.Nodes {
+		nodes = append(nodes, ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
+	}
+	return gateway.Run(ctx, gateway.Config{
+		Network: p.Network.Name, Ledger: l.Name, Nodes: nodes, Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
+		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
+		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
+	})
+}

@@ -161,6 +161,13 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 }
 
 func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
+	if g.access.Load() == nil {
+		select {
+		case <-g.started:
+		case <-time.After(readWait):
+		case <-ctx.Done():
+		}
+	}
 	access := g.access.Load()
 	if access == nil {
 		return nil, unavailable("the gateway has not yet reached ledger " + g.name)

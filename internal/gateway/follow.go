@@ -14,17 +14,17 @@ import (
 )
 
 // persist repeats step until it succeeds, ctx ends or the ledger refuses the gateway's key.
-func (g *gateway) persist(ctx context.Context, what string, step func(context.Context) error) error {
-	var warned time.Time
+func persist(ctx context.Context, step func(context.Context) error, warn func(error)) error {
+	// A ledger that starts together with its gateway is not worth a warning.
+	quietUntil := time.Now().Add(outageGrace)
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		err := step(ctx)
 		if code := connect.CodeOf(err); err == nil || ctx.Err() != nil || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
 			return err
 		}
-		// A ledger that starts together with its gateway is not worth a warning.
-		if pause == lastRetry && time.Since(warned) > time.Minute {
-			warned = time.Now()
-			g.log.Warn(what, "error", err)
+		if time.Now().After(quietUntil) {
+			quietUntil = time.Now().Add(time.Minute)
+			warn(err)
 		}
 		sleep(ctx, pause)
 	}

@@ -44,8 +44,8 @@ type Config struct {
 	Host string
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits Limits
-	// Ready, if set, is called once, when the gateway has reached its ledger and starts to answer.
-	Ready   func()
+	// Ready, if set, hears true at the start, and then whenever the ledger is lost or found.
+	Ready   func(bool)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -56,8 +56,10 @@ type gateway struct {
 	ledger  *ledger.Client
 	log     *slog.Logger
 	metrics *metrics
+	ready   func(bool)
 
-	// access is nil until the ledger has first been reached.
+	// started is closed, and access set, once the ledger has first been reached.
+	started   chan struct{}
 	access    atomic.Pointer[access]
 	queue     *queue
 	submitter *submitter
@@ -75,10 +77,15 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
-	g := &gateway{name: cfg.Ledger, ledger: client, log: log, feed: newFeed(), waiters: newWaiters()}
+	g := &gateway{name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters()}
+	if g.ready == nil {
+		g.ready = func(bool) {}
+	}
+	g.ready(true)
 	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
 	g.metrics = newMetrics(g.queue, g.feed, cfg.Metrics)
 	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key, g.metrics, log)
+	g.submitter.reachable = g.ready
 
 	services := connect.NewServer(g.admit)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
@@ -92,15 +99,18 @@ func Run(ctx context.Context, cfg Config) error {
 		})
 	})
 	group.Go(func() error {
-		if err := g.persist(running, "waiting for the ledger", g.start); err != nil {
+		err := persist(running, g.start, func(err error) {
+			g.ready(false)
+			log.Warn("waiting for the ledger", "error", err)
+		})
+		if err != nil {
 			return err
 		}
-		log.Info("gateway is ready", "ledger", cfg.Ledger, "address", cfg.Listener.Addr().String(), "height", g.feed.height())
-		if cfg.Ready != nil {
-			cfg.Ready()
-		}
+		close(g.started)
+		g.ready(true)
+		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.height())
 		group.Go(func() error { g.submitter.run(running); return nil })
-		return g.persist(running, "following the ledger", g.follow)
+		return persist(running, g.follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("gateway of %s: %w", cfg.Ledger, err)

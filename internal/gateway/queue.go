@@ -176,7 +176,6 @@ func (q *queue) arm(idle time.Duration) {
 func (q *queue) reached(sent, received time.Time, cutsInMicros []int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.outage = nil
 	q.pace.learn(sent, received, cutsInMicros)
 	if due := received.Add(q.pace.hold(received)); due.Before(q.due) {
 		q.due = due

@@ -38,10 +38,13 @@ type submitter struct {
 	key     ed25519.PrivateKey
 	metrics *metrics
 	log     *slog.Logger
+	// reachable hears when an outage begins and ends.
+	reachable func(bool)
 
 	// Only run uses these. next is the sequence that the ledger last expected.
-	next  uint64
-	spare []txn.Op
+	next   uint64
+	spare  []txn.Op
+	outage bool
 
 	mu      sync.Mutex
 	session txn.Session
@@ -53,7 +56,7 @@ type submitter struct {
 }
 
 func newSubmitter(ledger mempool, q *queue, target txn.Target, key ed25519.PrivateKey, m *metrics, log *slog.Logger) *submitter {
-	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log}
+	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log, reachable: func(bool) {}}
 	s.newSession()
 	return s
 }
@@ -119,7 +122,7 @@ func (s *submitter) flush(ctx context.Context) {
 	for ctx.Err() == nil {
 		req, end := s.request()
 		if req == nil {
-			s.queue.setOutage(nil)
+			s.setOutage(false)
 			return
 		}
 		sent := time.Now()
@@ -130,13 +133,14 @@ func (s *submitter) flush(ctx context.Context) {
 				s.log.Warn("cannot submit to the ledger", "error", err)
 			}
 			if time.Since(failingSince) > outageGrace {
-				s.queue.setOutage(unavailable("the gateway cannot reach ledger " + s.target.Ledger))
+				s.setOutage(true)
 			}
 		} else {
 			received := time.Now()
 			s.metrics.submitSeconds.Observe(received.Sub(sent).Seconds())
 			s.queue.reached(sent, received, res.CutsInUs)
 			failingSince = time.Time{}
+			s.setOutage(false)
 			if res.Admission == ledgerv1.Admission_ADMISSION_INVALID {
 				s.abandon(res.Detail)
 				return
@@ -156,6 +160,20 @@ func (s *submitter) flush(ctx context.Context) {
 		sleep(ctx, pause)
 		pause = min(max(2*pause, firstRetry), lastRetry)
 		s.sign()
+	}
+}
+
+// setOutage decides whether new operations are refused, so that apps turn to another gateway.
+func (s *submitter) setOutage(outage bool) {
+	if outage == s.outage {
+		return
+	}
+	s.outage = outage
+	s.reachable(!outage)
+	if outage {
+		s.queue.setOutage(unavailable("the gateway cannot reach ledger " + s.target.Ledger))
+	} else {
+		s.queue.setOutage(nil)
 	}
 }
 
