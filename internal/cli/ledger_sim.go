@@ -2,7 +2,47 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/ferry/internal/attest"
+	"tidewater.example/ferry/internal/engine/sim"
+	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/identity"
 )
 
-func runSim(context.Context, *process) error { return errors.ErrUnsupported }
+func runSim(ctx context.Context, p *process) error {
+	l := p.Ledger
+	return sim.Run(ctx, sim.Config{
+		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
+		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
+		Schedule: schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()},
+		Finality: l.Finality(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
+		DataDir:    p.Layout.NodeData(p.Name),
+		Watermark:  filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),
+		Validators: func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
+		Key:        p.PrivateKey, Listener: p.Listener,
+		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) },
+	})
+}
+
+// loadKeys reads every key file in a directory.
+func loadKeys(dir string) ([]ed25519.PrivateKey, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var keys []ed25519.PrivateKey
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), ".key") {
+			key, err := identity.LoadKey(filepath.Join(dir, entry.Name()))
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// chain is the running ledger.
+type chain struct {
+	Config
+	broker  *broker.Broker
+	store   *store.Store
+	signer  *signer
+	host    *host.Host
+	metrics metrics
+
+	// making is held to cut or discard blocks, and guards what they change.
+	making sync.Mutex
+	root   route.TrustRoot // attests the next block
+	timeMs int64           // the latest block time so far, that of discarded blocks included
+	due    bool            // the broker has work for the next block
+	halted bool
+	skew   time.Duration
+
+	waiting *queue
+}
+
+// block is a block that has been cut and is not yet irreversible.
+type block struct {
+	record   *ledgerv1.Block
+	segments []broker.Sealed
+	txs      []*txn.Tx
+	root     route.TrustRoot
+	finalAt  time.Time
+}
+
+func newChain(config Config) *chain {
+	return &chain{
+		Config:  config,
+		broker:  broker.New(broker.Config{Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers}),
+		metrics: newMetrics(config.Metrics),
+		waiting: newQueue(int(config.Finality/config.Schedule.Interval) + spareUnfinalizedBlocks),
+	}
+}
+
+// open brings the ledger to its last durable block, signed and served.
+func (c *chain) open() (err error) {
+	if c.store, err = store.Open(c.DataDir, store.Options{Logger: c.Logger, FS: c.disk}); err != nil {
+		return err
+	}
+	if c.signer, err = openSigner(&c.Config, c.store.Height() == 0); err != nil {
+		return err
+	}
+	unsigned := c.store.Unattested()
+	if err := c.checkWatermark(unsigned); err != nil {
+		return err
+	}
+	for _, record := range unsigned {
+		if err := c.attest(record); err != nil {
+			return err
+		}
+	}
+	if c.store.Height() == 0 {
+		if err := c.commitGenesis(); err != nil {
+			return fmt.Errorf("genesis: %w", err)
+		}
+	}
+
+	last, err := c.store.Block(c.store.Height())
+	if err != nil {
+		return err
+	}
+	c.timeMs = last.GetTimeUnixMs()
+	if err := c.resume(); err != nil {
+		return err
+	}
+	c.host, err = host.New(host.Config{
+		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
+		Interval: c.Schedule.Interval, BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes,
+		Blocks: c.store, Cuts: c.nextCuts, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	c.host.Start(host.Final{Block: last, State: c.store.Final()}, c.store.Tip())
+	c.Logger.Info("recovered", "height", last.GetHeight())
+	return nil
+}
+
+// checkWatermark refuses data that lacks the last block that the validators signed.
+func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {
+	const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its latest data directory"
+	mark, height := c.signer.watermark.Mark(), c.store.Height()
+	switch {
+	case mark.Height == 0:
+		return nil
+	case height == 0:
+		return fmt.Errorf("its data in %s is empty, but the watermark shows that its validators signed block %d: %s", c.DataDir, mark.Height, advice)
+	case height < mark.Height:
+		return fmt.Errorf("its data in %s is old: it ends at block %d, but the watermark shows that its validators signed block %d: %s",
+			c.DataDir, height, mark.Height, advice)
+	}
+	var record *ledgerv1.Block
+	var err error
+	if attested := c.store.Attested(); mark.Height > attested {
+		record = unsigned[mark.Height-attested-1]
+	} else if record, err = c.store.Block(mark.Height); err != nil {
+		return err
+	}
+	if markOf(headerOf(record)) != mark {
+		return fmt.Errorf("its data in %s holds another block %d than the watermark shows that its validators signed: %s", c.DataDir, mark.Height, advice)
+	}
+	return nil
+}
+
+// commitGenesis makes block 1, which is final at once.
+func (c *chain) commitGenesis() error {
+	if err := c.signer.adopt(c.Genesis.Root); err != nil {
+		return err
+	}
+	draft := c.store.Begin()
+	defer draft.Abandon()
+	if err := c.broker.Genesis(draft, c.Genesis); err != nil {
+		return err
+	}
+	now := time.Now()
+	output := c.broker.Begin(draft, c.env(1, now)).End()
+	draft.Seal()
+	return c.commit(&block{record: host.Record(1, now, now, output), root: c.Genesis.Root})
+}
+
+// resume reads what the next block depends on, and checks that this process can make it.
+func (c *chain) resume() error {
+	state := c.store.Final()
+	defer state.Release()
+	view := c.broker.View(state)
+	c.root, c.due = view.Registry().Root, view.Due()
+	return errors.Join(view.CheckContracts(), c.signer.adopt(c.root))
+}
+
+func (c *chain) close() error {
+	var err error
+	if c.host != nil {
+		c.host.Close()
+	}
+	if c.store != nil {
+		err = c.store.Close()
+	}
+	if c.signer != nil {
+		err = errors.Join(err, c.signer.watermark.Close())
+	}
+	return err
+}

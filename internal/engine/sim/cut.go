@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// announcedCuts is how many planned cuts a gateway hears of at a time.
+const announcedCuts = 4
+
+// cutBlocks cuts a block in each slot. A process that has fallen behind cuts one block, for the
+// latest slot that it missed, and is then on schedule again.
+func (c *chain) cutBlocks(ctx context.Context) error {
+	slot := c.Schedule.After(time.Now())
+	for sleepUntil(ctx, c.Schedule.At(slot)) {
+		now := time.Now()
+		next := c.Schedule.After(now)
+		// Otherwise the wall clock was set back during the sleep, and the plan moves with it.
+		if next > slot {
+			c.metrics.missedSlots.Add(float64(next - 1 - slot))
+			// Adding to now keeps its monotonic reading, so finality does not follow a later step of the clock.
+			planned := now.Add(c.Schedule.At(next - 1).Sub(now))
+			if idle := c.cut(planned); idle {
+				select {
+				case <-ctx.Done():
+				case <-c.host.Arrived():
+				}
+				next = c.Schedule.After(time.Now())
+			}
+		}
+		slot = next
+	}
+	return nil
+}
+
+// cut makes the block of one slot, if it should have one. It reports whether the ledger is idle: no
+// slot will need a block until a transaction arrives.
+func (c *chain) cut(planned time.Time) (idle bool) {
+	c.making.Lock()
+	defer c.making.Unlock()
+	switch {
+	case c.halted:
+		return false
+	case !c.EmptyBlocks && !c.due && !c.host.Backlogged():
+		return true
+	case c.waiting.full():
+		c.metrics.missedSlots.Inc()
+		return false
+	}
+	c.timeMs = max(c.timeMs, planned.Add(c.skew).UnixMilli())
+	blockTime := time.UnixMilli(c.timeMs)
+	b := &block{root: c.root, finalAt: planned.Add(c.Finality)}
+
+	draft := c.store.Begin()
+	defer draft.Abandon()
+	height := draft.Height()
+	execution := c.broker.Begin(draft, c.env(height, blockTime))
+	c.host.Fill(host.Into(execution, func(tx *txn.Tx) { b.txs = append(b.txs, tx) }))
+	output := execution.End()
+	draft.Seal()
+
+	b.record, b.segments = host.Record(height, blockTime, planned, output), output.Segments
+	c.due = output.Due
+	if output.Rotation != nil {
+		c.root = *output.Rotation // R14: this block is the last that the old validators sign
+	}
+	c.host.Executed(c.store.Tip())
+	c.waiting.push(b)
+	c.metrics.executed.Observe(time.Since(planned).Seconds())
+	return false
+}
+
+func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
+	return broker.Env{
+		Height: height, Time: blockTime, Interval: c.Schedule.Interval,
+		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.adopt,
+	}
+}
+
+func (c *chain) nextCuts(now time.Time) []time.Time {
+	cuts, slot := make([]time.Time, announcedCuts), c.Schedule.After(now)
+	for i := range cuts {
+		cuts[i] = c.Schedule.At(slot + int64(i))
+	}
+	return cuts
+}
+
+// reorg discards up to depth blocks, newest first, and loses a share of their transactions. The
+// rest go back to the mempool, and the next slot's block replaces them all.
+func (c *chain) reorg(depth int, drop float64, random *rand.Rand) (blocks, dropped int) {
+	c.making.Lock()
+	defer c.making.Unlock()
+	discarded := c.waiting.takeNewest(depth)
+	if len(discarded) == 0 {
+		return 0, 0
+	}
+	c.store.Discard(len(discarded))
+	c.root, c.due = discarded[0].root, true
+	var orphans []*txn.Tx
+	for _, b := range discarded {
+		for _, tx := range b.txs {
+			if random.Float64() < drop {
+				dropped++
+			} else {
+				orphans = append(orphans, tx)
+			}
+		}
+	}
+	c.host.Reorg(c.store.Tip(), orphans)
+	c.metrics.discarded.Add(float64(len(discarded)))
+	return len(discarded), dropped
+}

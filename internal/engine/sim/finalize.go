@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host"
+)
+
+// usualLead is how long before its finality a block becomes irreversible when the disk is quick.
+// It covers two syncs on a disk that many ledgers share.
+const usualLead = 200 * time.Millisecond
+
+// finalizeBlocks makes each block durable and signs it ahead of time, and publishes it on time.
+func (c *chain) finalizeBlocks(ctx context.Context) error {
+	// slowest is the longest recent preparation. It fades by a sixteenth with each block.
+	var slowest time.Duration
+	for {
+		b := c.waiting.takeOldest(ctx, min(usualLead, c.Finality/2)+2*slowest)
+		if b == nil {
+			return nil
+		}
+		start := time.Now()
+		if err := c.commit(b); err != nil {
+			return err
+		}
+		prepared, err := c.host.Prepare(host.Final{Block: b.record, Segments: b.segments, State: c.store.Final()})
+		if err != nil {
+			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
+		}
+		took := time.Since(start)
+		slowest = max(took, slowest-slowest/16)
+		c.metrics.prepared.Observe(took.Seconds())
+
+		if !sleepUntil(ctx, b.finalAt) {
+			prepared.Discard()
+			return nil
+		}
+		c.host.Publish(prepared)
+		c.metrics.published.Observe(time.Since(b.finalAt).Seconds())
+	}
+}
+
+// commit syncs the oldest unfinalized block and only then has it signed (R11).
+func (c *chain) commit(b *block) error {
+	b.record.Attestation = b.root.Encode()
+	if err := c.store.Commit(b.record); err != nil {
+		return err
+	}
+	return c.attest(b.record)
+}
+
+func (c *chain) attest(record *ledgerv1.Block) error {
+	if err := c.signer.sign(record); err != nil {
+		return fmt.Errorf("sign block %d: %w", record.GetHeight(), err)
+	}
+	return c.store.Attest(record)
+}

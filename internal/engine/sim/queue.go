@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// spareUnfinalizedBlocks is how far cutting may run ahead of a slow disk before slots are skipped.
+const spareUnfinalizedBlocks = 8
+
+// queue holds the blocks that a reorg can still discard, oldest first. Each leaves it once: at the
+// front to become irreversible, or at the back to be discarded.
+type queue struct {
+	limit  int
+	pushed chan struct{}
+
+	mu     sync.Mutex
+	blocks []*block
+}
+
+func newQueue(limit int) *queue { return &queue{limit: limit, pushed: make(chan struct{}, 1)} }
+
+func (q *queue) full() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.blocks) >= q.limit
+}
+
+func (q *queue) push(b *block) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.blocks = append(q.blocks, b); len(q.blocks) == 1 {
+		select {
+		case q.pushed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeNewest removes up to n blocks, and returns them oldest first.
+func (q *queue) takeNewest(n int) []*block {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	kept := max(0, len(q.blocks)-n)
+	taken := slices.Clone(q.blocks[kept:])
+	q.blocks = slices.Delete(q.blocks, kept, len(q.blocks))
+	return taken
+}
+
+// takeOldest waits until the oldest block is within lead of its finality. It returns nil if ctx ends first.
+func (q *queue) takeOldest(ctx context.Context, lead time.Duration) *block {
+	for ctx.Err() == nil {
+		switch b, taken := q.takeIfDue(lead); {
+		case taken:
+			return b
+		case b != nil:
+			sleepUntil(ctx, b.finalAt.Add(-lead))
+		default:
+			select {
+			case <-ctx.Done():
+			case <-q.pushed:
+			}
+		}
+	}
+	return nil
+}
+
+func (q *queue) takeIfDue(lead time.Duration) (oldest *block, taken bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.blocks) == 0 {
+		return nil, false
+	}
+	oldest = q.blocks[0]
+	if taken = time.Until(oldest.finalAt) <= lead; taken {
+		q.blocks = slices.Delete(q.blocks, 0, 1)
+	}
+	return oldest, taken
+}

@@ -1,0 +1,159 @@
+// Package sim is a ledger in one process: it cuts blocks on a schedule, lets them wait out a
+// finality delay, and signs them with validator keys that it holds itself.
+//
+// A block has three moments. At its planned time it is cut from the mempool and executed; a reorg
+// or a crash can still lose it. Shortly before its finality is due it becomes irreversible: it is
+// synced, then the watermark is synced, then it is signed (R11). When its finality is due, and never
+// before, it is published. Cutting and finalizing run in separate goroutines, so neither waits for
+// the other.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/rpc"
+)
+
+// Name is this engine's name in network and scenario files.
+const Name = "sim"
+
+// Config describes one ledger.
+type Config struct {
+	Network, Ledger string
+	// Genesis is read only while the data directory is new.
+	Genesis   registry.Genesis
+	Contracts map[string]contract.Contract
+	// Verifiers checks the attestations of peers, of every engine.
+	Verifiers *route.Verifiers
+
+	Schedule schedule.Schedule
+	// Finality is the time from a block's planned cut until it is published.
+	Finality               time.Duration
+	BlockSteps, BlockBytes int
+	// EmptyBlocks makes a block in every slot, even with no transaction and no work due.
+	EmptyBlocks bool
+
+	DataDir string
+	// Watermark is the path of the file that records what the validators have signed. It belongs
+	// with their keys, outside DataDir.
+	Watermark string
+	// Validators returns every validator key that this process holds. It is called at the start, and
+	// when the admin asks for a rotation.
+	Validators func() ([]ed25519.PrivateKey, error)
+
+	// Key is the server's TLS key. Run closes Listener.
+	Key      ed25519.PrivateKey
+	Listener net.Listener
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Ready, if set, is called once the ledger has recovered and is about to serve.
+	Ready func()
+
+	disk vfs.FS
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Schedule.Interval < time.Millisecond:
+		return errors.New("the block interval must be at least 1 ms")
+	case c.Schedule.Jitter < 0 || c.Finality < 0:
+		return errors.New("jitter and finality cannot be negative")
+	case c.BlockSteps < 2 || c.BlockBytes < 1:
+		return errors.New("a block needs room for two steps and some bytes")
+	case c.DataDir == "" || c.Watermark == "":
+		return errors.New("it needs a data directory and a watermark file")
+	}
+	return nil
+}
+
+// Run recovers the ledger and serves it until ctx ends or its disk fails. Unfinalized blocks end with it.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.disk = cmp.Or(config.disk, vfs.Default)
+	if config.Metrics == nil {
+		config.Metrics = prometheus.NewRegistry()
+	}
+	if err := config.validate(); err != nil {
+		return fmt.Errorf("ledger %s: %w", config.Ledger, err)
+	}
+	c := newChain(config)
+	err := catchFailure(c.open)
+	if err != nil {
+		err = fmt.Errorf("ledger %s cannot start: %w", config.Ledger, err)
+	} else if err = c.run(ctx); err != nil {
+		err = fmt.Errorf("ledger %s stopped, and will resume from its last finalized block: %w", config.Ledger, err)
+	}
+	return errors.Join(err, c.close())
+}
+
+func (c *chain) run(ctx context.Context) error {
+	services := connect.NewServer()
+	c.host.Register(services)
+	simv1connect.RegisterControlServiceHandler(services, &control{chain: c})
+
+	if c.Ready != nil {
+		c.Ready()
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return rpc.Serve(ctx, c.Listener, services, rpc.ServerConfig{Key: c.Key, Logger: c.Logger})
+	})
+	group.Go(func() error { return catchFailure(func() error { return c.cutBlocks(ctx) }) })
+	group.Go(func() error { return catchFailure(func() error { return c.finalizeBlocks(ctx) }) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+		case <-c.store.Failed():
+		}
+		return c.store.Err()
+	})
+	return group.Wait()
+}
+
+// catchFailure turns the panic of an unreadable store into an error.
+func catchFailure(work func() error) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case kv.Failure:
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	return work()
+}
+
+// sleepUntil reports false if ctx ended first.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	if wait := time.Until(t); wait > 0 {
+		timer := time.NewTimer(wait)
+		defer timer.Stop()
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+	}
+	return ctx.Err() == nil
+}
