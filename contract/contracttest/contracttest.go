@@ -1,0 +1,187 @@
+// Package contracttest runs contracts on ledgers in memory, inside go test.
+//
+// The ledgers run Ferry's real broker, with real proofs between them. Nothing happens by itself: a
+// test makes calls, moves the clock and lets the network run, so every run is the same.
+package contracttest
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/broker/brokertest"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// maxSettleBlocks outlasts the default timeout, at one block a second.
+const maxSettleBlocks = 1000
+
+// Network is two or more ledgers that make a block each second of their own clocks.
+type Network struct {
+	t       testing.TB
+	ledgers []*brokertest.Ledger
+	keys    int
+}
+
+// New starts the ledgers that these services name, as in "bank/payments". Any service may call any
+// other, and each ledger also has the service "echo".
+func New(t testing.TB, services map[string]contract.Contract) *Network {
+	t.Helper()
+	var specs []brokertest.Spec
+	for _, name := range slices.Sorted(maps.Keys(services)) {
+		address := parse(t, name)
+		if len(specs) == 0 || specs[len(specs)-1].Name != address.Ledger {
+			specs = append(specs, brokertest.Spec{Name: address.Ledger, Services: map[string]contract.Contract{}})
+		}
+		specs[len(specs)-1].Services[address.Service] = services[name]
+	}
+	return &Network{t: t, ledgers: brokertest.New(t, brokertest.Terms(), specs...)}
+}
+
+func parse(t testing.TB, name string) contract.Address {
+	t.Helper()
+	ledger, service, found := strings.Cut(name, "/")
+	if !found {
+		t.Fatalf("%q is not ledger/service", name)
+	}
+	return contract.Address{Ledger: ledger, Service: service}
+}
+
+func (n *Network) find(name string) (*brokertest.Ledger, string) {
+	n.t.Helper()
+	address := parse(n.t, name)
+	at := slices.IndexFunc(n.ledgers, func(l *brokertest.Ledger) bool { return l.Name == address.Ledger })
+	if at < 0 {
+		n.t.Fatalf("there is no ledger %q", address.Ledger)
+	}
+	return n.ledgers[at], address.Service
+}
+
+// Call is what an app sends through a gateway.
+type Call struct {
+	// From and To are written "ledger/service".
+	From, To string
+	// Key is made up if empty.
+	Key     string
+	Lane    uint8
+	Payload []byte
+	Timeout time.Duration
+}
+
+// Send saves a call and returns its key, or returns the reason for which the source refused it.
+// The call stays on its source until Run or Settle.
+func (n *Network) Send(call Call) (key string, err error) {
+	n.t.Helper()
+	if call.Key == "" {
+		n.keys++
+		call.Key = "contracttest-" + strconv.Itoa(n.keys)
+	}
+	return call.Key, n.do(call.From, txn.Op{
+		Kind: txn.Send, Key: call.Key, Peer: parse(n.t, call.To), Lane: call.Lane, Timeout: call.Timeout, Body: call.Payload,
+	})
+}
+
+// Cancel asks the destination not to run a call that a service has sent.
+func (n *Network) Cancel(from, key string) error {
+	n.t.Helper()
+	return n.do(from, txn.Op{Kind: txn.Cancel, Key: key})
+}
+
+func (n *Network) do(from string, op txn.Op) error {
+	n.t.Helper()
+	var ledger *brokertest.Ledger
+	ledger, op.Service = n.find(from)
+	if err := op.Validate(); err != nil {
+		return err
+	}
+	if result := ledger.Do(op)[0]; result.Code.Refusal() {
+		return errors.New(result.Detail)
+	}
+	return nil
+}
+
+// Wait moves every ledger's clock on, with nothing delivered meanwhile.
+func (n *Network) Wait(d time.Duration) {
+	for _, ledger := range n.ledgers {
+		ledger.Env.Time = ledger.Env.Time.Add(d)
+	}
+}
+
+// Run has each ledger take what the others have sent and make one block. It reports whether work is left.
+func (n *Network) Run() (busy bool) {
+	n.t.Helper()
+	for _, ledger := range n.ledgers {
+		block := ledger.Receive(n.ledgers...)
+		busy = busy || block.Due || len(block.Segments) > 0
+	}
+	return busy
+}
+
+// Settle runs until every call has its outcome. It fails the test if that takes over 1,000 blocks,
+// as it does when a callback or rollback handler keeps failing.
+func (n *Network) Settle() {
+	n.t.Helper()
+	for range maxSettleBlocks {
+		if !n.Run() {
+			return
+		}
+	}
+	for _, ledger := range n.ledgers {
+		held, _ := ledger.View().Held("", 10)
+		for _, p := range held {
+			n.t.Errorf("%s to %s is held on %s: %s", p.GetPair().GetFrom(), p.GetPair().GetTo(), ledger.Name, p.GetHoldDetail())
+		}
+	}
+	n.t.Fatalf("the network has not settled after %d blocks", maxSettleBlocks)
+}
+
+// Outcomes are those that a service has applied, in order, its handlers' own calls included.
+func (n *Network) Outcomes(from string) []contract.Outcome {
+	n.t.Helper()
+	ledger, service := n.find(from)
+	var outcomes []contract.Outcome
+	for _, applied := range ledger.Outcomes() {
+		if applied.Pair.From == service {
+			outcomes = append(outcomes, outcome(ledger.Name, applied))
+		}
+	}
+	return outcomes
+}
+
+func outcome(ledger string, applied event.Outcome) contract.Outcome {
+	pair := contract.Pair{
+		From: contract.Address{Ledger: ledger, Service: applied.Pair.From},
+		To:   contract.Address{Ledger: applied.Peer, Service: applied.Pair.To},
+		Lane: applied.Pair.Lane,
+	}
+	return contract.Outcome{Pair: pair, Index: applied.Index, Key: applied.Key, Reason: applied.Reason, Result: applied.Result}
+}
+
+// Call sends a call, settles the network and returns the outcome. A refusal fails the test.
+func (n *Network) Call(call Call) contract.Outcome {
+	n.t.Helper()
+	key, err := n.Send(call)
+	if err != nil {
+		n.t.Fatalf("%s refused the call: %v", call.From, err)
+	}
+	n.Settle()
+	outcomes := n.Outcomes(call.From)
+	return outcomes[slices.IndexFunc(outcomes, func(o contract.Outcome) bool { return o.Key == key })]
+}
+
+// Query runs a service's Query handler. An error fails the test.
+func (n *Network) Query(service string, input []byte) []byte {
+	n.t.Helper()
+	ledger, name := n.find(service)
+	output, err := ledger.View().QueryContract(name, input)
+	if err != nil {
+		n.t.Fatalf("query of %s: %v", service, err)
+	}
+	return output
+}

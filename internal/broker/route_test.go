@@ -1,0 +1,154 @@
+package broker_test
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/broker/brokertest"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/merkle"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+)
+
+func TestR10ABlockCutsSeveralBoundedSegments(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, many(strings.Repeat("x", 256<<10), 3)...)...)
+	f.equal(len(f.a.Blocks[0].Segments), 3)
+	f.equal(f.b.Step(f.a.Delivery("b", 1, 3)).Stats.Decided, 3)
+}
+
+func TestR12TheCursorIsTheFence(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	for range 3 {
+		f.a.Do(f.calls(0, "ok")...)
+	}
+	f.unchanged(f.b, f.a.Delivery("b", 2, 3), route.ErrGap)
+	f.unchanged(f.c, f.a.Delivery("b", 1, 3), route.ErrMisaddressed)
+	altered := f.a.Delivery("b", 1, 3)
+	altered[len(altered)-1] ^= 1
+	f.unchanged(f.b, altered, route.ErrProof)
+	f.equal(f.b.Step(f.a.Delivery("b", 1, 2), f.a.Delivery("b", 1, 3)).Errors, []error{nil, nil})
+	f.unchanged(f.b, f.a.Delivery("b", 3, 3), route.ErrReplay)
+	f.unchanged(f.b, f.a.Delivery("b", 1, 1), route.ErrReplay)
+	f.runs(f.b, "run1 run2 run3")
+}
+
+func TestR13SegmentsStayUntilAcked(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "ok")...)
+	f.b.Receive(f.a)
+	_, kept := f.a.View().Segment("b", 1)
+	f.equal(kept, true)
+	f.equal(len(f.a.Receive(f.b).Segments), 0)
+	_, kept = f.a.View().Segment("b", 1)
+	f.equal(kept, false)
+}
+
+func TestR14RotationsTravelOnTheRoute(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	for _, label := range []string{"second", "third"} {
+		f.a.Do(f.calls(0, "ok")...)
+		keys, root := brokertest.Validators(label)
+		f.a.Keys = append(f.a.Keys, keys...)
+		f.admin(f.a, registry.Change{Rotate: &root})
+	}
+	f.unchanged(f.b, f.a.Delivery("b", 1, 3), route.ErrProof)
+	f.roundTrip()
+
+	raised := f.b.View().Registry().Peers[0]
+	raised.Accept.IntakeMessages++
+	f.admin(f.b, registry.Change{SetPeer: &raised})
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	f.runs(f.b, "run1 run2 run3")
+	f.unchanged(f.b, f.lie(route.Cursor{}), route.ErrProof)
+
+	raised.Accept.IntakeMessages--
+	f.equal(f.b.Admin(registry.Change{SetPeer: &raised}).Code, event.Rejected)
+}
+
+// lie is a's next segment for b, with any content, attested by a's first validators.
+func (f *fixture) lie(ack route.Cursor, messages ...route.Message) []byte {
+	var body []byte
+	for _, message := range messages {
+		body = message.AppendTo(body)
+	}
+	receiver, _, _ := f.b.View().Receiver("a")
+	hash, _, _ := route.HashRecords(new(merkle.Builder), body)
+	seal := route.Seal{Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(hash), Ack: ack}
+	commitment := route.Commit([][]byte{seal.Statement()})
+	keys, root := brokertest.Validators("a")
+	attestation, err := quorum.Attest(root, keys, quorum.Header{Height: 99, Commitment: commitment.Root()})
+	f.equal(err, nil)
+	return route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
+}
+
+func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
+	message := func(kind route.Kind, index uint64) route.Message {
+		return route.Message{Kind: kind, Pair: route.Pair{From: "app", To: "app"}, Index: index, DeadlineMs: 1 << 60}
+	}
+	first, oversized := message(route.Call, 1), message(route.Call, 2)
+	oversized.Body = make([]byte, 1001)
+	_, root := brokertest.Validators("next")
+	for name, lie := range map[string]struct {
+		ack      route.Cursor
+		messages []route.Message
+	}{
+		"follows index 1":      {messages: []route.Message{first, message(route.Call, 3)}},
+		"was never sent":       {messages: []route.Message{first, message(route.Receipt, 1)}},
+		"cancelled before":     {messages: []route.Message{first, message(route.Cancel, 2)}},
+		"beyond the window":    {messages: []route.Message{first, message(route.Call, 2), message(route.Call, 3)}},
+		"over the size":        {messages: []route.Message{first, oversized}},
+		"malformed encoding":   {messages: []route.Message{first, message(9, 2)}},
+		"not the last message": {messages: []route.Message{{Kind: route.Rotation, Body: root.Encode()}, first}},
+		"one or more":          {messages: []route.Message{first, {Kind: route.Rotation, Body: route.TrustRoot{Kind: quorum.Kind}.Encode()}}},
+		"never made":           {ack: route.Cursor{Segment: 1}, messages: []route.Message{first}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, smallWindows())
+			evidence := f.lie(lie.ack, lie.messages...)
+			f.b.Step(evidence)
+			if status := f.b.View().Routes()[0]; !strings.Contains(status.Frozen, name) || status.Cursor != 0 {
+				t.Fatalf("the route is %v", status)
+			}
+			f.equal(f.b.View().Evidence("a"), evidence)
+			f.equal(f.pair(f.b, 0).Received, uint64(0))
+			f.unchanged(f.b, f.lie(route.Cursor{}, first), broker.ErrFrozen)
+			toA := f.calls(0, "ok")[0]
+			toA.Peer.Ledger = "a"
+			f.codes(f.b.Do(toA), event.PeerFrozen)
+			f.c.Do(f.calls(0, "ok")...)
+			f.equal(f.b.Receive(f.c).Stats.Decided, 1)
+
+			f.admin(f.b, registry.Change{Thaw: "a"})
+			f.a.Do(f.calls(0, "ok")...)
+			f.roundTrip()
+			f.reasons(contract.Executed)
+		})
+	}
+}
+
+func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	backup := maps.Clone(f.a.State)
+	first := f.a.Sign("admin", f.calls(0, "restored")...)
+	for range 3 {
+		f.a.Do(f.calls(0, "ok")...)
+	}
+	f.b.Receive(f.a)
+
+	f.a.State, f.a.Blocks, f.a.Env.Height = backup, nil, 0
+	f.a.Step(first)
+	fork := f.a.Delivery("b", 1, 1)
+	decoded, _ := route.DecodeDelivery(fork)
+	f.equal(f.b.View().Forks(decoded), true)
+	f.b.Step(fork)
+	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route at segment 1")
+	f.a.Receive(f.b)
+	f.runs(f.a, "lock1")
+}
