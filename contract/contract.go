@@ -29,7 +29,7 @@ type Contract struct {
 	Query func(state Reader, input []byte) (output []byte, err error)
 }
 
-// ErrNotReady, or an error that wraps it, asks for the handler to be run again later.
+// ErrNotReady asks for the handler to be run again later. So does any error that wraps it.
 var ErrNotReady = errors.New("not ready")
 
 // Reader reads a service's own state.

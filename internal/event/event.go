@@ -85,7 +85,7 @@ type Outcome struct {
 // AppendTo adds the outcome to its section.
 func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		out = append(codec.AppendBytes(o.Place.Append(out), o.Key), o.Digest[:]...)
+		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		out = codec.AppendBool(append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason)), o.Waived)
 		return append(out, o.Result...)
 	})
@@ -113,7 +113,7 @@ type Verdict struct {
 // AppendTo adds the verdict to its section.
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		return append(codec.AppendBytes(append(v.Place.Append(out), byte(v.Reason)), v.Payload), v.Result...)
+		return append(codec.AppendBytes(append(v.Append(out), byte(v.Reason)), v.Payload), v.Result...)
 	})
 }
 
@@ -135,7 +135,7 @@ type Offer struct {
 
 // AppendTo adds the offer to its section.
 func (o *Offer) AppendTo(section []byte) []byte {
-	return record(section, func(out []byte) []byte { return codec.AppendUints(o.Place.Append(out), o.Last, o.Round) })
+	return record(section, func(out []byte) []byte { return codec.AppendUints(o.Append(out), o.Last, o.Round) })
 }
 
 // Offers decodes a section.
