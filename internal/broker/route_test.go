@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -146,7 +147,8 @@ func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
 	f.a.Step(first)
 	fork := f.a.Delivery("b", 1, 1)
 	decoded, _ := route.DecodeDelivery(fork)
-	f.equal(f.b.View().Forks(decoded), true)
+	_, err := f.b.View().Rewound("a", 1).Check(brokertest.Verifiers(), decoded)
+	f.equal(errors.Is(err, route.ErrFork), true)
 	f.b.Step(fork)
 	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route at segment 1")
 	f.a.Receive(f.b)

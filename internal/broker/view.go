@@ -43,15 +43,11 @@ func (v *View) Receiver(peer string) (receiver route.Receiver, frozen, known boo
 	return v.receiver(r), r.frozen != "", true
 }
 
-// Forks reports whether a delivery that ends before the cursor proves that its source has since made
-// another history, as one restored from a backup does. Such a delivery belongs in a block (R15).
-func (v *View) Forks(untrusted *route.Delivery) bool {
-	r := v.routesWith(untrusted.Seal.Source)
-	if r == nil {
-		return false
-	}
-	_, err := v.rewound(r, untrusted.Seal.Head.Segment).Check(v.broker.config.Verifier, untrusted)
-	return errors.Is(err, route.ErrFork)
+// Rewound is a registered peer's Receiver as it stood after an earlier segment. If its Check finds
+// route.ErrFork in a delivery that ends there, the source has since made another history, as one
+// restored from a backup does, and the delivery belongs in a block (R15).
+func (v *View) Rewound(peer string, segment uint64) route.Receiver {
+	return v.rewound(v.routesWith(peer), segment)
 }
 
 // Outgoing is the route to a peer: the segments after acked, up to head, are kept.
