@@ -2,7 +2,25 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/ferry/internal/attest"
+	"tidewater.example/ferry/internal/engine/comet"
 )
 
-func runComet(context.Context, *process) error { return errors.ErrUnsupported }
+func runComet(ctx context.Context, p *process) error {
+	l := p.Ledger
+	var nodes []comet.Node
+	for _, node := range l.Nodes {
+		nodes = append(nodes, comet.Node{Name: node.Name, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
+	}
+	return comet.Run(ctx, comet.Config{
+		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
+		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
+		Interval: l.Interval(), Seed: uint64(l.Seed), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
+		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
+		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
+		Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics, Listening: func() { p.Ready(true) },
+	})
+}

@@ -1,0 +1,125 @@
+package comet
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	attest "tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// executor is the deterministic part of the app.
+type executor struct {
+	cfg    *Config
+	broker *broker.Broker
+	// parse is txn.Parse, or anything quicker with the same results.
+	parse func(raw []byte) (*txn.Tx, error)
+}
+
+func newExecutor(cfg *Config) executor {
+	return executor{
+		cfg:    cfg,
+		broker: broker.New(broker.Config{Network: cfg.Network, Ledger: cfg.Ledger, Contracts: cfg.Contracts, Verifier: cfg.Verifiers}),
+		parse: func(raw []byte) (*txn.Tx, error) {
+			return txn.Parse(txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, raw)
+		},
+	}
+}
+
+// executed is a block that has run.
+type executed struct {
+	record     *ledgerv1.Block
+	segments   []broker.Sealed
+	commitment route.Hash
+	rotation   *route.TrustRoot
+	due        bool
+	backlog    uint64
+	// skipped counts the transactions that changed nothing.
+	skipped int
+}
+
+// execute runs a decided block. It trusts nothing about the transactions of any block but the first.
+func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]byte) (*executed, error) {
+	height, unwritten := draft.Height(), draft.Digest()
+	if height == 1 {
+		if err := e.writeGenesis(draft, txs); err != nil {
+			return nil, err
+		}
+		txs = nil
+	}
+	block := e.broker.Begin(draft, broker.Env{
+		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
+	})
+	skipped := len(txs)
+	apply := func(tx *txn.Tx) {
+		if block.Apply(tx) == nil {
+			skipped--
+		}
+	}
+	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
+	var batches []*txn.Tx
+	for _, raw := range txs {
+		switch tx, err := e.parse(raw); {
+		case err != nil:
+		case tx.Delivery != nil:
+			apply(tx)
+		default:
+			batches = append(batches, tx)
+		}
+	}
+	for _, tx := range batches {
+		apply(tx)
+	}
+	out := block.End()
+
+	// With the digest in the app hash, a node whose state differs stops at the next block. A block
+	// that wrote nothing says nothing, for CometBFT goes idle only when the app hash stays the same.
+	if digest := draft.Digest(); digest != unwritten {
+		claim := route.Claim{Topic: route.StateTopic, Network: e.cfg.Network, Ledger: e.cfg.Ledger, Height: height, Value: digest[:]}
+		out.Statements = append(out.Statements, claim.Statement())
+	}
+	return &executed{
+		record: host.Record(height, blockTime, cut, out), segments: out.Segments, commitment: route.Commit(out.Statements).Root(),
+		rotation: out.Rotation, due: out.Due, backlog: out.Stats.Backlog, skipped: skipped,
+	}, nil
+}
+
+// writeGenesis takes the genesis from the block and not from the network file, which may have
+// changed by the time that a node replays it.
+func (e executor) writeGenesis(draft *store.Draft, txs [][]byte) error {
+	if len(txs) != 1 {
+		return errors.New("it holds no genesis")
+	}
+	genesis, err := registry.Decode(txs[0])
+	if err != nil {
+		return err
+	}
+	return e.broker.Genesis(draft, *genesis)
+}
+
+// validatorUpdates is the difference between two sets.
+func validatorUpdates(from, to route.TrustRoot) []abci.ValidatorUpdate {
+	var updates []abci.ValidatorUpdate
+	onlyIn := func(set, other route.TrustRoot, power int64) {
+		others := quorum.Validators(other.Data)
+		for _, key := range quorum.Validators(set.Data) {
+			if !slices.ContainsFunc(others, func(k ed25519.PublicKey) bool { return key.Equal(k) }) {
+				updates = append(updates, abci.Ed25519ValidatorUpdate(key, power))
+			}
+		}
+	}
+	onlyIn(from, to, 0)
+	onlyIn(to, from, attest.Power)
+	return updates
+}

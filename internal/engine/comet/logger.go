@@ -1,0 +1,50 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+)
+
+// logger passes CometBFT's log to slog, one level lower: it writes a dozen lines a block as
+// information, and reports every lost peer as an error.
+type logger struct {
+	to *slog.Logger
+	// stopping ends with the node. What CometBFT says after that is about the shutdown itself.
+	stopping context.Context
+	// fields are formatted only when a line is written, because CometBFT adds some at every step.
+	fields []any
+}
+
+func (logger) Debug(string, ...any)              {}
+func (l logger) Info(text string, fields ...any) { l.write(slog.LevelDebug, text, fields) }
+func (l logger) Warn(text string, fields ...any) { l.write(slog.LevelInfo, text, fields) }
+
+func (l logger) Error(text string, fields ...any) {
+	for _, field := range fields {
+		if err, ok := field.(error); ok && errors.Is(err, errWithheld) {
+			l.Info(text, fields...)
+			return
+		}
+	}
+	l.write(slog.LevelWarn, text, fields)
+}
+
+func (l logger) With(fields ...any) cmtlog.Logger {
+	return logger{l.to, l.stopping, slices.Concat(l.fields, fields)}
+}
+
+func (l logger) write(level slog.Level, text string, fields []any) {
+	if l.stopping.Err() != nil || !l.to.Enabled(context.Background(), level) {
+		return
+	}
+	all := slices.Concat(l.fields, fields)
+	for i, field := range all {
+		all[i] = fmt.Sprintf("%.4096s", fmt.Sprint(field)) // some are whole blocks
+	}
+	l.to.Log(context.Background(), level, text, all...)
+}
