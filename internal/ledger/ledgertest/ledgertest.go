@@ -50,7 +50,8 @@ type check struct {
 	run  func(*session)
 }
 
-// together share the ledger at the same time. Those in turn change it for everyone.
+// together share the ledger at the same time. Those in turn change it for everyone, and the rotation
+// comes last because a check's peer starts from the present root.
 var (
 	together = []check{
 		{"roles", checkRoles},
@@ -66,8 +67,8 @@ var (
 		{"reads", checkReads},
 	}
 	inTurn = []check{
-		{"rotation-r14", checkRotation},
 		{"restart-r11", checkRestart},
+		{"rotation-r14", checkRotation},
 	}
 )
 
