@@ -29,10 +29,11 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 		return err
 	}
 	for request.GetTo() == 0 || height <= request.GetTo() {
-		latest := s.chain.latest.Load()
-		if stream.ctx.Err() != nil {
+		// A follower still gets the block that takes its role away, since it may have asked for that itself.
+		if stream.ctx.Err() != nil && height > stream.revokedAt.Load() {
 			return context.Cause(stream.ctx)
 		}
+		latest := s.chain.latest.Load()
 		if height > latest.block.GetHeight() {
 			select {
 			case <-latest.superseded:

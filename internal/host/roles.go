@@ -93,6 +93,8 @@ type stream struct {
 	// ctx ends with the request's, or with the error that the stream is to end with as its cause.
 	ctx context.Context
 	end context.CancelCauseFunc
+	// revokedAt is the block that took the caller's role away. It is set before ctx ends.
+	revokedAt atomic.Uint64
 }
 
 // openStream authorizes a stream now and after every change. The caller owes a closeStream.
@@ -143,7 +145,11 @@ func (h *Host) review() {
 	defer h.streams.mu.Unlock()
 	for s := range h.streams.open {
 		if err := h.permit(s.key, s.allowed); err != nil {
+			if connect.CodeOf(err) == connect.CodePermissionDenied {
+				s.revokedAt.Store(h.chain.latest.Load().block.GetHeight())
+			}
 			s.end(err)
+			delete(h.streams.open, s)
 		}
 	}
 }

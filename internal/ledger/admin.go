@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,10 +60,16 @@ func (c *Client) Transact(ctx context.Context, ops ...txn.Op) (height uint64, re
 		return 0, nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.keepSubmitting(ctx, raw) })
+	// Submitting waits for the last block to show that the stream is open, because the batch may end the
+	// right to open one. A ledger with no block yet has nothing to show.
+	submit := sync.OnceFunc(func() { group.Go(func() error { return c.keepSubmitting(ctx, raw) }) })
+	if info.GetHeight() == 0 {
+		submit()
+	}
 	group.Go(func() error {
-		request := &ledgerv1.FollowRequest{From: info.GetHeight() + 1, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS}}
+		request := &ledgerv1.FollowRequest{From: max(1, info.GetHeight()), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS}}
 		return c.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
+			submit()
 			for ran, err := range event.Results(response.GetBlock().GetResults()) {
 				if err != nil {
 					return c.wrap(err)

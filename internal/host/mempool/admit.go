@@ -78,8 +78,8 @@ func (p *Pool) placeDelivery(c *Candidate) *lane {
 	case l.frozen:
 		c.Admission = Frozen
 	default:
-		c.receiver = l.pending
-		if c.refuse(l.pending.Place(c.entry.tx.Delivery)); c.Admission == 0 && p.laneFull(l) {
+		c.receiver = p.receiverFor(l, c.entry.tx.Delivery)
+		if c.refuse(c.receiver.Place(c.entry.tx.Delivery)); c.Admission == 0 && p.laneFull(l) {
 			c.Admission = Full
 		}
 	}

@@ -80,17 +80,28 @@ func batch(signer, id byte, sequence uint64, ops int) []byte {
 // The seeds of the registered keys.
 const admin, gateway, otherGateway, validator = 1, 2, 3, 4
 
+type place struct {
+	peer    string
+	segment uint64
+}
+
 // state has just the cursors and sequences of a ledger.
 type state struct {
 	registry  *registry.Registry
 	receivers map[string]route.Receiver
 	frozen    map[string]bool
 	ran       map[txn.Session]uint64
+	links     map[place]route.Cursor
 }
 
 func (s *state) Registry() *registry.Registry { return s.registry }
 func (s *state) Receiver(peer string) (receiver route.Receiver, frozen, known bool) {
 	return s.receivers[peer], s.frozen[peer], true
+}
+func (s *state) Rewound(peer string, segment uint64) route.Receiver {
+	receiver := s.receivers[peer]
+	receiver.Cursor = s.links[place{peer, segment}]
+	return receiver
 }
 func (s *state) NextSequence(session txn.Session) uint64 { return s.ran[session] + 1 }
 
@@ -118,7 +129,7 @@ func newLedger(t *testing.T, peers ...string) *ledger {
 			Admin:    publicOf(admin),
 			Gateways: []registry.Node{{Name: "g", Key: publicOf(gateway)}, {Name: "h", Key: publicOf(otherGateway)}},
 		},
-		receivers: map[string]route.Receiver{}, frozen: map[string]bool{}, ran: map[txn.Session]uint64{},
+		receivers: map[string]route.Receiver{}, frozen: map[string]bool{}, ran: map[txn.Session]uint64{}, links: map[place]route.Cursor{},
 	}}
 	for _, peer := range peers {
 		l.tip.registry.Peers = append(l.tip.registry.Peers, registry.Peer{Name: peer, Accept: registry.Terms{DeliveryBytes: blockBytes / 2}})
@@ -146,7 +157,7 @@ func (l *ledger) expectPending(peer string, want uint64) {
 // run makes a block of the transactions, and fails the test if one would have no effect.
 func (l *ledger) run(txs ...*txn.Tx) {
 	l.t.Helper()
-	next := &state{l.tip.registry, maps.Clone(l.tip.receivers), maps.Clone(l.tip.frozen), maps.Clone(l.tip.ran)}
+	next := &state{l.tip.registry, maps.Clone(l.tip.receivers), maps.Clone(l.tip.frozen), maps.Clone(l.tip.ran), maps.Clone(l.tip.links)}
 	for _, tx := range txs {
 		if tx.Batch != nil {
 			if next.ran[tx.Batch.Session]++; next.ran[tx.Batch.Session] != tx.Batch.Sequence {
@@ -160,6 +171,9 @@ func (l *ledger) run(txs ...*txn.Tx) {
 			l.t.Fatalf("a block got a delivery that fails: %v", err)
 		}
 		next.receivers[peer] = intake.Next
+		for _, cursor := range intake.Cursors {
+			next.links[place{peer, cursor.Segment}] = cursor
+		}
 	}
 	l.tip = next
 	l.Advance(next)

@@ -36,6 +36,8 @@ type Config struct {
 type State interface {
 	Registry() *registry.Registry
 	Receiver(peer string) (receiver route.Receiver, frozen, known bool)
+	// Rewound is the receiver as it stood after a segment that it has.
+	Rewound(peer string, segment uint64) route.Receiver
 	NextSequence(txn.Session) uint64
 }
 
@@ -202,9 +204,18 @@ func (q *queue) empty() []entry {
 	return entries
 }
 
-// extend queues a delivery that continues the pending cursor, or proves a fork at it (R15).
+// receiverFor returns what a delivery is to be checked against. One that ends at a segment which the
+// state has is compared with the link taken then: a source restored from a backup forks there (R15).
+func (p *Pool) receiverFor(l *lane, d *route.Delivery) route.Receiver {
+	if last := d.Seal.Head.Segment; last <= l.included && last < l.pending.Cursor.Segment {
+		return p.state.Rewound(l.peer, last)
+	}
+	return l.pending
+}
+
+// extend queues a delivery that continues the pending cursor, or proves a fork.
 func (p *Pool) extend(l *lane, e entry) error {
-	intake, err := l.pending.Check(p.config.Verifiers, e.tx.Delivery)
+	intake, err := p.receiverFor(l, e.tx.Delivery).Check(p.config.Verifiers, e.tx.Delivery)
 	switch {
 	case errors.Is(err, route.ErrFork):
 		l.frozen = true

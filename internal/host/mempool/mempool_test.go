@@ -67,6 +67,23 @@ func TestForkEvidenceReachesABlock_R15(t *testing.T) {
 	}
 }
 
+func TestAForkBehindTheCursorReachesABlock_R15(t *testing.T) {
+	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
+	restored := a
+	first := a.deliver(t, calls(1, 1))
+	l.expect(first, Accepted)
+	l.expect(a.deliver(t, calls(1, 1)), Accepted)
+	l.run(l.offered()...)
+
+	l.expect(first, Duplicate)
+	l.expect((&source{name: "a", validator: 9}).deliver(t, calls(2, 1)), Invalid)
+	l.expect(restored.deliver(t, calls(2, 1)), Accepted)
+	l.run()
+	if status, _ := l.Route("a"); !status.Frozen || len(l.offered()) != 1 {
+		t.Fatalf("the route is %+v, and the evidence is not offered", status)
+	}
+}
+
 func TestAPendingRotationAttestsWhatFollows_R14(t *testing.T) {
 	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
 	rotation := route.Message{Kind: route.Rotation, Body: rootOf(9).Encode()}

@@ -482,7 +482,8 @@ type Cursor struct {
 	Included uint64 `protobuf:"varint,4,opt,name=included,proto3" json:"included,omitempty"`
 	// The encoded trust root that must attest the segment after `pending`. Sent first, and when it changes.
 	TrustRoot []byte `protobuf:"bytes,5,opt,name=trust_root,json=trustRoot,proto3" json:"trust_root,omitempty"`
-	Frozen    bool   `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The ledger takes nothing from the peer: it is frozen, evidence against it is pending, or it is not registered.
+	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// The relay whose delivery caused this notice, whether or not it was the first to bring it.
 	Carrier string `protobuf:"bytes,7,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	// Set only for the relay that submitted: one answer for each delivery, in order.
@@ -2295,10 +2296,10 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
-	"\x06Survey\x12\x1e.ferry.ledger.v1.SurveyRequest\x1a\x1f.ferry.ledger.v1.SurveyResponse\x12I\n" +
-	"\x06Submit\x12\x1e.ferry.ledger.v1.SubmitRequest\x1a\x1f.ferry.ledger.v1.SubmitResponse\x12K\n" +
-	"\x06Follow\x12\x1e.ferry.ledger.v1.FollowRequest\x1a\x1f.ferry.ledger.v1.FollowResponse0\x01\x12C\n" +
+	"\x06Survey\x12\x1e.ferry.ledger.v1.SurveyRequest\x1a\x1f.ferry.ledger.v1.SurveyResponse\x12C\n" +
 	"\x04Info\x12\x1c.ferry.ledger.v1.InfoRequest\x1a\x1d.ferry.ledger.v1.InfoResponse\x12I\n" +
+	"\x06Submit\x12\x1e.ferry.ledger.v1.SubmitRequest\x1a\x1f.ferry.ledger.v1.SubmitResponse\x12K\n" +
+	"\x06Follow\x12\x1e.ferry.ledger.v1.FollowRequest\x1a\x1f.ferry.ledger.v1.FollowResponse0\x01\x12I\n" +
 	"\x06Lookup\x12\x1e.ferry.ledger.v1.LookupRequest\x1a\x1f.ferry.ledger.v1.LookupResponse\x12F\n" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
 	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12I\n" +
@@ -2388,9 +2389,9 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	4,  // 22: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
 	8,  // 23: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
 	10, // 24: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	12, // 25: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	14, // 26: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	17, // 27: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	17, // 25: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	12, // 26: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	14, // 27: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
 	20, // 28: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
 	22, // 29: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
 	24, // 30: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
@@ -2401,9 +2402,9 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	5,  // 35: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
 	9,  // 36: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
 	11, // 37: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	13, // 38: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	15, // 39: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	18, // 40: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	18, // 38: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	13, // 39: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	15, // 40: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
 	21, // 41: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
 	23, // 42: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
 	25, // 43: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse

@@ -31,12 +31,12 @@ const (
 	LedgerServiceReadRouteProcedure = "/ferry.ledger.v1.LedgerService/ReadRoute"
 	// LedgerServiceSurveyProcedure is the procedure name of the LedgerService's Survey RPC.
 	LedgerServiceSurveyProcedure = "/ferry.ledger.v1.LedgerService/Survey"
+	// LedgerServiceInfoProcedure is the procedure name of the LedgerService's Info RPC.
+	LedgerServiceInfoProcedure = "/ferry.ledger.v1.LedgerService/Info"
 	// LedgerServiceSubmitProcedure is the procedure name of the LedgerService's Submit RPC.
 	LedgerServiceSubmitProcedure = "/ferry.ledger.v1.LedgerService/Submit"
 	// LedgerServiceFollowProcedure is the procedure name of the LedgerService's Follow RPC.
 	LedgerServiceFollowProcedure = "/ferry.ledger.v1.LedgerService/Follow"
-	// LedgerServiceInfoProcedure is the procedure name of the LedgerService's Info RPC.
-	LedgerServiceInfoProcedure = "/ferry.ledger.v1.LedgerService/Info"
 	// LedgerServiceLookupProcedure is the procedure name of the LedgerService's Lookup RPC.
 	LedgerServiceLookupProcedure = "/ferry.ledger.v1.LedgerService/Lookup"
 	// LedgerServicePairsProcedure is the procedure name of the LedgerService's Pairs RPC.
@@ -75,6 +75,13 @@ var (
 			Procedure:  LedgerServiceSurveyProcedure,
 		}
 	})
+	ledgerServiceInfoSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Info"),
+			Procedure:  LedgerServiceInfoProcedure,
+		}
+	})
 	ledgerServiceSubmitSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -87,13 +94,6 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Follow"),
 			Procedure:  LedgerServiceFollowProcedure,
-		}
-	})
-	ledgerServiceInfoSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Info"),
-			Procedure:  LedgerServiceInfoProcedure,
 		}
 	})
 	ledgerServiceLookupSpec = sync.OnceValue(func() connect.Spec {
@@ -155,11 +155,12 @@ type LedgerServiceClient interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
+	// Info is for relays and members too.
+	Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error)
 	// Submit offers signed batches to the mempool, in order.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Follow streams finalized blocks with no gap.
 	Follow(context.Context, *v1.FollowRequest) (LedgerServiceFollowClientStream, error)
-	Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error)
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
@@ -242,11 +243,12 @@ type LedgerServiceHandler interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
+	// Info is for relays and members too.
+	Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error)
 	// Submit offers signed batches to the mempool, in order.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Follow streams finalized blocks with no gap.
 	Follow(context.Context, *v1.FollowRequest, LedgerServiceFollowServerStream) error
-	Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error)
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
@@ -267,9 +269,9 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceCarrySpec(), Handler: adapter.carry},
 		connect.Method{Spec: ledgerServiceReadRouteSpec(), Handler: adapter.readRoute},
 		connect.Method{Spec: ledgerServiceSurveySpec(), Handler: adapter.survey},
+		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: ledgerServiceFollowSpec(), Handler: adapter.follow},
-		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceLookupSpec(), Handler: adapter.lookup},
 		connect.Method{Spec: ledgerServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
@@ -334,16 +336,16 @@ func (UnimplementedLedgerServiceHandler) Survey(context.Context, *v1.SurveyReque
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Survey is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Info is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Submit is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Follow(context.Context, *v1.FollowRequest, LedgerServiceFollowServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Follow is not implemented")
-}
-
-func (UnimplementedLedgerServiceHandler) Info(context.Context, *v1.InfoRequest) (*v1.InfoResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Info is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error) {
@@ -402,6 +404,14 @@ func (c *ledgerServiceClient) Survey(ctx context.Context, req *v1.SurveyRequest)
 	return &res, nil
 }
 
+func (c *ledgerServiceClient) Info(ctx context.Context, req *v1.InfoRequest) (*v1.InfoResponse, error) {
+	var res v1.InfoResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceInfoSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest) (*v1.SubmitResponse, error) {
 	var res v1.SubmitResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceSubmitSpec(), req, &res); err != nil {
@@ -416,14 +426,6 @@ func (c *ledgerServiceClient) Follow(ctx context.Context, req *v1.FollowRequest)
 		return LedgerServiceFollowClientStream{}, err
 	}
 	return LedgerServiceFollowClientStream{stream: stream}, nil
-}
-
-func (c *ledgerServiceClient) Info(ctx context.Context, req *v1.InfoRequest) (*v1.InfoResponse, error) {
-	var res v1.InfoResponse
-	if err := c.client.CallUnary(ctx, ledgerServiceInfoSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
 }
 
 func (c *ledgerServiceClient) Lookup(ctx context.Context, req *v1.LookupRequest) (*v1.LookupResponse, error) {
@@ -512,6 +514,18 @@ func (h ledgerServiceHandler) survey(ctx context.Context, _ connect.Spec, stream
 	return stream.Send(res)
 }
 
+func (h ledgerServiceHandler) info(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.InfoRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Info(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerServiceHandler) submit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.SubmitRequest
 	if err := stream.Receive(&req); err != nil {
@@ -530,18 +544,6 @@ func (h ledgerServiceHandler) follow(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	return h.svc.Follow(ctx, &req, LedgerServiceFollowServerStream{stream: stream})
-}
-
-func (h ledgerServiceHandler) info(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req v1.InfoRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.Info(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
 }
 
 func (h ledgerServiceHandler) lookup(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
