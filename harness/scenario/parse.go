@@ -32,27 +32,26 @@ const (
 	shareSlack = 0.02
 )
 
-// Read reads and checks a scenario file, and returns its text too.
-func Read(path string) (*Scenario, []byte, error) {
+// Read reads and checks a scenario file.
+func Read(path string) (*Scenario, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(file, mostFileBytes+1))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(text) > mostFileBytes {
-		return nil, nil, fmt.Errorf("%s is over 1 MiB, which no scenario needs", path)
+		return nil, fmt.Errorf("%s is over 1 MiB, which no scenario needs", path)
 	}
-	s, err := Parse(path, text)
-	return s, text, err
+	return Parse(path, text)
 }
 
 // Parse checks a scenario and fills in its defaults. Each error names the file, a line and a field.
 func Parse(name string, text []byte) (*Scenario, error) {
-	s := new(Scenario)
+	s := &Scenario{Text: text}
 	file, err := tomlfile.Decode(name, text, s)
 	if err != nil {
 		return nil, err
@@ -154,7 +153,7 @@ func (c *checker) network() {
 		within(c, path+"jitter_ms", group.JitterMS, 0, group.BlockMS)
 		within(c, path+"finality_ms", group.FinalityMS, 0, 3_600_000)
 		within(c, path+"validators", group.Validators, 1, mostValidators)
-		within(c, path+"block_steps", group.BlockSteps, 1, 100_000_000)
+		within(c, path+"block_steps", group.BlockSteps, 1, 10_000_000)
 		within(c, path+"block_mib", group.BlockMiB, 1, 1024)
 		within(c, path+"gateways", group.Gateways, 1, mostGateways)
 		group.Engine, group.Validators = cmp.Or(group.Engine, EngineSim), cmp.Or(group.Validators, 4)

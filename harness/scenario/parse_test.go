@@ -40,12 +40,12 @@ func TestShippedScenariosReadAlikeFromWindows(t *testing.T) {
 		t.Fatal("no scenarios")
 	}
 	for _, path := range paths {
-		s, text, err := Read(path)
+		s, err := Read(path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		windows := parse(t, "\uFEFF"+string(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))))
-		if !reflect.DeepEqual(s, windows) || s.Name+".toml" != filepath.Base(path) {
+		windows := parse(t, "\uFEFF"+string(bytes.ReplaceAll(s.Text, []byte("\n"), []byte("\r\n"))))
+		if windows.Text = s.Text; !reflect.DeepEqual(s, windows) || s.Name+".toml" != filepath.Base(path) {
 			t.Errorf("%s: read as %+v and as %+v", path, s, windows)
 		}
 	}

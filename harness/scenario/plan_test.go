@@ -30,7 +30,7 @@ func expect(t *testing.T, what string, calls []Call, mean float64, match func(Ca
 }
 
 func TestPeakSpreadsDistinctPairsEvenly(t *testing.T) {
-	s, _, err := Read("../../scenarios/peak.toml")
+	s, err := Read("../../scenarios/peak.toml")
 	if err != nil {
 		t.Fatal(err)
 	}

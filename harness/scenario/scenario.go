@@ -13,6 +13,9 @@ import (
 
 // Scenario is a checked scenario file. docs/scenarios.md describes each field.
 type Scenario struct {
+	// Text is the file as it was read.
+	Text []byte `toml:"-"`
+
 	Name    string  `toml:"name"`
 	Seed    int64   `toml:"seed"`
 	LoadS   float64 `toml:"load_s"`

@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/fault"
+	"tidewater.example/ferry/harness/load"
+	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/report"
+	"tidewater.example/ferry/harness/testbed"
+)
+
+// collectPatience bounds the reading of the ledgers, so that one that hangs fails the run.
+const collectPatience = 10 * time.Minute
+
+// findings is what a part saw, beside its calls.
+type findings struct {
+	Start   time.Time
+	Samples []testbed.Sample
+	Events  []fault.Event
+	Load    load.Stats
+}
+
+// conclude gathers the parts' findings and the ledgers' histories, and judges them.
+func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, error) {
+	others, err := p.team.gather(p.record)
+	if err != nil {
+		return nil, err
+	}
+	run := &report.Run{
+		Plan: p.plan, Network: p.bed.Network, Start: own.Start, Record: p.record,
+		Events: own.Events, Samples: [][]testbed.Sample{own.Samples}, Load: &own.Load,
+	}
+	for _, other := range others {
+		run.Samples = append(run.Samples, other.Samples)
+		run.Load.Add(&other.Load)
+		for i, event := range other.Events {
+			// An episode is over when the last machine has done its share.
+			run.Events[i].EndUs = max(run.Events[i].EndUs, event.EndUs)
+			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
+		}
+	}
+	p.logf("reading the ledgers")
+	if err := p.collect(ctx); err != nil {
+		return nil, err
+	}
+	p.team.dismiss()
+	p.logf("checking")
+	judged := check.Check(p.record)
+	result := report.Build(run, judged)
+	return result, errors.Join(judged.Err(), p.keep(result))
+}
+
+func (p *part) collect(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, collectPatience)
+	defer cancel()
+	sources := map[string]record.Source{}
+	for _, admin := range p.bed.Admins {
+		sources[admin.Name()] = admin
+	}
+	// A ledger that was dead until now may still be finding its feet.
+	for deadline := time.Now().Add(startPatience / 6); ; {
+		err := p.record.Collect(ctx, sources)
+		if err == nil || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
+			return err
+		}
+	}
+}
+
+func (p *part) keep(result *report.Report) error {
+	if p.Keep == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(result, "", "  ")
+	if err == nil {
+		err = errors.Join(os.WriteFile(filepath.Join(p.Keep, "report.json"), append(text, '\n'), 0o600), p.record.Save(p.Keep))
+	}
+	if err != nil {
+		return fmt.Errorf("keep the record in %s: %w", p.Keep, err)
+	}
+	return nil
+}

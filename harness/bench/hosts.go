@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"tidewater.example/ferry/harness/fault"
+	"tidewater.example/ferry/harness/report"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// site is what Prepare leaves beside the network, for Join.
+type site struct {
+	// Hosts has the leader first, which listens at Address.
+	Hosts   []string `json:"hosts"`
+	Address string   `json:"address"`
+}
+
+func sitePaths(layout netfile.Layout) (description, key string) {
+	return filepath.Join(layout.Dir, "bench", "hosts.json"), filepath.Join(layout.Keys, "bench.key")
+}
+
+// Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
+// The first host leads the run and listens on basePort; nodes take the ports after it.
+func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, basePort int) error {
+	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
+		return errors.New("--hosts needs a list of different names or addresses")
+	}
+	if _, err := testbed.Generate(scenario.NewPlan(s), layout, hosts, basePort+1); err != nil {
+		return err
+	}
+	descriptionPath, keyPath := sitePaths(layout)
+	if _, err := identity.CreateKey(keyPath); err != nil {
+		return err
+	}
+	description, err := json.Marshal(site{hosts, net.JoinHostPort(hosts[0], strconv.Itoa(basePort))})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(descriptionPath, description, 0o600)
+}
+
+// Join runs one host's part of a scenario on a prepared network. With up it starts the host's
+// processes, and otherwise expects `ferry up` to have. The first host alone gets a report.
+func Join(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string, up bool, options Options) (*report.Report, error) {
+	for _, f := range s.Faults {
+		if !up && fault.NeedsOwnership(f.Kind) {
+			return nil, fmt.Errorf("fault %s: a %s needs processes that the harness started: stop `ferry up` and add --up", f.Name, f.Kind)
+		}
+	}
+	if err := options.makeKeep(); err != nil {
+		return nil, err
+	}
+	t, err := meetTeam(ctx, s, layout, host)
+	if err != nil {
+		return nil, err
+	}
+	defer t.close()
+	p := &part{Options: options, plan: scenario.NewPlan(s), layout: layout, host: host, starts: up, team: t}
+	return p.run(ctx)
+}
+
+func meetTeam(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string) (*team, error) {
+	descriptionPath, keyPath := sitePaths(layout)
+	var prepared site
+	description, err := os.ReadFile(descriptionPath)
+	if err == nil {
+		err = json.Unmarshal(description, &prepared)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not from `ferry bench prepare`: %w", layout.Dir, err)
+	}
+	if !slices.Contains(prepared.Hosts, host) {
+		return nil, fmt.Errorf("--host %q is not one of the prepared hosts %s", host, fault.Some(prepared.Hosts))
+	}
+	key, err := identity.LoadKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("not within %v", startPatience))
+	defer cancel()
+	digest := fmt.Sprintf("%x/%d", sha256.Sum256(s.Text), s.Seed)
+	if host == prepared.Hosts[0] {
+		return lead(ctx, prepared.Address, key, digest, prepared.Hosts[1:])
+	}
+	return follow(ctx, prepared.Address, key, hello{host, digest})
+}

@@ -1,0 +1,308 @@
+// Package fault injects a scenario's faults from outside the product: by signals, by swapping data
+// directories, by proxies on the links concerned, and through a ledger's own admin interfaces.
+//
+// Every machine of a run plans the same episodes and acts on its own processes. Faults may overlap:
+// the state of a process, link or ledger is always worked out from all the episodes then in force.
+package fault
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// Never is the end of an event that was still in force when the run ended.
+const Never = math.MaxInt64
+
+// retryAfter is the wait before a ledger that did not answer is asked again.
+const retryAfter = 100 * time.Millisecond
+
+// Event is what became of one episode.
+type Event struct {
+	Name string
+	Kind scenario.Kind
+	// StartUs and EndUs are Unix times. StartUs is 0 if the run ended first.
+	StartUs, EndUs int64
+	Targets        []string
+	// Faulted are the numbers of the ledgers that it faulted or cut off from all relays.
+	Faulted []int
+	// Touched are the ledgers whose calls it could hold, or nil for all.
+	Touched []int
+	Notes   []string
+}
+
+// Injector runs a scenario's faults on one machine.
+type Injector struct {
+	bed      *testbed.Testbed
+	leads    bool
+	logf     func(format string, args ...any)
+	episodes []*episode
+	// locks serialize what is done to each process. The map never changes.
+	locks map[string]*sync.Mutex
+	// numbers gives each ledger's number by its name.
+	numbers map[string]int
+
+	mu     sync.Mutex
+	events []Event
+	// gone holds the processes that are killed for good, and the relays that have not joined yet.
+	gone       map[string]bool
+	joined     int
+	validators map[string][]identity.PublicKey
+	wiring
+}
+
+// New plans the faults, and routes the links that they concern through proxies. It comes before the
+// testbed's processes start. One machine of a run leads: it does what belongs to no single process.
+func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)) (*Injector, error) {
+	in := &Injector{
+		bed: bed, leads: leads, logf: logf, episodes: planEpisodes(bed.Plan, bed.Network), joined: bed.Plan.Relays.Count,
+		locks: map[string]*sync.Mutex{}, numbers: map[string]int{}, gone: map[string]bool{}, validators: map[string][]identity.PublicKey{},
+	}
+	for _, p := range bed.Network.Processes() {
+		in.locks[p.Name] = new(sync.Mutex)
+	}
+	for _, relay := range bed.Network.Relays[in.joined:] {
+		in.gone[relay.Name] = true
+	}
+	for number, l := range bed.Network.Ledgers {
+		in.numbers[l.Name], in.validators[l.Name] = number, l.Validators
+	}
+	for _, e := range in.episodes {
+		in.events = append(in.events, Event{Name: e.Name, Kind: e.Kind, EndUs: Never})
+	}
+	if err := in.wire(); err != nil {
+		in.Close()
+		return nil, err
+	}
+	return in, nil
+}
+
+// NeedsOwnership reports whether a kind of fault works only on processes that the harness started.
+func NeedsOwnership(kind scenario.Kind) bool {
+	return slices.Contains([]scenario.Kind{scenario.Restart, scenario.AddRelays, scenario.Slow, scenario.Partition}, kind)
+}
+
+// Run injects each episode at its time. It returns when ctx ends or the last episode has.
+func (in *Injector) Run(ctx context.Context, start time.Time) error {
+	group, episodeCtx := errgroup.WithContext(ctx)
+	for _, e := range in.episodes {
+		group.Go(func() error {
+			if err := in.run(episodeCtx, e, start); err != nil && episodeCtx.Err() == nil {
+				return fmt.Errorf("fault %s: %w", e.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (in *Injector) run(ctx context.Context, e *episode, start time.Time) error {
+	if err := in.prepare(ctx, e, start); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, start.Add(e.at)); err != nil {
+		return err
+	}
+	if err := in.resolve(ctx, e); err != nil {
+		return err
+	}
+	if len(e.a.members()) == 0 {
+		return nil // A wave has run out of targets, or they are all dead.
+	}
+	in.begin(e)
+	end := start.Add(e.until)
+	var err error
+	switch e.Kind {
+	case scenario.Kill:
+		err = in.kill(e)
+	case scenario.Restart:
+		err = in.restart(ctx, e, end)
+	case scenario.AddRelays:
+		err = in.addRelays(ctx, e)
+	case scenario.Reorg:
+		err = in.reorg(ctx, e)
+	case scenario.RotateValidators:
+		err = in.rotate(ctx, e)
+	case scenario.BadInput:
+		err = in.forge(ctx, e, end)
+	default:
+		err = in.hold(ctx, e, end)
+	}
+	if err == nil {
+		in.end(e)
+	}
+	return err
+}
+
+// prepare does what must precede an episode.
+func (in *Injector) prepare(ctx context.Context, e *episode, start time.Time) error {
+	switch {
+	case e.Disk == scenario.DiskOld:
+		if err := sleepUntil(ctx, start.Add(e.at-scenario.Seconds(e.AgeS))); err != nil {
+			return err
+		}
+		return in.copyDisks(e)
+	case e.onLinks() && (e.a.live() || e.b.live()):
+		if err := sleepUntil(ctx, start.Add(e.at-rewireLead)); err != nil {
+			return err
+		}
+		if err := in.resolve(ctx, e); err != nil {
+			return err
+		}
+		return in.rewire()
+	}
+	return nil
+}
+
+// hold keeps an episode in force until its end.
+func (in *Injector) hold(ctx context.Context, e *episode, end time.Time) error {
+	if err := in.setActive(ctx, e, true); err != nil {
+		return err
+	}
+	if err := sleepUntil(ctx, end); err != nil {
+		return err
+	}
+	return in.setActive(ctx, e, false)
+}
+
+func (in *Injector) setActive(ctx context.Context, e *episode, active bool) error {
+	in.mu.Lock()
+	e.active = active
+	in.setLinks()
+	in.mu.Unlock()
+	if e.onLinks() {
+		return nil
+	}
+	return in.each(e.a.members(), func(p netfile.Process) error { return in.enforce(ctx, p, e.Kind) })
+}
+
+// each acts on those of the processes that are this machine's, all at once.
+func (in *Injector) each(processes []netfile.Process, act func(netfile.Process) error) error {
+	var group errgroup.Group
+	for _, p := range processes {
+		if in.bed.Local(p.Name) {
+			group.Go(func() error { return act(p) })
+		}
+	}
+	return group.Wait()
+}
+
+func (in *Injector) begin(e *episode) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	event := &in.events[e.number]
+	event.StartUs = time.Now().UnixMicro()
+	for _, p := range e.a.members() {
+		event.Targets = append(event.Targets, p.Name)
+	}
+	event.Faulted, event.Touched = in.blame(e)
+	in.logf("fault %s: %s on %s", e.Name, e.Kind, Some(event.Targets))
+}
+
+func (in *Injector) end(e *episode) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	event, now := &in.events[e.number], time.Now()
+	switch {
+	case e.Kind == scenario.Kill && len(event.Faulted) > 0 && e.a.target.Scope != scenario.OneValidator:
+		// Ledgers that are killed whole stay faulted.
+	case e.Kind == scenario.ClockSkew:
+		// Block time never runs backwards, so a clock that was ahead is wrong until real time reaches it.
+		event.EndUs = now.Add(scenario.Seconds(max(e.OffsetS, 0))).UnixMicro()
+	default:
+		event.EndUs = now.UnixMicro()
+	}
+	if e.until > e.at {
+		in.logf("fault %s: over", e.Name)
+	}
+}
+
+func (in *Injector) note(e *episode, format string, args ...any) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.events[e.number].Notes = append(in.events[e.number].Notes, fmt.Sprintf(format, args...))
+}
+
+// blame works out an event's Faulted and Touched. Faults of relays and gateways excuse nothing.
+func (in *Injector) blame(e *episode) (faulted, touched []int) {
+	a, b := e.a.names(), e.b.names()
+	for number, l := range in.bed.Network.Ledgers {
+		inA, inB := nodesIn(&l, a), nodesIn(&l, b)
+		isFaulted := inA > 0 && e.Kind != scenario.BadInput
+		if e.Kind == scenario.Partition {
+			split := inA > 0 && inB > 0 && len(l.Nodes) > 1
+			isFaulted = split || inA == len(l.Nodes) && in.allRelaysIn(b) || inB == len(l.Nodes) && in.allRelaysIn(a)
+		}
+		if isFaulted {
+			faulted = append(faulted, number)
+		}
+		if inA+inB > 0 || slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
+			touched = append(touched, number)
+		}
+	}
+	return faulted, touched
+}
+
+func nodesIn(l *netfile.Ledger, names map[string]bool) (count int) {
+	for _, node := range l.Nodes {
+		if names[node.Name] {
+			count++
+		}
+	}
+	return count
+}
+
+func (in *Injector) allRelaysIn(names map[string]bool) bool {
+	return !slices.ContainsFunc(in.bed.Network.Relays, func(relay netfile.Relay) bool { return !in.gone[relay.Name] && !names[relay.Name] })
+}
+
+// Events returns one entry for each planned episode, in the same order on every machine. It comes after Run.
+func (in *Injector) Events() []Event { return in.events }
+
+// Heal ends every fault on this machine's ledgers and brings back the dead ones, so that their
+// histories can be read. It comes after Run.
+func (in *Injector) Heal(ctx context.Context) error {
+	for _, e := range in.episodes {
+		if e.active {
+			if err := in.setActive(ctx, e, false); err != nil {
+				return err
+			}
+		}
+	}
+	return in.each(in.bed.Network.Processes(), func(p netfile.Process) error {
+		if p.Role != netfile.RoleLedger || in.bed.Running(p.Name) {
+			return nil
+		}
+		return in.bed.Start(ctx, p.Name, false)
+	})
+}
+
+// Some lists the first few names.
+func Some(names []string) string {
+	const most = 4
+	if len(names) > most {
+		return fmt.Sprintf("%v and %d more", names[:most], len(names)-most)
+	}
+	return fmt.Sprint(names)
+}
+
+func sleepUntil(ctx context.Context, until time.Time) error {
+	timer := time.NewTimer(time.Until(until))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,196 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/route"
+)
+
+const (
+	// savedTurns is how many turns a forger holds back for segments that are newly final. Those are the
+	// forgeries that count: the destination does not have the true segment yet.
+	savedTurns = 4
+	// keptDeliveries bounds what a forger remembers for replays.
+	keptDeliveries = 64
+	signatureBytes = 65
+)
+
+var errAccepted = errors.New("a ledger accepted a forged delivery")
+
+// forger is a dishonest relay's work against one ledger.
+type forger struct {
+	source, destination *ledger.Client
+	// stray is a ledger other than the destination whose deliveries the source is asked for too.
+	stray  string
+	random *rand.Rand
+	// kept holds true deliveries to the destination, oldest first, and misaddressed the last to stray.
+	kept         [][]byte
+	misaddressed []byte
+	turn         int
+	sent         *atomic.Int64
+}
+
+// forge submits bad deliveries under the first relay's key. It goes to the ledgers directly, past any cut.
+func (in *Injector) forge(ctx context.Context, e *episode, end time.Time) error {
+	if !in.leads || in.bed.Plan.Relays.Count == 0 {
+		return sleepUntil(ctx, end)
+	}
+	key, err := identity.LoadKey(in.bed.Layout.ProcessKey(in.bed.Network.Relays[0].Name))
+	if err != nil {
+		return err
+	}
+	clients := make([]*ledger.Client, len(in.bed.Admins))
+	for number := range clients {
+		if clients[number], err = in.bed.Dial(number, key); err != nil {
+			return err
+		}
+		defer clients[number].Close()
+	}
+	var targets []int
+	for _, p := range e.a.members() {
+		if p.Ledger != nil && !slices.Contains(targets, in.numbers[p.Ledger.Name]) {
+			targets = append(targets, in.numbers[p.Ledger.Name])
+		}
+	}
+	bounded, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	group, bounded := errgroup.WithContext(bounded)
+	var sent atomic.Int64
+	for _, to := range targets {
+		from := in.peerOf(to, -1)
+		f := &forger{source: clients[from], destination: clients[to], stray: clients[in.peerOf(from, to)].Name(), sent: &sent}
+		f.random = in.bed.Plan.Random("forge "+f.destination.Name(), e.number)
+		group.Go(func() error {
+			for sleepUntil(bounded, time.Now().Add(retryAfter)) == nil {
+				if err := f.run(bounded, scenario.Seconds(float64(len(targets))/e.RPS)); errors.Is(err, errAccepted) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	in.note(e, "%d bad deliveries were submitted", sent.Load())
+	return errors.Join(err, ctx.Err())
+}
+
+// peerOf returns a ledger that the plan has exchange calls with the given one, if possible not `avoid`.
+func (in *Injector) peerOf(number, avoid int) int {
+	for _, flow := range slices.Concat(in.bed.Plan.ClassFlows, in.bed.Plan.HotFlows) {
+		for _, r := range flow.Routes {
+			if peer := r.From + r.To - number; (r.From == number || r.To == number) && peer != avoid {
+				return peer
+			}
+		}
+	}
+	return (number + 1) % len(in.bed.Admins)
+}
+
+// run works until a stream breaks. Forgeries and replays go on separate streams, because a ledger
+// may rightly accept a replay, after a reorg, and must never accept a forgery.
+func (f *forger) run(ctx context.Context, every time.Duration) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	heads := make(chan *ledgerv1.Head, savedTurns)
+	var streams [3]*ledger.Carry
+	for i, client := range []*ledger.Client{f.source, f.destination, f.destination} {
+		stream, err := client.Carry(ctx)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		streams[i] = stream
+		readers.Go(func() { stop(listen(stream, heads, i == 1)) })
+	}
+	source, forgeries, replays := streams[0], streams[1], streams[2]
+	err := source.Send(&ledgerv1.CarryRequest{Outgoing: []*ledgerv1.Watch{
+		{Peer: f.destination.Name(), Interest: ledgerv1.Interest_INTEREST_DELIVERIES},
+		{Peer: f.stray, Interest: ledgerv1.Interest_INTEREST_DELIVERIES},
+	}})
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	for turns := 0; err == nil; {
+		spare := savedTurns
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticker.C:
+			turns = min(turns+1, savedTurns+1)
+		case head := <-heads:
+			if head.Peer != f.destination.Name() {
+				f.misaddressed = head.Delivery
+				continue
+			}
+			f.kept, spare = append(f.kept[max(0, len(f.kept)-keptDeliveries):], head.Delivery), 0
+		}
+		for ; turns > spare && len(f.kept) > 0 && err == nil; turns-- {
+			stream, delivery := forgeries, f.next()
+			if delivery == nil {
+				stream, delivery = replays, f.kept[f.random.IntN(len(f.kept)+1)/2]
+			}
+			err = stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{delivery}})
+			f.sent.Add(1)
+		}
+	}
+	return err
+}
+
+func listen(stream *ledger.Carry, heads chan<- *ledgerv1.Head, forged bool) error {
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		for _, cursor := range response.Cursors {
+			if forged && cursor.Admission == ledgerv1.Admission_ADMISSION_ACCEPTED {
+				return fmt.Errorf("%w: segment %d from %s", errAccepted, cursor.Offered, cursor.Peer)
+			}
+		}
+		for _, head := range response.Heads {
+			if len(head.Delivery) > 0 {
+				select {
+				case heads <- head:
+				default:
+				}
+			}
+		}
+	}
+}
+
+// next returns the next forgery, made from the newest true delivery, or nil when it is a replay's turn.
+func (f *forger) next() []byte {
+	delivery, err := route.DecodeDelivery(slices.Clone(f.kept[len(f.kept)-1]))
+	if f.turn++; err != nil || f.turn%4 == 0 {
+		return nil
+	}
+	start, proof := delivery.Start.Link, delivery.Proof
+	switch {
+	case f.turn%4 == 1:
+		parts := slices.DeleteFunc([][]byte{delivery.Bodies[0], delivery.Bodies[0], proof.Statement, start[:]}, func(part []byte) bool { return len(part) == 0 })
+		part := parts[f.random.IntN(len(parts))]
+		part[f.random.IntN(len(part))] ^= 1 << f.random.IntN(8)
+	case f.turn%4 == 2:
+		proof.Attestation = proof.Attestation[:max(0, len(proof.Attestation)-signatureBytes)]
+	case f.misaddressed != nil:
+		return f.misaddressed
+	default:
+		delivery.Seal.Source, delivery.Seal.Destination = delivery.Seal.Destination, delivery.Seal.Source
+		proof.Statement = delivery.Seal.Statement()
+	}
+	return route.EncodeDelivery(start, delivery.Bodies, proof)
+}

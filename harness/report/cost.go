@@ -1,0 +1,84 @@
+package report
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
+)
+
+const mib = 1 << 20
+
+// sampleAt adds up each machine's last sample at or before a time.
+func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
+	for _, samples := range run.Samples {
+		s := samples[max(0, sort.Search(len(samples), func(i int) bool { return samples[i].At > at })-1)]
+		total.At = max(total.At, s.At)
+		total.Deliveries += s.Deliveries
+		total.Duplicates += s.Duplicates
+		for sum, usage := range map[*testbed.Usage]testbed.Usage{&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load} {
+			*sum = testbed.Usage{CPU: sum.CPU + usage.CPU, Resident: sum.Resident + usage.Resident, Largest: max(sum.Largest, usage.Largest)}
+		}
+	}
+	return total
+}
+
+// addCosts fills in what the network spent during a stretch of time, for so many calls.
+func (run *Run) addCosts(section *Section, stretch span, calls float64) {
+	var steps, bytes, proofBytes uint64
+	for _, ledger := range run.Record.Ledgers {
+		for _, block := range ledger.Blocks {
+			if stretch.has(block.CutUs) && block.CutUs >= run.Start.UnixMicro() {
+				steps, bytes, proofBytes = steps+block.Steps, bytes+block.Bytes, proofBytes+block.ProofBytes
+			}
+		}
+	}
+	perCall := func(amount float64) Number { return Number(amount / calls) }
+	section.StepsPerCall, section.BlockBytesPerCall, section.ProofBytesPerCall = perCall(float64(steps)), perCall(float64(bytes)), perCall(float64(proofBytes))
+
+	from := scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro())))
+	to := scenario.Seconds(run.seconds(stretch.end))
+	first, last := run.sampleAt(from), run.sampleAt(to)
+	section.DuplicateDeliveries = Number(last.Duplicates-first.Duplicates) / Number(max(1, last.Deliveries-first.Deliveries))
+
+	// Without /proc the samples are empty, and the figures unknown.
+	known := func(value float64) float64 {
+		if last.Resident() == 0 {
+			return math.NaN()
+		}
+		return value
+	}
+	cpu := func(before, after float64) Number { return perCall(known(after-before) * 1e6) }
+	section.Cores = Number(known(last.CPU()-first.CPU()) / (last.At - first.At).Seconds())
+	section.CPU = CPU{
+		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU), Relay: cpu(first.Relay.CPU, last.Relay.CPU),
+		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
+	}
+	raise := func(peak *Number, bytes int64) { *peak = max(*peak, Number(known(float64(bytes))/mib)) }
+	for at := from; at < last.At+time.Second; at += time.Second {
+		s := run.sampleAt(min(at, to))
+		raise(&section.RSS.RelayMax, s.Relay.Largest)
+		raise(&section.RSS.LedgerMax, s.Ledger.Largest)
+		raise(&section.RSS.GatewayMax, s.Gateway.Largest)
+		raise(&section.RSS.Total, s.Resident())
+	}
+}
+
+func (run *Run) timeline(sources []*source) []Second {
+	timeline := make([]Second, 1+run.sampleAt(scenario.Forever).At/time.Second)
+	for i := range timeline {
+		second := &timeline[i]
+		before, after := run.sampleAt(time.Duration(i)*time.Second), run.sampleAt(time.Duration(i+1)*time.Second)
+		second.Cores, second.RSSMiB = Number(after.CPU()-before.CPU()), Number(after.Resident()/mib)
+		for _, s := range sources {
+			if i < len(s.seconds) {
+				second.Offered += s.seconds[i].Offered
+				second.OffFloor += s.seconds[i].OffFloor
+				second.Heard += s.seconds[i].Heard
+			}
+		}
+	}
+	return timeline
+}

@@ -1,0 +1,105 @@
+package report
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// never is the time of what did not happen.
+const never = math.MaxInt64
+
+// clock says when a ledger's blocks are cut and become final, in Unix microseconds. A simulated
+// ledger goes by its plan, so that its own lateness counts against it. CometBFT has only what happened.
+type clock struct {
+	planned    *schedule.Schedule
+	finalityUs int64
+	intervalUs int64
+	blocks     []record.Block
+}
+
+func newClocks(run *Run) []clock {
+	var clocks []clock
+	for _, l := range run.Network.Ledgers {
+		c := clock{finalityUs: l.Finality().Microseconds(), intervalUs: l.Interval().Microseconds(), blocks: run.Record.Ledger(l.Name).Blocks}
+		if l.Engine == netfile.Sim {
+			c.planned = &schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()}
+		}
+		clocks = append(clocks, c)
+	}
+	return clocks
+}
+
+// next is the first cut after a time.
+func (c *clock) next(us int64) int64 {
+	if c.planned != nil {
+		return c.planned.Next(time.UnixMicro(us)).UnixMicro()
+	}
+	if i := sort.Search(len(c.blocks), func(i int) bool { return c.blocks[i].CutUs > us }); i < len(c.blocks) {
+		return c.blocks[i].CutUs
+	}
+	return us + c.intervalUs
+}
+
+// final is when the block of a cut is attested. On CometBFT that takes the next block.
+func (c *clock) final(cutUs int64) int64 {
+	if c.planned != nil {
+		return cutUs + c.finalityUs
+	}
+	return c.next(cutUs)
+}
+
+// cut is when the block at a height was cut, or never for height 0.
+func (c *clock) cut(height uint32) int64 {
+	if height == 0 {
+		return never
+	}
+	return c.blocks[height-1].CutUs
+}
+
+// floor is a call's way with instant carriers and empty blocks.
+type floor struct {
+	// decidedUs is the cut of the destination's block, and endUs the finality of the source's last.
+	decidedUs, endUs int64
+	// made is set if the call really was in those three blocks.
+	made bool
+}
+
+func floorOf(scheduledUs int64, trail record.Trail, from, to *clock) floor {
+	saved := from.next(scheduledUs)
+	decided := to.next(from.final(saved))
+	settled := from.next(to.final(decided))
+	return floor{decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided && from.cut(trail.Settled) <= settled}
+}
+
+var hopNames = [3]string{"client to source", "source to destination", "destination to source"}
+
+// slackEdgesUs are the upper ends of the buckets of slack.
+var slackEdgesUs = [...]int64{1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 200_000, 500_000, never}
+
+// hops counts, for each hop and bucket of slack, the calls and those that missed their block.
+type hops [3][len(slackEdgesUs)]struct{ calls, missed uint64 }
+
+// add judges each hop of a settled call from where the one before really left it, so one miss is
+// blamed on one hop. A hop's slack is the time from then until the next cut.
+func (h *hops) add(scheduledUs int64, trail record.Trail, from, to *clock) {
+	readyUs := scheduledUs
+	for hop, leg := range [3]struct {
+		*clock
+		height uint32
+	}{{from, trail.Saved}, {to, trail.Decided}, {from, trail.Settled}} {
+		first, actual := leg.next(readyUs), leg.cut(leg.height)
+		bucket := 0
+		for first-readyUs >= slackEdgesUs[bucket] {
+			bucket++
+		}
+		if h[hop][bucket].calls++; actual > first {
+			h[hop][bucket].missed++
+		}
+		readyUs = leg.final(actual)
+	}
+}

@@ -1,0 +1,240 @@
+// Package report turns the record of a run into its figures.
+//
+// A call's floor is its latency with instant carriers and empty blocks. The package works out each
+// call's floor, decides which calls are clear, and tallies them for the run and for each window.
+// Quantiles are exact. Whether the promises held is for package check to say.
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/fault"
+	"tidewater.example/ferry/harness/load"
+	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// Run is all that is known about a finished run.
+type Run struct {
+	Plan    *scenario.Plan
+	Network *netfile.Network
+	Start   time.Time
+	// Record has one client for each ledger, in the plan's order.
+	Record *record.Record
+	Events []fault.Event
+	// Samples has each machine's, in order of time. The last of each is thorough.
+	Samples [][]testbed.Sample
+	Load    *load.Stats
+}
+
+// Number is a figure that is null in JSON when it is infinite or unknown.
+type Number float64
+
+// MarshalJSON implements json.Marshaler.
+func (n Number) MarshalJSON() ([]byte, error) {
+	if value := float64(n); !math.IsInf(value, 0) && !math.IsNaN(value) {
+		return json.Marshal(math.Round(value*1e6) / 1e6)
+	}
+	return []byte("null"), nil
+}
+
+// Report is the result of a run. docs/scenarios.md describes each key.
+type Report struct {
+	Name string `json:"name"`
+	Seed int64  `json:"seed"`
+	Section
+	Violations uint64            `json:"violations"`
+	CatchUpS   map[string]Number `json:"catch_up_s"`
+	Windows    []Window          `json:"windows"`
+
+	Faults   []Fault                 `json:"faults"`
+	Load     Load                    `json:"load"`
+	Refusals map[string]load.Refusal `json:"refusals"`
+	Timeline []Second                `json:"timeline"`
+	Check    *check.Report           `json:"check"`
+}
+
+// Window is the figures for the calls scheduled in a stretch of time.
+type Window struct {
+	Name    string         `json:"name"`
+	WindowS scenario.Range `json:"window_s"`
+	Section
+}
+
+// Section is the figures that apply to the whole run and to a window alike.
+type Section struct {
+	Counts
+	OutcomesPerS Number    `json:"outcomes_per_s"`
+	LatencyMS    Quantiles `json:"latency_ms"`
+	ExcessMS     Quantiles `json:"excess_ms"`
+	OnFloor      Number    `json:"on_floor"`
+	WorstRoute   *Route    `json:"worst_route"`
+	// HeardExcessMS covers every call whose outcome was heard, clear or not.
+	HeardExcessMS Quantiles `json:"heard_excess_ms"`
+	Hops          [3]Hop    `json:"hops"`
+
+	DuplicateDeliveries Number `json:"duplicate_deliveries"`
+	StepsPerCall        Number `json:"steps_per_call"`
+	BlockBytesPerCall   Number `json:"block_bytes_per_call"`
+	ProofBytesPerCall   Number `json:"proof_bytes_per_call"`
+	CPU                 CPU    `json:"cpu_us_per_call"`
+	// Cores is the network's CPU time for each second.
+	Cores Number `json:"cores"`
+	RSS   RSS    `json:"rss_mib"`
+}
+
+// Counts are of the clients' calls.
+type Counts struct {
+	Offered    uint64 `json:"offered"`
+	Saved      uint64 `json:"saved"`
+	Refused    uint64 `json:"refused"`
+	Executed   uint64 `json:"executed"`
+	RolledBack uint64 `json:"rolled_back"`
+	Expired    uint64 `json:"expired"`
+	Unresolved uint64 `json:"unresolved"`
+	Clear      uint64 `json:"clear"`
+}
+
+// Quantiles are in milliseconds.
+type Quantiles struct {
+	P50  Number `json:"p50"`
+	P99  Number `json:"p99"`
+	P999 Number `json:"p999"`
+	Max  Number `json:"max"`
+}
+
+// Route is the worst of the routes that have enough clear calls.
+type Route struct {
+	Name        string `json:"name"`
+	ExcessP99MS Number `json:"excess_p99_ms"`
+}
+
+// Hop is how the clear calls fared on one of their three ways into a block.
+type Hop struct {
+	Name   string   `json:"name"`
+	Missed uint64   `json:"missed"`
+	Slack  []Bucket `json:"slack"`
+}
+
+// Bucket is the calls that had less than UnderMS, and no less than the bucket before, to make their block.
+type Bucket struct {
+	UnderMS Number `json:"under_ms"`
+	Calls   uint64 `json:"calls"`
+	Missed  uint64 `json:"missed"`
+}
+
+// CPU is in microseconds for each call.
+type CPU struct {
+	Total   Number `json:"total"`
+	Ledger  Number `json:"ledger"`
+	Relay   Number `json:"relay"`
+	Gateway Number `json:"gateway"`
+	Load    Number `json:"load"`
+}
+
+// RSS is peaks in MiB.
+type RSS struct {
+	RelayMax   Number `json:"relay_max"`
+	LedgerMax  Number `json:"ledger_max"`
+	GatewayMax Number `json:"gateway_max"`
+	Total      Number `json:"total"`
+}
+
+// Fault is one episode of a fault, in seconds from the start of the load.
+type Fault struct {
+	Name    string        `json:"name"`
+	Kind    scenario.Kind `json:"kind"`
+	StartS  Number        `json:"start_s"`
+	EndS    Number        `json:"end_s"`
+	Targets []string      `json:"targets"`
+	Notes   []string      `json:"notes,omitempty"`
+}
+
+// Load is how the generator itself did.
+type Load struct {
+	LateMS Quantiles `json:"late_ms"`
+	Resent int64     `json:"resent"`
+}
+
+// Second is one second of the run. Offered and OffFloor go by the time that calls were scheduled for.
+type Second struct {
+	Offered  uint64 `json:"offered"`
+	OffFloor uint64 `json:"off_floor"`
+	Heard    uint64 `json:"heard"`
+	Cores    Number `json:"cores"`
+	RSSMiB   Number `json:"rss_mib"`
+}
+
+// Build works out the report of a run that check has judged.
+func Build(run *Run, judged *check.Report) *Report {
+	spans := []span{{math.MinInt64, math.MaxInt64}}
+	for _, window := range run.Plan.Windows {
+		spans = append(spans, span{run.at(window.WindowS[0]), run.at(window.WindowS[1])})
+	}
+	clocks, trails := newClocks(run), run.Record.Trails()
+	sources := make([]*source, len(run.Plan.Ledgers))
+	var working sync.WaitGroup
+	for number := range sources {
+		sources[number] = &source{Run: run, number: number, calls: run.Record.Clients[number], trails: trails[number], clocks: clocks}
+		working.Go(func() { sources[number].analyse(spans) })
+	}
+	working.Wait()
+
+	r := &Report{
+		Name: run.Plan.Name, Seed: run.Plan.Seed, Violations: judged.Violations, Check: judged, Refusals: run.Load.Refusals,
+		CatchUpS: catchUps(sources), Windows: []Window{}, Faults: run.faults(), Timeline: run.timeline(sources),
+		Section: run.section(sources, 0, spans[0]), Load: run.load(),
+	}
+	// The checker also knows of follow-on calls that never settled.
+	r.Unresolved = judged.Unresolved
+	lastHeardUs := run.at(run.Plan.LoadS)
+	for _, s := range sources {
+		lastHeardUs = max(lastHeardUs, s.lastHeardUs)
+	}
+	r.OutcomesPerS = Number(float64(sum(sources, 0).heard) / run.seconds(lastHeardUs))
+	run.addCosts(&r.Section, spans[0], float64(judged.Saved+judged.FollowOns))
+	for i, window := range run.Plan.Windows {
+		section := run.section(sources, i+1, spans[i+1])
+		run.addCosts(&section, spans[i+1], float64(section.Saved)*float64(judged.Saved+judged.FollowOns)/float64(max(judged.Saved, 1)))
+		r.Windows = append(r.Windows, Window{window.Name, window.WindowS, section})
+	}
+	return r
+}
+
+// span is a stretch of Unix time in microseconds.
+type span struct{ start, end int64 }
+
+func (s span) has(us int64) bool { return s.start <= us && us < s.end }
+
+// at converts seconds from the start of the load to Unix microseconds, and seconds converts back.
+func (run *Run) at(seconds float64) int64 {
+	return run.Start.UnixMicro() + scenario.Seconds(seconds).Microseconds()
+}
+
+func (run *Run) seconds(us int64) float64 {
+	if us == never {
+		return math.Inf(1)
+	}
+	return float64(us-run.Start.UnixMicro()) / 1e6
+}
+
+func (run *Run) faults() []Fault {
+	faults := []Fault{}
+	for _, e := range run.Events {
+		if e.StartUs != 0 {
+			faults = append(faults, Fault{e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Notes})
+		}
+	}
+	return faults
+}
+
+func (run *Run) load() Load {
+	late := func(share float64) Number { return Number(run.Load.Lateness.Quantile(share).Seconds() * 1000) }
+	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1)}, run.Load.Resent}
+}

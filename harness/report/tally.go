@@ -1,0 +1,189 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/record"
+)
+
+// leastRouteCalls is how many clear calls a route needs before it can be the worst.
+const leastRouteCalls = 1000
+
+// tally is one source's calls in one section.
+type tally struct {
+	Counts
+	// heard counts the outcomes heard during the section, whenever their calls were scheduled.
+	heard, onFloor uint64
+	hops           hops
+	// The times are sorted microseconds. excess is by destination.
+	latency, heardExcess []int64
+	excess               [][]int64
+}
+
+func (s *source) tally(spans []span) {
+	s.tallies = make([]tally, len(spans))
+	for i, section := range spans {
+		t := &s.tallies[i]
+		t.excess = make([][]int64, len(s.clocks))
+		for id, call := range s.calls.All() {
+			if call.HeardUs != 0 && section.has(call.HeardUs) {
+				t.heard++
+			}
+			if section.has(call.ScheduledUs) {
+				s.count(t, id.Number(), call)
+			}
+		}
+		for _, times := range append(t.excess, t.latency, t.heardExcess) {
+			slices.Sort(times)
+		}
+	}
+	for id, call := range s.calls.All() {
+		second := s.second(call.ScheduledUs)
+		if second.Offered++; s.clear(id.Number()) && !s.onFloor(id.Number()) {
+			second.OffFloor++
+		}
+		if call.HeardUs != 0 {
+			s.second(call.HeardUs).Heard++
+			s.lastHeardUs = max(s.lastHeardUs, call.HeardUs)
+		}
+	}
+}
+
+func (s *source) second(us int64) *Second {
+	second := max(0, int(s.Run.seconds(us)))
+	for len(s.seconds) <= second {
+		s.seconds = append(s.seconds, Second{})
+	}
+	return &s.seconds[second]
+}
+
+// served reports whether a call has a finite latency: it was not refused, did not expire, and was heard.
+func served(call *record.Call) bool { return call.HeardUs != 0 && call.Reason != contract.Expired }
+
+func (s *source) onFloor(number uint32) bool {
+	return s.floors[number].made && served(s.calls.Call(number))
+}
+
+func (s *source) count(t *tally, number uint32, call *record.Call) {
+	trail, floor, to := s.trails[number], s.floors[number], s.destination(call)
+	t.Counts.add(Counts{
+		Offered:    1,
+		Saved:      one(trail.Saved != 0),
+		Refused:    one(trail.Saved == 0 && call.Refused()),
+		Executed:   one(trail.Settled != 0 && trail.Reason == contract.Executed),
+		RolledBack: one(trail.Settled != 0 && trail.Reason != contract.Executed),
+		Expired:    one(trail.Settled != 0 && trail.Reason == contract.Expired),
+		Unresolved: one(!call.Resolved()),
+	})
+	if call.HeardUs != 0 {
+		t.heardExcess = append(t.heardExcess, call.HeardUs-floor.endUs)
+	}
+	if !s.clear(number) {
+		return
+	}
+	t.Clear++
+	t.onFloor += one(s.onFloor(number))
+	latency, excess := int64(never), int64(never)
+	if served(call) {
+		latency, excess = call.HeardUs-call.ScheduledUs, call.HeardUs-floor.endUs
+	}
+	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
+	if trail.Saved != 0 && trail.Decided != 0 && trail.Settled != 0 {
+		t.hops.add(call.ScheduledUs, trail, &s.clocks[s.number], &s.clocks[to])
+	}
+}
+
+func one(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (c *Counts) add(other Counts) {
+	c.Offered += other.Offered
+	c.Saved += other.Saved
+	c.Refused += other.Refused
+	c.Executed += other.Executed
+	c.RolledBack += other.RolledBack
+	c.Expired += other.Expired
+	c.Unresolved += other.Unresolved
+	c.Clear += other.Clear
+}
+
+// sum adds up the sources' counts for one section.
+func sum(sources []*source, section int) (total tally) {
+	for _, s := range sources {
+		t := &s.tallies[section]
+		total.Counts.add(t.Counts)
+		total.heard += t.heard
+		total.onFloor += t.onFloor
+		for hop := range t.hops {
+			for bucket, count := range t.hops[hop] {
+				total.hops[hop][bucket].calls += count.calls
+				total.hops[hop][bucket].missed += count.missed
+			}
+		}
+	}
+	return total
+}
+
+// section gathers the figures that come from calls.
+func (run *Run) section(sources []*source, number int, stretch span) Section {
+	total := sum(sources, number)
+	section := Section{
+		Counts:       total.Counts,
+		OnFloor:      Number(total.onFloor) / Number(total.Clear),
+		OutcomesPerS: Number(total.heard) * 1e6 / (Number(stretch.end) - Number(stretch.start)),
+	}
+	var latency, excess, heardExcess [][]int64
+	for _, s := range sources {
+		t := &s.tallies[number]
+		latency, excess, heardExcess = append(latency, t.latency), append(excess, t.excess...), append(heardExcess, t.heardExcess)
+		for to, times := range t.excess {
+			if len(times) < leastRouteCalls {
+				continue
+			}
+			if p99 := quantile([][]int64{times}, 0.99); section.WorstRoute == nil || p99 > section.WorstRoute.ExcessP99MS {
+				section.WorstRoute = &Route{run.Plan.Ledgers[s.number].Label + " -> " + run.Plan.Ledgers[to].Label, p99}
+			}
+		}
+	}
+	section.LatencyMS, section.ExcessMS, section.HeardExcessMS = quantiles(latency), quantiles(excess), quantiles(heardExcess)
+	for i, name := range hopNames {
+		hop := &section.Hops[i]
+		hop.Name = name
+		for bucket, count := range total.hops[i] {
+			hop.Missed += count.missed
+			hop.Slack = append(hop.Slack, Bucket{milliseconds(slackEdgesUs[bucket]), count.calls, count.missed})
+		}
+	}
+	return section
+}
+
+func quantiles(sorted [][]int64) Quantiles {
+	return Quantiles{quantile(sorted, 0.5), quantile(sorted, 0.99), quantile(sorted, 0.999), quantile(sorted, 1)}
+}
+
+// quantile is the least time that the given share of all the lists' times do not exceed. It bisects
+// on the time, which spares merging tens of millions of them.
+func quantile(sorted [][]int64, share float64) Number {
+	atMost := func(us int64) (count int) {
+		for _, times := range sorted {
+			count += sort.Search(len(times), func(i int) bool { return times[i] > us })
+		}
+		return count
+	}
+	const boundUs = 1 << 40
+	rank := int(math.Ceil(share*float64(atMost(never)) - 1e-6))
+	switch {
+	case rank == 0:
+		return Number(math.NaN())
+	case atMost(boundUs) < rank:
+		return milliseconds(never)
+	}
+	return milliseconds(int64(sort.Search(2*boundUs, func(i int) bool { return atMost(int64(i)-boundUs) >= rank })) - boundUs)
+}

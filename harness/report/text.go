@@ -1,0 +1,139 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+func (n Number) text(decimals int) string {
+	switch value := float64(n); {
+	case math.IsNaN(value):
+		return "-"
+	case math.IsInf(value, 0):
+		return "inf"
+	default:
+		return fmt.Sprintf("%.*f", decimals, value)
+	}
+}
+
+// ratio is text for a figure that has no meaning without calls.
+func (n Number) ratio(decimals int) string {
+	if math.IsInf(float64(n), 0) {
+		return "-"
+	}
+	return n.text(decimals)
+}
+
+func (n Number) percent() string {
+	if math.IsNaN(float64(n)) {
+		return "-"
+	}
+	return (n * 100).text(2) + "%"
+}
+
+// rows are the lines of the main table. Each has a column for the run and one for each window.
+var rows = []struct {
+	name string
+	cell func(*Section) any
+}{
+	{"offered", func(s *Section) any { return s.Offered }},
+	{"  refused", func(s *Section) any { return s.Refused }},
+	{"  executed", func(s *Section) any { return s.Executed }},
+	{"  rolled back", func(s *Section) any { return s.RolledBack }},
+	{"    expired", func(s *Section) any { return s.Expired }},
+	{"  unresolved", func(s *Section) any { return s.Unresolved }},
+	{"outcomes/s", func(s *Section) any { return s.OutcomesPerS.ratio(0) }},
+	{"clear", func(s *Section) any { return s.Clear }},
+	{"  on floor", func(s *Section) any { return s.OnFloor.percent() }},
+	{"  latency p50, ms", func(s *Section) any { return s.LatencyMS.P50.text(0) }},
+	{"  latency p99, ms", func(s *Section) any { return s.LatencyMS.P99.text(0) }},
+	{"  excess p50, ms", func(s *Section) any { return s.ExcessMS.P50.text(1) }},
+	{"  excess p99, ms", func(s *Section) any { return s.ExcessMS.P99.text(1) }},
+	{"  excess p99.9, ms", func(s *Section) any { return s.ExcessMS.P999.text(1) }},
+	{"  excess max, ms", func(s *Section) any { return s.ExcessMS.Max.text(1) }},
+	{"  misses at each hop", func(s *Section) any {
+		return fmt.Sprintf("%d %d %d", s.Hops[0].Missed, s.Hops[1].Missed, s.Hops[2].Missed)
+	}},
+	{"duplicate deliveries", func(s *Section) any { return s.DuplicateDeliveries.percent() }},
+	{"steps a call", func(s *Section) any { return s.StepsPerCall.ratio(3) }},
+	{"block bytes a call", func(s *Section) any { return s.BlockBytesPerCall.ratio(0) }},
+	{"  of them proof", func(s *Section) any { return s.ProofBytesPerCall.ratio(1) }},
+	{"CPU a call, µs", func(s *Section) any { return s.CPU.Total.ratio(1) }},
+	{"  ledgers", func(s *Section) any { return s.CPU.Ledger.ratio(1) }},
+	{"  relays", func(s *Section) any { return s.CPU.Relay.ratio(1) }},
+	{"  gateways", func(s *Section) any { return s.CPU.Gateway.ratio(1) }},
+	{"  load, not included", func(s *Section) any { return s.CPU.Load.ratio(1) }},
+	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
+	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},
+	{"  largest ledger", func(s *Section) any { return s.RSS.LedgerMax.text(0) }},
+	{"  largest relay", func(s *Section) any { return s.RSS.RelayMax.text(0) }},
+	{"  largest gateway", func(s *Section) any { return s.RSS.GatewayMax.text(0) }},
+}
+
+// WriteText prints the report for a reader.
+func (r *Report) WriteText(out io.Writer) error {
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	sections := []*Section{&r.Section}
+	fmt.Fprintf(table, "%q, seed %d\twhole run", r.Name, r.Seed)
+	for i, window := range r.Windows {
+		fmt.Fprintf(table, "\t%q %g-%g s", window.Name, window.WindowS[0], window.WindowS[1])
+		sections = append(sections, &r.Windows[i].Section)
+	}
+	for _, row := range rows {
+		fmt.Fprint(table, "\n", row.name)
+		for _, section := range sections {
+			fmt.Fprint(table, "\t", row.cell(section))
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+	r.writeHops(table)
+	r.writeNotes(table)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	if r.Check.Err() != nil {
+		return r.Check.WriteText(out)
+	}
+	_, err := fmt.Fprintln(out, "no violation, nothing unresolved")
+	return err
+}
+
+func (r *Report) writeHops(table io.Writer) {
+	if r.Clear == 0 {
+		return
+	}
+	fmt.Fprint(table, "missed, by ms left until the block")
+	for _, bucket := range r.Hops[0].Slack {
+		fmt.Fprint(table, "\t", strings.Replace("<"+bucket.UnderMS.text(0), "<inf", "more", 1))
+	}
+	for _, hop := range r.Hops {
+		fmt.Fprint(table, "\n  ", hop.Name)
+		for _, bucket := range hop.Slack {
+			fmt.Fprint(table, "\t", (Number(bucket.Missed) / Number(bucket.Calls)).percent())
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+}
+
+func (r *Report) writeNotes(out io.Writer) {
+	if r.WorstRoute != nil {
+		fmt.Fprintf(out, "worst route: %s, excess p99 %s ms\n", r.WorstRoute.Name, r.WorstRoute.ExcessP99MS.text(1))
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.CatchUpS)) {
+		if took := r.CatchUpS[name]; math.IsInf(float64(took), 0) {
+			fmt.Fprintf(out, "%q: not caught up when the run ended\n", name)
+		} else {
+			fmt.Fprintf(out, "%q: caught up in %s s\n", name, took.text(1))
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {
+		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause, r.Refusals[cause].Example)
+	}
+	late := r.Load.LateMS
+	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most, and resent %d calls\n", late.P50.text(1), late.P99.text(1), late.Max.text(1), r.Load.Resent)
+}

@@ -1,0 +1,54 @@
+package testbed
+
+import (
+	"cmp"
+	"path/filepath"
+
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// fullFile is the network with the relays that will join it later.
+func fullFile(layout netfile.Layout) string { return filepath.Join(layout.Dir, "bench", "full.toml") }
+
+// Generate writes the plan's network and its keys. With no hosts it is on loopback, and a basePort
+// of 0 chooses ports freely.
+func Generate(plan *scenario.Plan, layout netfile.Layout, hosts []string, basePort int) (*netfile.Network, error) {
+	var services []netfile.Service
+	for _, service := range plan.Services {
+		services = append(services, netfile.Service{
+			Name: service.Name, Contract: app.Name, Callers: []string{"*"},
+			StallLimitMS: scenario.Seconds(service.StallLimitS).Milliseconds(),
+		})
+	}
+	terms := netfile.Terms{
+		PairCalls: uint64(plan.Terms.PairCalls), PairBytes: uint64(plan.Terms.PairMiB) << 20,
+		RouteCalls: uint64(plan.Terms.RouteCalls), RouteBytes: uint64(plan.Terms.RouteMiB) << 20,
+		IntakeMessages: uint64(plan.Terms.IntakePerS),
+	}
+	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: hosts, BasePort: basePort}
+	for number, l := range plan.Ledgers {
+		wanted.Ledgers = append(wanted.Ledgers, netfile.LedgerPlan{
+			ValidatorCount: l.Validators, GatewayCount: l.Gateways,
+			Ledger: netfile.Ledger{
+				Name: l.Name, Engine: l.Engine, Seed: cmp.Or(plan.Random("schedule", number).Int64N(1<<53), 1),
+				BlockMS: l.BlockMS, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
+				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks,
+				Services: services, Terms: terms,
+			},
+		})
+	}
+	network, err := netfile.Generate(layout, wanted)
+	if err != nil {
+		return nil, err
+	}
+	for i := plan.Relays.Count; i < len(network.Relays); i++ {
+		network.Relays[i].Joined = 1
+	}
+	if err := network.Write(fullFile(layout)); err != nil {
+		return nil, err
+	}
+	network.Relays = network.Relays[:plan.Relays.Count]
+	return network, network.Write(layout.File)
+}
