@@ -52,8 +52,7 @@ type Config struct {
 	Engine    string
 	Broker    *broker.Broker
 	Verifiers *route.Verifiers
-	// Interval is the usual time between blocks, and BlockSteps and BlockBytes are their capacity.
-	Interval               time.Duration
+	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
 	Blocks                 Blocks
 	// Cuts, if set, returns when the next few blocks will be cut.
@@ -139,7 +138,7 @@ func (h *Host) Start(final Final, tip State) {
 	h.Publish(first)
 }
 
-// SetServing(false) ends all streams and answers every request with Unavailable, which sends clients to
+// SetServing, if false, ends all streams and answers every request with Unavailable, which sends clients to
 // another node. It is for a node that is catching up or cut off. The engine's own calls work as before.
 func (h *Host) SetServing(serving bool) {
 	h.streams.paused.Store(!serving)

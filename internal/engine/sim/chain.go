@@ -85,7 +85,7 @@ func (c *chain) open() (err error) {
 	}
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
-		Interval: c.Schedule.Interval, BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes,
+		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes,
 		Blocks: c.store, Cuts: c.nextCuts, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	if err != nil {

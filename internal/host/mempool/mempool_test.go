@@ -175,6 +175,7 @@ func TestAFullQueueRefusesOnlyItsOwn_R9(t *testing.T) {
 		t.Errorf("the routes hold %d steps", l.delivered.steps)
 	}
 	l.expect((&source{name: "live", validator: validator}).deliver(t, calls(1, 1)), Accepted)
+	l.expectPending("live", 1)
 
 	sequence := uint64(1)
 	for range queueBlocks * blockSteps / 10 {

@@ -147,10 +147,11 @@ func checkBatches(s *session) {
 			if ran++; batch.Sequence != ran || batch.Results[0].Code != event.Saved || batch.Results[0].Index != ran {
 				s.Fatalf("run %d of the session is %+v", ran, batch)
 			}
-			if ran == 3 {
-				return done
-			} else if ran == 2 {
+			switch ran {
+			case 2:
 				submit(accepted, 4, first, second, third)
+			case 3:
+				return done
 			}
 		}
 		return nil
