@@ -74,6 +74,7 @@ func (c *cluster) awaitStuckVote(node int) {
 }
 
 func TestTwoOfFourDownHaltsUntilTheyReturn(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(c *cluster){
 		"kept disks": func(*cluster) {},
 		"empty disks": func(c *cluster) {

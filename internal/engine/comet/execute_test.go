@@ -1,0 +1,119 @@
+package comet
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/attest"
+	cometattest "tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/txn"
+)
+
+func bankConfig(gateway ed25519.PrivateKey) *Config {
+	root := func() route.TrustRoot {
+		return cometattest.Root([]ed25519.PublicKey{identity.NewKey().Public().(ed25519.PublicKey)})
+	}
+	cfg := &Config{Network: "test", Ledger: "bank", Verifiers: attest.NewVerifiers(), Interval: time.Second, BlockSteps: 10, BlockBytes: 1 << 20}
+	terms := registry.DefaultTerms(1000, cfg.BlockBytes, cfg.Interval)
+	cfg.Genesis = registry.Genesis{
+		Admin: registry.Key(identity.Public(identity.NewKey())), Root: root(),
+		Peers:    []registry.Peer{{Name: "port", Root: root(), Send: terms, Accept: terms}},
+		Services: []registry.Service{{Name: "pay", Contract: "echo"}},
+		Gateways: []registry.Node{{Name: "gateway", Key: registry.Key(identity.Public(gateway))}},
+	}
+	return cfg
+}
+
+func batchOf(ledger string, key ed25519.PrivateKey, sequence uint64, calls int) []byte {
+	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(key)}, Sequence: sequence}
+	for i := range calls {
+		batch.Ops = append(batch.Ops, txn.Op{Kind: txn.Send, Service: "pay", Key: fmt.Sprint(sequence, "-", i), Peer: contract.Address{Ledger: "port", Service: "pay"}})
+	}
+	return batch.Sign(txn.Target{Network: "test", Ledger: ledger}, key)
+}
+
+// runBlocks executes the genesis and then the blocks on a new store.
+func runBlocks(t *testing.T, cfg *Config, blocks ...[][]byte) (results []*executed) {
+	s, err := store.Open(t.TempDir(), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for height, txs := range slices.Concat([][][]byte{{cfg.Genesis.Encode()}}, blocks) {
+		draft := s.Begin()
+		block, err := newExecutor(cfg).execute(draft, time.Unix(int64(1_800_000_000+height), 0), time.Now(), txs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		draft.Seal()
+		results = append(results, block)
+	}
+	return results[1:]
+}
+
+// Promise 4: whatever a proposer puts in a block, only what an honest one could have put there has any effect.
+func TestHostileTransactionsChangeNothing(t *testing.T) {
+	gateway := identity.NewKey()
+	cfg := bankConfig(gateway)
+	first, second, third := batchOf("bank", gateway, 1, 4), batchOf("bank", gateway, 2, 4), batchOf("bank", gateway, 3, 4)
+	altered := slices.Clone(second)
+	altered[len(altered)-1] ^= 1
+	seal := route.Seal{Network: "test", Source: "port", Destination: "bank", Head: route.Cursor{Segment: 1}}
+	unattested := route.EncodeDelivery(route.Hash{}, [][]byte{{}}, route.Commit([][]byte{seal.Statement()}).Prove(0, []byte("signed")))
+	junk := [][]byte{
+		nil, {0}, stamp(time.Now()), cfg.Genesis.Encode(), altered, unattested, first[:len(first)/2],
+		batchOf("bank", identity.NewKey(), 1, 1), batchOf("port", gateway, 2, 1), batchOf("bank", gateway, 9, 1),
+	}
+
+	// The third batch is past the first block's ten steps, and runs when it is sent again.
+	honest := runBlocks(t, cfg, [][]byte{first, second}, [][]byte{third}, nil, nil)
+	hostile := runBlocks(t, cfg,
+		slices.Concat([][]byte{second, first, first}, junk, [][]byte{second, third}),
+		slices.Concat(junk, [][]byte{first, third}), junk, [][]byte{third})
+	for i := range honest {
+		if honest[i].commitment != hostile[i].commitment || !slices.Equal(honest[i].record.GetResults(), hostile[i].record.GetResults()) {
+			t.Errorf("block %d differs", i+2)
+		}
+	}
+	if got, want := hostile[0].skipped, len(junk)+3; got != want || honest[1].record.GetSteps() != 4 {
+		t.Errorf("skipped %d transactions, want %d; the next block took %d steps", got, want, honest[1].record.GetSteps())
+	}
+	if honest[1].commitment == honest[2].commitment || honest[2].commitment != honest[3].commitment {
+		t.Error("the app hash must change with the state, and stay the same through idle blocks")
+	}
+}
+
+func TestOversizedOrForeignProposalsAreRejected(t *testing.T) {
+	a := &app{cfg: bankConfig(identity.NewKey())}
+	a.cfg.Logger = slog.New(slog.DiscardHandler)
+	cut := stamp(time.Now())
+	for _, c := range []struct {
+		name   string
+		height int64
+		txs    [][]byte
+		accept bool
+	}{
+		{"its genesis", 1, [][]byte{cut, a.cfg.Genesis.Encode()}, true},
+		{"another genesis", 1, [][]byte{cut, bankConfig(identity.NewKey()).Genesis.Encode()}, false},
+		{"no genesis", 1, [][]byte{cut}, false},
+		{"a full block", 2, [][]byte{cut, make([]byte, a.cfg.BlockBytes)}, true},
+		{"one byte more", 2, [][]byte{cut, make([]byte, a.cfg.BlockBytes), {0}}, false},
+		{"too many transactions", 2, make([][]byte, maxBlockTransactions+1), false},
+	} {
+		response, err := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs})
+		if err != nil || response.IsAccepted() != c.accept {
+			t.Errorf("%s: %v, %v", c.name, response, err)
+		}
+	}
+}
