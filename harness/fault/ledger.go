@@ -12,7 +12,6 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/registry"
@@ -105,11 +104,13 @@ func (in *Injector) rotate(ctx context.Context, e *episode) error {
 		in.mu.Lock()
 		validators := slices.Clone(in.validators[p.Ledger.Name])
 		places := in.bed.Plan.Random(p.Name, e.number).Perm(len(validators))
+		// On CometBFT validator i is node i, and its key must be on that node's machine.
+		places = slices.DeleteFunc(places, func(place int) bool { return !in.bed.Local(p.Ledger.Nodes[place%len(p.Ledger.Nodes)].Name) })
 		var err error
-		for _, place := range places[:max(1, int(math.Round(e.Replace*float64(len(validators)))))] {
-			key := identity.NewKey()
-			validators[place] = identity.Public(key)
-			err = errors.Join(err, identity.WriteKey(in.bed.Layout.ValidatorKey(p.Ledger.Name, validators[place]), key))
+		for _, place := range places[:min(len(places), max(1, int(math.Round(e.Replace*float64(len(validators))))))] {
+			if validators[place], err = in.bed.Layout.NewValidator(p.Ledger, place); err != nil {
+				break
+			}
 		}
 		in.validators[p.Ledger.Name] = validators
 		in.mu.Unlock()

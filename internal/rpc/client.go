@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -117,4 +118,28 @@ func (c *clientConn) Close() error {
 // direct sends requests without http.Client, which would follow redirects and copy every header.
 type direct struct{ http.RoundTripper }
 
-func (d direct) Do(request *http.Request) (*http.Response, error) { return d.RoundTrip(request) }
+// Do also closes a streaming request's body when its context ends. The transport does not look at the
+// context while it waits for more of the body, so Receive would otherwise block for ever.
+func (d direct) Do(request *http.Request) (*http.Response, error) {
+	if request.Body == nil || request.GetBody != nil {
+		return d.RoundTrip(request)
+	}
+	stop := context.AfterFunc(request.Context(), func() { _ = request.Body.Close() })
+	response, err := d.RoundTrip(request)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	response.Body = watchedBody{response.Body, stop}
+	return response, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	stop func() bool
+}
+
+func (b watchedBody) Close() error {
+	b.stop()
+	return b.ReadCloser.Close()
+}
