@@ -138,7 +138,7 @@ func (h *Host) Start(final Final, tip State) {
 	h.Publish(first)
 }
 
-// SetServing, if false, ends all streams and answers every request with Unavailable, which sends clients to
+// SetServing with false ends all streams and answers every request with Unavailable, which sends clients to
 // another node. It is for a node that is catching up or cut off. The engine's own calls work as before.
 func (h *Host) SetServing(serving bool) {
 	h.streams.paused.Store(!serving)
