@@ -145,6 +145,33 @@ func TestAClientLeavesABadNode(t *testing.T) {
 	}
 }
 
+func TestAQuietCarryEnds(t *testing.T) {
+	ends := map[string]func(*ledger.Client, context.CancelFunc){
+		"with its context": func(_ *ledger.Client, cancel context.CancelFunc) { cancel() },
+		"at a move":        func(client *ledger.Client, _ context.CancelFunc) { client.Move() },
+	}
+	for name, end := range ends {
+		t.Run(name, func(t *testing.T) {
+			world := ledgertest.NewWorld("peer")
+			world.Admin = world.Relays["peer"] // the key that dial uses
+			ctx, client := dial(t, world, ledgertest.NewMemory(t, world.Spec).Node, ledgertest.NewMemory(t, world.Spec).Node)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			stream, err := client.Carry(ctx)
+			must(t, err)
+			defer stream.Close()
+			must(t, stream.Send(&ledgerv1.CarryRequest{Echo: 1}))
+			_, err = stream.Receive()
+			must(t, err)
+			// The delay lets Receive block first. Too short a one would only weaken the test.
+			time.AfterFunc(50*time.Millisecond, func() { end(client, cancel) })
+			if _, err := stream.Receive(); err == nil || ledger.Refusal(err) {
+				t.Errorf("got %v, want the end of the stream", err)
+			}
+		})
+	}
+}
+
 func TestFollowSurvivesBreaksInMidMessage(t *testing.T) {
 	world := ledgertest.NewWorld("peer")
 	node := ledgertest.NewMemory(t, world.Spec)
