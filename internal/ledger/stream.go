@@ -59,11 +59,9 @@ func (l *lease) failed(err error) error {
 type Carry struct {
 	lease  *lease
 	stream ledgerv1connect.LedgerServiceCarryClientStream
-	close  func()
 }
 
-// Carry opens a relay's stream, which ends with ctx. A refusal, or a node that cannot be reached, shows
-// at the first Receive.
+// Carry opens a relay's stream. A refusal, or a node that cannot be reached, shows at the first Receive.
 func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 	lease := c.lease(ctx)
 	stream, err := lease.service().Carry(lease.ctx)
@@ -71,10 +69,7 @@ func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 		defer lease.release()
 		return nil, lease.failed(err)
 	}
-	// net/http does not watch a request's context while it waits for more of the request's body.
-	closed := sync.OnceFunc(func() { _ = stream.Close() })
-	context.AfterFunc(lease.ctx, closed)
-	return &Carry{lease, stream, closed}, nil
+	return &Carry{lease, stream}, nil
 }
 
 // Send blocks while the node does not read. If the stream has ended it returns io.EOF, and Receive
@@ -94,7 +89,7 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 // Close ends the stream, and unblocks Send and Receive.
 func (s *Carry) Close() {
 	s.lease.release()
-	s.close()
+	_ = s.stream.Close()
 }
 
 // Follow passes finalized blocks to handle, each once and in order of height, through any number of
