@@ -1,0 +1,289 @@
+package relay_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/merkle"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/rpc"
+)
+
+// mockLedger serves the relay's part of the ledger interface with real proofs
+// and no blocks, so that a test decides when anything happens or is lost.
+type mockLedger struct {
+	ledgerv1connect.UnimplementedLedgerServiceHandler
+	net  *network
+	name string
+	node ledger.Node
+
+	// All the rest is guarded by the network's lock.
+	validator ed25519.PrivateKey
+	root      route.TrustRoot
+	outgoing  map[string][]*ledgerv1.Head
+	// incoming holds each route's receiver after every delivery taken.
+	incoming map[string][]route.Receiver
+	carrier  map[string]string
+	streams  map[*mockStream]bool
+	answers  map[ledgerv1.Admission]int
+	frozen   map[string]bool
+	// mute loses every response to a relay, full refuses every delivery, and
+	// forge spoils those that it hands out.
+	mute        map[string]bool
+	full, forge bool
+}
+
+type mockStream struct {
+	relay              string
+	outgoing, incoming map[string]ledgerv1.Interest
+	responses          chan *ledgerv1.CarryResponse
+	end                context.CancelFunc
+}
+
+func (n *network) addLedger(t *testing.T, name string) {
+	listener, err := rpc.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := identity.NewKey()
+	l := &mockLedger{
+		net: n, name: name, node: ledger.Node{Name: name, Address: listener.Addr().String(), Key: identity.Public(key)},
+		outgoing: map[string][]*ledgerv1.Head{}, incoming: map[string][]route.Receiver{}, carrier: map[string]string{},
+		streams: map[*mockStream]bool{}, answers: map[ledgerv1.Admission]int{}, frozen: map[string]bool{}, mute: map[string]bool{},
+	}
+	l.newValidator()
+	n.do(func() {
+		for _, peer := range n.ledgers {
+			l.incoming[peer.name] = []route.Receiver{{Network: networkName, Source: peer.name, Destination: name, Root: peer.root}}
+			peer.incoming[name] = []route.Receiver{{Network: networkName, Source: name, Destination: peer.name, Root: l.root}}
+		}
+		n.ledgers[name] = l
+	})
+	server := connect.NewServer()
+	ledgerv1connect.RegisterLedgerServiceHandler(server, l)
+	n.running.Go(func() {
+		if err := rpc.Serve(t.Context(), listener, server, rpc.ServerConfig{Key: key, Host: "127.0.0.1", Logger: n.logger}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func (l *mockLedger) newValidator() {
+	l.validator = identity.NewKey()
+	l.root = quorum.Root([]ed25519.PublicKey{l.validator.Public().(ed25519.PublicKey)})
+}
+
+// seal adds a segment of one message to a route, and tells nobody.
+func (l *mockLedger) seal(peer string, message []byte) {
+	var start route.Cursor
+	if head := l.head(peer); head.GetSegment() > 0 {
+		start = route.Cursor{Segment: head.GetSegment(), Link: route.Hash(head.GetLink())}
+	}
+	body := codec.AppendBytes(nil, message)
+	messages, _, err := route.HashRecords(new(merkle.Builder), body)
+	seal := route.Seal{Network: networkName, Source: l.name, Destination: peer, Head: start.Next(messages)}
+	block := route.Commit([][]byte{seal.Statement()})
+	attestation, attestErr := quorum.Attest(l.root, []ed25519.PrivateKey{l.validator}, quorum.Header{Height: seal.Head.Segment, Commitment: block.Root()})
+	if err := errors.Join(err, attestErr); err != nil {
+		panic(err)
+	}
+	delivery := route.EncodeDelivery(start.Link, [][]byte{body}, block.Prove(0, attestation))
+	l.outgoing[peer] = append(l.outgoing[peer], &ledgerv1.Head{Segment: seal.Head.Segment, Link: seal.Head.Link[:], Delivery: delivery})
+}
+
+// rotate seals a new trust root on the route, and signs with it from then on (R14).
+func (l *mockLedger) rotate(peer string) {
+	next := mockLedger{}
+	next.newValidator()
+	l.seal(peer, append([]byte{byte(route.Rotation)}, next.root.Encode()...))
+	l.validator, l.root = next.validator, next.root
+}
+
+func (l *mockLedger) head(peer string) *ledgerv1.Head {
+	head := &ledgerv1.Head{Peer: peer}
+	if segments := l.outgoing[peer]; len(segments) > 0 {
+		head.Segment, head.Link = segments[len(segments)-1].GetSegment(), segments[len(segments)-1].GetLink()
+	}
+	return head
+}
+
+func (l *mockLedger) delivery(peer string, segment uint64) []byte {
+	delivery := slices.Clone(l.outgoing[peer][segment-1].GetDelivery())
+	if l.forge {
+		delivery[len(delivery)-1]++
+	}
+	return delivery
+}
+
+// push announces the route's last segment.
+func (l *mockLedger) push(peer string) {
+	for s := range l.streams {
+		head := l.head(peer)
+		if s.outgoing[peer] == ledgerv1.Interest_INTEREST_DELIVERIES {
+			head.Delivery = l.delivery(peer, head.GetSegment())
+		}
+		if s.outgoing[peer] != ledgerv1.Interest_INTEREST_UNSPECIFIED {
+			l.respond(s, &ledgerv1.CarryResponse{Heads: []*ledgerv1.Head{head}})
+		}
+	}
+}
+
+func (l *mockLedger) receiver(peer string) route.Receiver {
+	return l.incoming[peer][len(l.incoming[peer])-1]
+}
+
+func (l *mockLedger) cursor(peer string) *ledgerv1.Cursor {
+	r := l.receiver(peer)
+	return &ledgerv1.Cursor{
+		Peer: peer, Pending: r.Cursor.Segment, PendingLink: r.Cursor.Link[:], TrustRoot: r.Root.Encode(),
+		Full: l.full, Frozen: l.frozen[peer],
+	}
+}
+
+// notify sends a route's cursor to its watchers, with the offer that caused it, if any.
+func (l *mockLedger) notify(peer string, by *mockStream, offered uint64, admission ledgerv1.Admission) {
+	for s := range l.streams {
+		cursor := l.cursor(peer)
+		if by != nil {
+			cursor.Carrier, cursor.Offered = by.relay, offered
+		}
+		if s == by {
+			cursor.Admission = admission
+		}
+		if s == by || s.incoming[peer] != ledgerv1.Interest_INTEREST_UNSPECIFIED {
+			l.respond(s, &ledgerv1.CarryResponse{Cursors: []*ledgerv1.Cursor{cursor}})
+		}
+	}
+}
+
+func (l *mockLedger) respond(s *mockStream, response *ledgerv1.CarryResponse) {
+	if l.mute[s.relay] {
+		return
+	}
+	select {
+	case s.responses <- response:
+	default:
+		s.end()
+	}
+}
+
+func (l *mockLedger) admit(s *mockStream, encoded []byte) {
+	delivery, err := route.DecodeDelivery(encoded)
+	if err != nil {
+		l.answers[ledgerv1.Admission_ADMISSION_INVALID]++
+		return
+	}
+	peer, admission := delivery.Seal.Source, ledgerv1.Admission_ADMISSION_INVALID
+	switch intake, err := l.receiver(peer).Check(l.net.verifiers, delivery); {
+	case l.full:
+		admission = ledgerv1.Admission_ADMISSION_FULL
+	case err == nil:
+		admission = ledgerv1.Admission_ADMISSION_ACCEPTED
+		l.incoming[peer], l.carrier[peer] = append(l.incoming[peer], intake.Next), s.relay
+	case errors.Is(err, route.ErrReplay):
+		admission = ledgerv1.Admission_ADMISSION_DUPLICATE
+	case errors.Is(err, route.ErrGap):
+		admission = ledgerv1.Admission_ADMISSION_GAP
+	case errors.Is(err, route.ErrFork):
+		admission, l.frozen[peer] = ledgerv1.Admission_ADMISSION_FROZEN, true
+	}
+	l.answers[admission]++
+	l.notify(peer, s, delivery.Seal.Head.Segment, admission)
+}
+
+func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
+	response := &ledgerv1.CarryResponse{Echo: request.GetEcho()}
+	for _, encoded := range request.GetDeliveries() {
+		l.admit(s, encoded)
+	}
+	for _, watch := range request.GetOutgoing() {
+		s.outgoing[watch.GetPeer()] = watch.GetInterest()
+		response.Heads = append(response.Heads, l.head(watch.GetPeer()))
+	}
+	for _, watch := range request.GetIncoming() {
+		s.incoming[watch.GetPeer()] = watch.GetInterest()
+		response.Cursors = append(response.Cursors, l.cursor(watch.GetPeer()))
+	}
+	l.respond(s, response)
+}
+
+func (l *mockLedger) caller(ctx context.Context) (relay string, muted bool) {
+	key, _ := rpc.Caller(ctx)
+	l.net.do(func() { relay, muted = l.net.relays[key], l.mute[l.net.relays[key]] })
+	return relay, muted
+}
+
+func (l *mockLedger) Carry(ctx context.Context, stream ledgerv1connect.LedgerServiceCarryServerStream) error {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	s := &mockStream{
+		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
+		responses: make(chan *ledgerv1.CarryResponse, 4096), end: end,
+	}
+	s.relay, _ = l.caller(ctx)
+	l.net.do(func() { l.streams[s] = true })
+	defer l.net.do(func() { delete(l.streams, s) })
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer end()
+	writer.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case response := <-s.responses:
+				_ = stream.Send(response) // Receive reports a broken stream
+			}
+		}
+	})
+	for ctx.Err() == nil {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		l.net.do(func() { l.handle(s, request) })
+	}
+	return ctx.Err()
+}
+
+// read runs a unary request, which hangs while the caller is muted.
+func (l *mockLedger) read(ctx context.Context, body func()) error {
+	if _, muted := l.caller(ctx); muted {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	l.net.do(body)
+	return nil
+}
+
+func (l *mockLedger) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+	response := &ledgerv1.ReadRouteResponse{}
+	return response, l.read(ctx, func() {
+		response.Head = l.head(request.GetPeer())
+		for n := request.GetAfter() + 1; n <= min(request.GetAfter()+8, response.GetHead().GetSegment()); n++ {
+			response.Deliveries = append(response.Deliveries, l.delivery(request.GetPeer(), n))
+		}
+	})
+}
+
+func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+	response := &ledgerv1.SurveyResponse{}
+	return response, l.read(ctx, func() {
+		for peer := range l.incoming {
+			response.Heads = append(response.Heads, l.head(peer))
+			response.Cursors = append(response.Cursors, l.cursor(peer))
+		}
+	})
+}

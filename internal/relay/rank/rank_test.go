@@ -1,0 +1,77 @@
+package rank_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater.example/ferry/internal/relay/rank"
+)
+
+func names(prefix string, count int) []string {
+	var out []string
+	for i := range count {
+		out = append(out, fmt.Sprint(prefix, i))
+	}
+	return out
+}
+
+func routes() []rank.Unit {
+	var units []rank.Unit
+	for _, source := range names("port-", 60) {
+		for _, destination := range names("port-", 60) {
+			if source != destination {
+				units = append(units, rank.Route(source, destination))
+			}
+		}
+	}
+	return units
+}
+
+// R16: relays agree without talking, whichever way they ask and however the roster is written.
+func TestRankOrderAndAboveAgree(t *testing.T) {
+	relays := names("relay-", 12)
+	roster := rank.NewRoster(relays)
+	slices.Reverse(relays)
+	other := rank.NewRoster(append(relays, relays[0]))
+	for _, unit := range routes()[:100] {
+		order := roster.Order(unit)
+		for i, relay := range order {
+			if got := other.Rank(unit, relay); got != i {
+				t.Fatalf("%s has rank %d and place %d", relay, got, i)
+			}
+			for j, rival := range order {
+				if roster.Above(unit, relay, rival) != (i < j) {
+					t.Fatalf("Above(%s, %s) contradicts %v", relay, rival, order)
+				}
+			}
+			if roster.Above(unit, "stranger", relay) || !roster.Above(unit, relay, "stranger") {
+				t.Fatalf("a stranger is not below %s", relay)
+			}
+		}
+	}
+}
+
+func TestJoiningMovesNobodyElse(t *testing.T) {
+	before, after := rank.NewRoster(names("relay-", 10)), rank.NewRoster(names("relay-", 11))
+	for _, unit := range routes() {
+		rest := slices.DeleteFunc(after.Order(unit), func(name string) bool { return name == "relay-10" })
+		if !slices.Equal(rest, before.Order(unit)) {
+			t.Fatalf("%v became %v", before.Order(unit), rest)
+		}
+	}
+}
+
+func TestBalance(t *testing.T) {
+	for _, c := range []struct{ relays, mostRoutes int }{{1, 3540}, {10, 500}, {300, 70}} {
+		roster, owned := rank.NewRoster(names("relay-", c.relays)), map[string]int{}
+		for _, unit := range routes() {
+			owned[roster.Order(unit)[0]]++
+		}
+		for relay, count := range owned {
+			if count > c.mostRoutes {
+				t.Errorf("of %d relays, %s owns %d routes", c.relays, relay, count)
+			}
+		}
+	}
+}
