@@ -8,12 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/relay"
-	"tidewater.example/ferry/internal/route"
 )
 
 // networkFilePoll is how often a relay looks for a change of the network file.
@@ -38,7 +36,7 @@ func runRelay(ctx context.Context, p *process) error {
 	p.Ready(true)
 	return relay.Run(ctx, relay.Config{
 		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
-		Verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}, comet.Kind: comet.Verifier{}}),
+		Verifiers: attest.NewVerifiers(),
 		Topology:  topologyOf(p.Network), Changes: changes,
 		Logger: p.Logger, Metrics: p.Metrics,
 	})

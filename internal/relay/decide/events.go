@@ -132,6 +132,10 @@ func (r *Route) Fetched(now time.Duration, parcels []Parcel) {
 		return
 	}
 	r.fetch.open = false
+	if r.fork.fetching {
+		r.fork.fetching, r.fork.evidence = false, parcels[:min(len(parcels), 1)]
+		return
+	}
 	if len(parcels) == 0 || parcels[0].After > r.fetchAfter || parcels[len(parcels)-1].Last <= r.fetchAfter {
 		// The source is stale, or it pruned what a stale cursor still lacks.
 		r.fail(now)

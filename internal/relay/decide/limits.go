@@ -33,6 +33,10 @@ const (
 	// it cannot move. Otherwise every relay would come to retry it for ever.
 	failuresToGiveUp = 8
 
+	// forkWait is how long a head may trail the cursor for an innocent reason:
+	// the destination's notice often overtakes the source's.
+	forkWait = 2 * time.Second
+
 	// maxFlightBytes bounds unanswered deliveries: 80 MiB/s over a 200 ms link.
 	maxFlightBytes = 16 << 20
 	// maxHeldBytes and maxHeldParcels bound what waits for its turn. The rest

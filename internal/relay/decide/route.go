@@ -20,8 +20,7 @@ type Route struct {
 	head   Head
 	headAt time.Duration
 	cursor Cursor
-	// accused is the link of the last fork that was shown to the destination.
-	accused [32]byte
+	fork   fork
 
 	// behind means that the cursor has rested behind the head since behindAt.
 	behind   bool
@@ -78,6 +77,7 @@ func (r *Route) Next(now time.Duration) Effects {
 	if r.sourceUp && r.destinationUp {
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
+		r.accuse(now, &fx)
 	}
 	if r.finished() {
 		return Effects{Done: true}
@@ -147,12 +147,8 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 
 // forward sends what continues the cursor, and fetches what is missing.
 func (r *Route) forward(now time.Duration, fx *Effects) {
-	forked := r.forked()
 	pending := r.cursor.Pending
-	if forked {
-		pending--
-	}
-	if r.cursor.Blocked || !forked && !r.role.carrying && !r.steppingIn {
+	if r.cursor.Blocked || !r.role.carrying && !r.steppingIn {
 		r.pipe.dropThrough(math.MaxUint64)
 		return
 	}
@@ -169,18 +165,7 @@ func (r *Route) forward(now time.Duration, fx *Effects) {
 		fx.Deliver = append(fx.Deliver, r.pipe.send(now, at))
 		r.steppingIn = false
 		r.role.stepIn()
-		if forked {
-			r.accused = r.head.Link
-		}
 	}
-}
-
-// forked reports that the two ledgers disagree about one segment's link, and
-// that the destination has yet to see the evidence (R15).
-func (r *Route) forked() bool {
-	var unknown [32]byte
-	return r.head.Segment == r.cursor.Pending && r.head.Segment > 0 && r.head.Link != r.cursor.Link &&
-		r.head.Link != unknown && r.cursor.Link != unknown && r.head.Link != r.accused
 }
 
 func (r *Route) fetchFrom(now time.Duration, after uint64, fx *Effects) {
@@ -188,7 +173,7 @@ func (r *Route) fetchFrom(now time.Duration, after uint64, fx *Effects) {
 		return
 	}
 	r.fetch.start(now)
-	r.fetchAfter = after
+	r.fetchAfter, r.fork.fetching = after, false
 	fx.Fetch, fx.FetchAfter = true, after
 }
 
