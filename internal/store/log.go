@@ -19,6 +19,7 @@ type blockLog struct {
 	dir  directory
 	salt salt
 	file vfs.File
+	size int64
 }
 
 // loggedBlock is a frame's body: the record's length in 4 bytes, the record, and the writes.
@@ -38,7 +39,7 @@ func (l *blockLog) start(first uint64) error {
 	if err != nil {
 		return err
 	}
-	l.file = file
+	l.file, l.size = file, 0
 	return l.dir.sync()
 }
 
@@ -46,11 +47,12 @@ func (l *blockLog) append(height uint64, record, writes []byte) error {
 	front := make([]byte, frameHeaderBytes, frameHeaderBytes+4+len(record))
 	front = append(binary.BigEndian.AppendUint32(front, uint32(len(record))), record...)
 	l.salt.putHeader(front, height, front[frameHeaderBytes:], writes)
-	if _, err := l.file.Write(front); err != nil {
-		return err
-	}
-	if _, err := l.file.Write(writes); err != nil {
-		return err
+	// Unlike WriteAt, a vfs.File's Write may change its argument, and writes stays in the cache.
+	for _, part := range [][]byte{front, writes} {
+		if _, err := l.file.WriteAt(part, l.size); err != nil {
+			return err
+		}
+		l.size += int64(len(part))
 	}
 	return l.file.SyncData()
 }
