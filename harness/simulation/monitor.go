@@ -1,0 +1,255 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// monitor holds each block, as it becomes final, to what the other ledgers have finalized so far.
+// Unlike package check it sees time, so it can tell an effect that comes before its cause.
+type monitor struct {
+	*world
+	pairs map[app.Tag]*watched
+	keys  map[sentKey]keyFate
+}
+
+// watched is what finalized blocks have said about a pair. Index 1 is at position 0.
+type watched struct {
+	saved    []savedCall
+	verdicts []contract.Reason
+	executed map[uint64]app.ID
+	settled  uint64
+	// work is a worker's true state, after the executed calls.
+	work []byte
+	// stalled is the index that was last seen not ready, and stalledMs since when.
+	stalled   uint64
+	stalledMs int64
+}
+
+type savedCall struct {
+	id         app.ID
+	deadlineMs int64
+}
+
+type sentKey struct{ ledger, service, key string }
+
+// keyFate is what a key stands for (R7).
+type keyFate struct {
+	barred bool
+	index  uint64
+	digest route.Hash
+}
+
+func (m *monitor) pair(pair contract.Pair) *watched { return m.tagged(app.TagOf(pair)) }
+
+func (m *monitor) tagged(tag app.Tag) *watched {
+	if m.pairs[tag] == nil {
+		m.pairs[tag] = &watched{executed: map[uint64]app.ID{}}
+	}
+	return m.pairs[tag]
+}
+
+func (m *monitor) finalized(l *ledger, b *block) {
+	m.logs(l, b)
+	if m.excused(l) {
+		return
+	}
+	// The last handler of a block may add its follow-on call.
+	if b.Stats.Steps > l.blockSteps+1 {
+		m.fail("block %d of %s takes %d steps, and holds %d", b.env.Height, l, b.Stats.Steps, l.blockSteps)
+	}
+	m.results(l, b)
+	for verdict, err := range event.Verdicts(b.Events.Verdicts) {
+		m.must(err)
+		m.verdict(l, b, verdict)
+	}
+	for outcome, err := range event.Outcomes(b.Events.Outcomes) {
+		m.must(err)
+		m.outcome(l, outcome)
+	}
+	for notice, err := range event.Notices(b.Events.Notices) {
+		m.must(err)
+		m.notice(l, b, notice)
+	}
+	m.stalls(l, b)
+}
+
+func (m *monitor) logs(l *ledger, b *block) {
+	for log, err := range event.Logs(b.Events.Logs) {
+		m.must(err)
+		entry, err := app.ParseEntry(log.Data)
+		m.must(err)
+		p := m.tagged(entry.Tag)
+		switch executed, known := p.executed[entry.Index]; {
+		case entry.Kind == app.CalledBack && known && executed != entry.ID && m.liar.lie != inventive:
+			// This holds on a restored ledger too, which gives its indices to other calls.
+			m.fail("%s applied the receipt of call %x to call %x", l, executed, entry.ID)
+		case m.excused(l):
+		case entry.Kind == app.Executed:
+			p.executed[entry.Index] = entry.ID
+		case entry.Kind == app.Sent:
+			if p.saved = append(p.saved, savedCall{entry.ID, b.env.Time.UnixMilli() + int64(entry.Detail)}); entry.Index != uint64(len(p.saved)) {
+				m.fail("R1: %s gave call %x index %d, where %d was next", l, entry.ID, entry.Index, len(p.saved))
+			}
+		}
+	}
+}
+
+// results pairs each operation with its answer, those of gateways that have crashed too.
+func (m *monitor) results(l *ledger, b *block) {
+	batches := slices.DeleteFunc(slices.Clone(b.txs), func(tx *txn.Tx) bool { return tx.Batch == nil })
+	for results, err := range event.Results(b.Events.Results) {
+		m.must(err)
+		for i, result := range results.Results {
+			m.result(l, &batches[0].Batch.Ops[i], result)
+		}
+		batches = batches[1:]
+	}
+}
+
+var codeNames = map[event.Code]string{
+	event.Saved: "saved", event.Known: "known", event.Done: "done", event.Conflict: "conflict", event.Barred: "barred",
+	event.AfterMissing: "after missing", event.Full: "backpressure", event.PeerFrozen: "peer frozen",
+	event.NotFound: "not found", event.TooLate: "too late", event.Rejected: "rejected",
+}
+
+var opNames = [...]string{txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin"}
+
+func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
+	answer, expected := codeNames[result.Code]
+	if m.note(opNames[op.Kind]+": "+answer, l, op.Key, max(op.Index, result.Index), result.Detail); !expected {
+		m.fail("%s refused a sound operation: %s", l, result.Detail)
+	}
+	if op.Kind != txn.Send && op.Kind != txn.Withdraw {
+		return
+	}
+	key := sentKey{l.name, op.Service, op.Key}
+	fate, due := m.keys[key], result.Code
+	switch {
+	case fate.index != 0 && op.Kind == txn.Send && op.Digest != fate.digest:
+		due = event.Conflict
+	case fate.index != 0:
+		due = event.Known
+	case op.Kind == txn.Withdraw:
+		due, m.keys[key] = event.Done, keyFate{barred: true}
+	case fate.barred:
+		due = event.Barred
+	case result.Code == event.Saved:
+		m.keys[key] = keyFate{index: result.Index, digest: op.Digest}
+		m.saved(l, op, result.Index)
+	case result.Code == event.Full && (result.RetryAfter <= 0 || result.Detail == ""):
+		m.fail("R8: backpressure on %s names no limit or no time to retry", l)
+	case result.Code != event.Full && result.Code != event.PeerFrozen && result.Code != event.AfterMissing:
+		due = event.Saved
+	}
+	if result.Code != due || fate.index != 0 && result.Index != fate.index {
+		m.fail("R7: %s answered %s, index %d, for key %s, where %s, index %d, was due", l, answer, result.Index, op.Key, codeNames[due], fate.index)
+	}
+}
+
+func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
+	if op.After != "" && m.keys[sentKey{l.name, op.Service, op.After}].index == 0 {
+		m.fail("R7: %s saved %s before %s", l, op.Key, op.After)
+	}
+	p := m.pair(contract.Pair{From: contract.Address{Ledger: l.name, Service: op.Service}, To: op.Peer, Lane: op.Lane})
+	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit && !m.excused(m.ledger(op.Peer.Ledger)) {
+		m.fail("R8: %s saved index %d with %d decided and a window of %d", l, index, len(p.verdicts), limit)
+	}
+}
+
+func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
+	pair, index, reason := l.incoming(verdict.Place), verdict.Index, verdict.Reason
+	p := m.pair(pair)
+	m.note("verdict: "+reason.String(), pair, index)
+	if p.verdicts = append(p.verdicts, reason); index != uint64(len(p.verdicts)) {
+		m.fail("promise 2: %v decided index %d, where %d was next", pair, index, len(p.verdicts))
+	}
+	if pair.From.Service == poisonService {
+		m.fail("R15: %s took a call from a delivery that freezes its sender", l)
+	}
+	if pair.To.Service == workerService && reason == contract.Executed {
+		if p.work = foldWork(p.work, index, verdict.Payload); !bytes.Equal(p.work, verdict.Result) {
+			m.fail("%v executed index %d on a vote that counted on a call which was rolled back", pair, index)
+		}
+		m.seen["worker's call executed"]++
+	}
+	if due, barred := map[string]contract.Reason{closedService: contract.NotAllowed, missingService: contract.UnknownService}[pair.To.Service]; barred &&
+		reason != due && reason != contract.Expired && reason != contract.Cancelled {
+		m.fail("R3: %v decided index %d as %s", pair, index, reason)
+	}
+	if reason == contract.Stalled && (p.stalled != index || b.env.Time.UnixMilli()-p.stalledMs < l.stallLimit.Milliseconds()) {
+		m.fail("R5: %v rolled back index %d before its stall limit", pair, index)
+	}
+	if m.excused(m.ledger(pair.From.Ledger)) {
+		return
+	}
+	if index > uint64(len(p.saved)) {
+		m.fail("R11: %v decided index %d, which no finalized block has saved", pair, index)
+	}
+	call := p.saved[index-1]
+	if late := b.env.Time.UnixMilli() > call.deadlineMs; late != (reason == contract.Expired) {
+		m.fail("R3: %v decided index %d as %s at %d, and its deadline is %d", pair, index, reason, b.env.Time.UnixMilli(), call.deadlineMs)
+	}
+	if executed, ran := p.executed[index]; ran && (executed != call.id || reason != contract.Executed) {
+		m.fail("R3: %v kept an execution of call %x for index %d, which is call %x and is %s", pair, executed, index, call.id, reason)
+	}
+}
+
+func (m *monitor) outcome(l *ledger, outcome event.Outcome) {
+	pair, index := l.outgoing(outcome.Place), outcome.Index
+	p := m.pair(pair)
+	if m.note("outcome", pair, index, outcome.Reason); outcome.Waived {
+		m.seen["outcome waived"]++
+	}
+	switch p.settled++; {
+	case index != p.settled || index > uint64(len(p.saved)):
+		m.fail("promise 2: %v settled index %d, where %d of %d was next", pair, index, p.settled, len(p.saved))
+	case m.excused(m.ledger(pair.To.Ledger)):
+	case index > uint64(len(p.verdicts)):
+		m.fail("R4, R11: %v settled index %d, which no finalized block has decided", pair, index)
+	case outcome.Reason != p.verdicts[index-1]:
+		m.fail("promise 3: split outcome: %v index %d is %s on the destination and %s on the source", pair, index, p.verdicts[index-1], outcome.Reason)
+	}
+}
+
+func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
+	switch notice.Kind {
+	case event.Frozen:
+		if m.note("freeze", l, notice.Peer, notice.Text); notice.Peer != m.liar.name || !slices.Contains(m.liar.victims, l) {
+			m.fail("R15: %s froze honest %s: %s", l, notice.Peer, notice.Text)
+		}
+		if b.view.Evidence(notice.Peer) == nil {
+			m.fail("R15: %s kept no evidence against %s", l, notice.Peer)
+		}
+	case event.Thawed:
+		m.note("thaw", l, notice.Peer)
+	case event.Rotated:
+		m.note("rotation", l, notice.Peer)
+	}
+}
+
+// stalls checks that the time for which a call is not ready is counted once, from its start (R5).
+func (m *monitor) stalls(l *ledger, b *block) {
+	if b.Stats.Held == 0 {
+		return
+	}
+	held, _ := b.view.Held("", 1000)
+	for _, status := range held {
+		m.seen[status.GetHold().String()]++
+		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
+			continue
+		}
+		p, index := m.pair(parsePair(status.GetPair())), status.GetInbound()+1
+		if p.stalled == index && p.stalledMs != status.GetHeldSinceUnixMs() {
+			m.fail("R5: %s started the stall limit of %v index %d again", l, status.GetPair(), index)
+		}
+		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
+	}
+}
