@@ -124,7 +124,7 @@ func TestEveryFieldOfADeliveryCounts(t *testing.T) {
 		}
 		mustRefuse(t, s, verifiers, s.encode(), name)
 
-		if head, _ := follow(s.start, s.bodies...); len(s.bodies) > 0 && head.Link != newShipment(t).seal.Head.Link {
+		if head := follow(s.start, s.bodies...); len(s.bodies) > 0 && head.Link != newShipment(t).seal.Head.Link {
 			changeSeal(func(seal *route.Seal) { seal.Head = head })(s)
 			mustRefuse(t, s, verifiers, s.encode(), name+", with the seal hashed again")
 		}

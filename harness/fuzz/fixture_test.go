@@ -60,16 +60,13 @@ func segment(messages ...route.Message) []byte {
 	return body
 }
 
-// follow returns the place after the bodies, or false if one is not a run of records.
-func follow(cursor route.Cursor, bodies ...[]byte) (route.Cursor, bool) {
+// follow returns the place after the bodies, which are runs of records.
+func follow(cursor route.Cursor, bodies ...[]byte) route.Cursor {
 	for _, body := range bodies {
-		root, _, err := route.HashRecords(new(merkle.Builder), body)
-		if err != nil {
-			return cursor, false
-		}
+		root, _, _ := route.HashRecords(new(merkle.Builder), body)
 		cursor = cursor.Next(root)
 	}
-	return cursor, true
+	return cursor
 }
 
 var gateToPay = route.Pair{From: "gate", To: "pay", Lane: 3}
@@ -86,7 +83,7 @@ type shipment struct {
 
 func newShipment(t testing.TB) *shipment {
 	s := &shipment{validators: newValidators(1, 4)}
-	s.start, _ = follow(route.Cursor{}, segment(route.Message{Kind: route.Call, Pair: gateToPay, Index: 1}))
+	s.start = follow(route.Cursor{}, segment(route.Message{Kind: route.Call, Pair: gateToPay, Index: 1}))
 	s.bodies = [][]byte{
 		segment(route.Message{Kind: route.Call, Pair: gateToPay, Index: 2, DeadlineMs: 5000, Body: []byte("known")}),
 		segment(
@@ -95,8 +92,8 @@ func newShipment(t testing.TB) *shipment {
 			route.Message{Kind: route.Cancel, Pair: gateToPay, Index: 2}),
 		segment(route.Message{Kind: route.Rotation, Body: newValidators(9, 1).root.Encode()}),
 	}
-	head, _ := follow(s.start, s.bodies...)
-	cursor, _ := follow(s.start, s.bodies[0])
+	head := follow(s.start, s.bodies...)
+	cursor := follow(s.start, s.bodies[0])
 	s.seal = route.Seal{Network: "net", Source: "port", Destination: "bank", Head: head, Ack: route.Cursor{Segment: 7, Link: route.Hash{7}}}
 	s.proof = s.prove(t, s.seal)
 	s.receiver = route.Receiver{Network: "net", Source: "port", Destination: "bank", Cursor: cursor, Root: s.root}

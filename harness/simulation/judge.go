@@ -55,7 +55,8 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 func (l *ledger) forkedBy(peer *ledger) bool {
 	receiver, _, _ := l.finalized().Receiver(peer.name)
 	segment, kept := peer.finalized().Segment(l.name, receiver.Cursor.Segment)
-	return kept && segment.Head != receiver.Cursor
+	head, _, _ := peer.finalized().Outgoing(l.name)
+	return kept && segment.Head != receiver.Cursor && head.Segment > receiver.Cursor.Segment
 }
 
 // judge hands the finalized histories to the checker that judges real runs.

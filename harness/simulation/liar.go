@@ -65,7 +65,10 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	if victim == l.ledger || !victim.up || len(victim.smuggled) > 0 {
 		return
 	}
-	receiver, _, _ := victim.tip().view.Receiver(l.name)
+	receiver, frozen, _ := victim.tip().view.Receiver(l.name)
+	if frozen {
+		return
+	}
 	seal := route.Seal{Network: networkName, Source: l.name, Destination: victim.name}
 	body := write(victim, &seal)
 	root, _, err := route.HashRecords(new(merkle.Builder), body)

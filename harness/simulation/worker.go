@@ -10,6 +10,9 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
+// votesAhead keeps votes that turn out void from filling the smallest blocks for minutes.
+const votesAhead = 8
+
 // worker votes on one pair, ahead of the verdicts. Each result is a digest of all the calls that it
 // expects to have executed by then, so the monitor sees any vote that should have been void.
 type worker struct {
@@ -42,7 +45,7 @@ func foldWork(state []byte, index uint64, payload []byte) []byte {
 
 func (w *worker) vote() {
 	l := w.ledger(w.pair.To.Ledger)
-	status, calls, err := l.finalized().Inbox(pairName(w.pair), 0, 1000)
+	status, calls, err := l.finalized().Inbox(pairName(w.pair), 0, votesAhead)
 	if w.must(err); status.GetRound() != w.round {
 		w.note("worker's votes are void", w.pair)
 		w.round, w.voted = status.GetRound(), 0

@@ -138,3 +138,23 @@ func TestSettledCallsLeaveOnlyTheirHistory(t *testing.T) {
 		f.equal(l.View().Routes()[0].Inbound.Calls, uint64(0))
 	}
 }
+
+func TestR5AFullRouteDoesNotRestartAStallLimit(t *testing.T) {
+	terms := smallWindows()
+	terms.PairCalls, terms.RouteCalls, terms.RouteBytes = 100, 200, 2*terms.PairBytes
+	f := newFixture(t, terms)
+	f.stalling = true
+	f.a.Do(f.calls(0, "stall")...)
+	f.b.Receive(f.a)
+	for range 2 * int(registry.DefaultStallLimit/f.b.Env.Interval) {
+		// These results put the route over its limit in one block, and their ack clears it two blocks later.
+		for lane := range uint8(4) {
+			f.a.Do(f.calls(1+lane, "large", "large")...)
+		}
+		f.b.Receive(f.a)
+		f.b.Step()
+		f.a.Receive(f.b)
+		f.b.Receive(f.a)
+	}
+	f.equal(f.pair(f.b, 0).Rollback, uint64(1))
+}
