@@ -1,0 +1,101 @@
+package simulation_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var allMutants = flag.Bool("mutants", false, "have TestMutants build every mutant, and not just the first three")
+
+// A mutant is a bug, planted by replacing one piece of one file for one build.
+type mutant struct {
+	name, file, sound, broken string
+	// symptom, if set, is a part of the failure that the bug must cause.
+	symptom string
+}
+
+var mutants = []mutant{
+	{"source times out by itself", "internal/broker/settle.go",
+		"handler := handlers.Rollback",
+		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler := handlers.Rollback", "split outcome"},
+	{"cursor check is skipped", "internal/route/receiver.go",
+		"if err := r.Place(untrusted); err != nil {",
+		"r.Cursor = untrusted.Start; if err := r.Place(untrusted); err != nil {", "froze honest"},
+	{"unfinalized block is attested", "harness/simulation/ledger.go",
+		"l.chain = append(l.chain, b)", "l.chain = append(l.chain, b); l.publish(b)", "R11"},
+
+	{"segments are not hashed to the seal", "internal/route/delivery.go", "if cursor != d.Seal.Head {", "if false {", ""},
+	{"delivery for another ledger is taken", "internal/route/receiver.go", " || seal.Destination != r.Destination", "", ""},
+	{"fork is not noticed", "internal/route/receiver.go", "if theirs != r.Cursor {", "if theirs.Segment != r.Cursor.Segment {", ""},
+	{"link of an ack is not checked", "internal/broker/deliver.go", "if made != ack {", "if made.Segment != ack.Segment {", ""},
+	{"index gap is taken", "internal/broker/deliver.go", "case message.Index != t.received+1:", "case message.Index <= t.received:", ""},
+	{"window is not enforced on a peer", "internal/broker/deliver.go", `problem = "is beyond the window"`, "_ = problem", ""},
+	{"ack is taken after the calls", "internal/broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes", "_ = t", ""},
+	{"rotation is not taken", "internal/broker/deliver.go", "if !checked.Next.Root.Equal(receiver.Root) {", "if false {", ""},
+	{"ack never travels alone", "internal/broker/seal.go", "b.cut(r, nil, 0, out)", "_ = out", ""},
+	{"unsealed messages make no block due", "internal/broker/state.go", " || len(a.sealing) > 0", "", ""},
+	{"deadline is judged a block late", "internal/broker/decide.go", "b.nowMs > call.DeadlineMs", "b.nowMs-100 > call.DeadlineMs", ""},
+	{"stall has no limit", "internal/broker/decide.go", "b.waited(p) < service.StallLimit()", "true", ""},
+	{"votes are never void", "internal/broker/decide.go", "p.round++", "_ = p", ""},
+	{"failed handler drops its outcome", "internal/broker/settle.go", "; failed != nil {", "; failed != nil && false {", ""},
+	{"failed handler keeps its writes", "internal/broker/handler.go", "\t\th.discard()", "\t\th.commit()", ""},
+	{"failed handler keeps its slots", "internal/broker/send.go", "window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", ""},
+	{"withdrawal bars nothing", "internal/broker/send.go", "case known.barred:", "case false:", ""},
+	{"conflict passes for a resend", "internal/broker/send.go", "digest != op.Digest", "digest != op.Digest && false", ""},
+	{"after key is ignored", "internal/broker/send.go", `op.After != "" &&`, "false &&", ""},
+	{"batch can run twice", "internal/broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
+	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "return ok && cursor <= l.Cursor", "return ok && cursor < 0", ""},
+}
+
+// A simulation that passes proves little until it is seen to fail.
+func TestMutants(t *testing.T) {
+	chosen := mutants[:3]
+	if *allMutants {
+		chosen = mutants
+	}
+	for _, m := range chosen {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^TestSeeds$", ".").CombinedOutput()
+			failure := regexp.MustCompile(`seed \d+, at .*` + m.symptom + `.*`).Find(output)
+			if failure == nil {
+				t.Fatalf("no seed caught it:\n%s", output)
+			}
+			t.Logf("%.200s", failure)
+		})
+	}
+}
+
+// overlay writes the file that tells the go command to build with the bug.
+func (m mutant) overlay(t *testing.T) string {
+	t.Helper()
+	original, err := filepath.Abs(filepath.Join("..", "..", m.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), m.sound); count != 1 {
+		t.Fatalf("%s has %q %d times; bring this mutant up to date", m.file, m.sound, count)
+	}
+	dir := t.TempDir()
+	mutated, overlay := filepath.Join(dir, "mutated.go"), filepath.Join(dir, "overlay.json")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, contents := range map[string][]byte{mutated: []byte(strings.Replace(string(source), m.sound, m.broken, 1)), overlay: replacements} {
+		if err := os.WriteFile(path, contents, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
