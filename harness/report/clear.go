@@ -48,9 +48,12 @@ func (s *source) analyse(spans []span) {
 	for pair, numbers := range stalling {
 		s.excuseStalls(pair, numbers)
 	}
-	for _, event := range s.Events {
-		if event.StartUs != 0 {
-			s.excuseFault(event)
+	// Faults of ledgers go first, so that the calls they held are not put down to a relay's too.
+	for _, ofLedgers := range []bool{true, false} {
+		for _, event := range s.Events {
+			if event.StartUs != 0 && (len(event.Faulted) > 0) == ofLedgers {
+				s.excuseFault(event)
+			}
 		}
 	}
 	s.tally(spans)
@@ -141,7 +144,8 @@ func (s *source) excuseFault(event fault.Event) {
 		if call.ScheduledUs > event.EndUs {
 			break
 		}
-		if s.floors[number].made || s.stalled[number] || event.Touched != nil && !touched[to] || !s.during(number, stretch) {
+		heldByAnother := s.stalled[number] || s.faulted[number] && len(event.Faulted) == 0
+		if s.floors[number].made || heldByAnother || event.Touched != nil && !touched[to] || !s.during(number, stretch) {
 			continue
 		}
 		drainedUs[to] = max(drainedUs[to], call.HeardUs)
