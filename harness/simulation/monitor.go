@@ -235,13 +235,13 @@ func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 	}
 }
 
-// stalls checks that the time for which a call is not ready is counted once, from its start (R5).
+// stalls checks that the time for which a call is not ready is counted once, from its start, and that
+// the calls behind it take no room from other pairs (R5).
 func (m *monitor) stalls(l *ledger, b *block) {
-	if b.Stats.Held == 0 {
-		return
-	}
 	held, _ := b.view.Held("", 1000)
+	movable := int(b.Stats.Backlog)
 	for _, status := range held {
+		movable -= int(status.GetReceived() - status.GetInbound() - status.GetCallback() - 1)
 		m.seen[status.GetHold().String()]++
 		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
 			continue
@@ -251,5 +251,8 @@ func (m *monitor) stalls(l *ledger, b *block) {
 			m.fail("R5: %s started the stall limit of %v index %d again", l, status.GetPair(), index)
 		}
 		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
+	}
+	if room := l.broker.Begin(b.state, b.env).Room(); room != l.blockSteps-min(movable, l.blockSteps/2) {
+		m.fail("R5: %s leaves %d of %d steps for new calls, with %d messages that can move", l, room, l.blockSteps, movable)
 	}
 }

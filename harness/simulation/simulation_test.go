@@ -2,7 +2,6 @@ package simulation_test
 
 import (
 	"flag"
-	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -54,8 +53,26 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	for _, what := range slices.Sorted(maps.Keys(seen)) {
-		t.Log(fmt.Sprintf("%10d", seen[what]), what)
+		t.Logf("%10d %s", seen[what], what)
 	}
+	// Seeds that no longer reach a fault or a rule would pass for the wrong reason.
+	for _, what := range mustSee {
+		if seen[what] == 0 && *seeds >= 1000 {
+			t.Errorf("no seed brought about %q", what)
+		}
+	}
+}
+
+var mustSee = []string{
+	"reorg", "ledger crashes", "ledger stays away", "halt", "clock skew", "signer restarts", "eviction", "stale read",
+	"message lost", "message repeated", "message overtaken", "relay crashes", "relay pauses", "partition", "relay tampers",
+	"smuggled into a block", "sweep finds a neglected route", "delivery duplicate", "delivery after a gap", "delivery without room",
+	"send: known", "send: conflict", "send: barred", "send: after missing", "send: backpressure", "send: peer frozen",
+	"withdraw: done", "withdraw: known", "cancel: done", "cancel: too late", "vote: too late", "worker's votes are void",
+	"verdict: executed", "verdict: refused", "verdict: expired", "verdict: cancelled", "verdict: stalled", "verdict: failed",
+	"verdict: unknown service", "verdict: not allowed", "worker's call executed", "follow-on calls checked", "outcome waived",
+	"HOLD_NOT_READY", "HOLD_WORKER", "HOLD_UNACKED", "HOLD_HANDLER", "rotation", "terms raised", "service registered again",
+	"freeze", "thaw", "ledger is restored from a backup", "liar invents", "liar overfills a window", "liar acks another link",
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -104,10 +104,10 @@ func (b *Block) set(key, value []byte) {
 	b.value = value
 }
 
-// Room is how many more operations the block takes. Waiting calls and receipts have a claim on up to
-// half of it, so deliveries should be applied first.
+// Room is how many more operations the block takes. Waiting calls and receipts that can move have a
+// claim on up to half of it, so deliveries should be applied first.
 func (b *Block) Room() int {
-	return max(0, b.env.Steps-int(min(b.agenda.backlog, uint64(b.env.Steps/2)))-b.stats.Steps)
+	return max(0, b.env.Steps-int(min(b.agenda.backlog-b.agenda.blocked, uint64(b.env.Steps/2)))-b.stats.Steps)
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.

@@ -25,7 +25,7 @@ func (b *Block) decide(p *pair) bool {
 	r := p.routes
 	if terms := &r.peer.Accept; p.usage.resultBytes > terms.PairBytes || r.inbound.resultBytes > terms.RouteBytes {
 		// A call that is already stalling keeps its hold, or a busy route could restart its limit for ever (R5).
-		if p.hold == ferryv1.Hold_HOLD_UNSPECIFIED {
+		if !p.held() {
 			b.holdUp(p, ferryv1.Hold_HOLD_UNACKED, "")
 		}
 		return false

@@ -223,6 +223,9 @@ func (b *Block) take(r *peerRoutes, a *arrival) {
 	p.received++
 	p.arrived = append(p.arrived, *message)
 	b.agenda.backlog++
+	if p.held() {
+		b.agenda.blocked++
+	}
 	b.touch(p)
 }
 

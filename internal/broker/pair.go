@@ -52,6 +52,8 @@ func (p *pair) read(r *codec.Reader) {
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
 }
 
+func (p *pair) held() bool { return p.hold != ferryv1.Hold_HOLD_UNSPECIFIED }
+
 func (p *pair) place(index uint64) event.Place {
 	return event.Place{Peer: p.routes.peer.Name, Pair: p.name, Index: index}
 }
@@ -137,6 +139,9 @@ func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
 	if reason != contract.Executed {
 		p.rollback = p.done
 	}
+	if p.held() {
+		b.agenda.blocked -= p.received - p.done
+	}
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold_HOLD_UNSPECIFIED, 0, ""
 	b.agenda.backlog--
 	b.stats.Steps++
@@ -147,6 +152,9 @@ func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
 func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 	if p.hold == hold && p.holdDetail == detail {
 		return
+	}
+	if !p.held() {
+		b.agenda.blocked += p.received - p.done - 1
 	}
 	if p.hold != hold {
 		p.heldSinceMs = b.nowMs

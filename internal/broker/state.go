@@ -114,8 +114,8 @@ type agenda struct {
 	// ready is the routes whose ready queue is not empty, in turn order, and sealing those with unsealed messages.
 	ready, sealing []*peerRoutes
 	held           queue
-	// backlog counts the messages in all inboxes.
-	backlog uint64
+	// backlog counts the messages in all inboxes, and blocked those of them behind a head that is held.
+	backlog, blocked uint64
 }
 
 func (a *agenda) due() bool { return a.backlog > 0 || len(a.sealing) > 0 }
@@ -127,7 +127,7 @@ func (a *agenda) append(out []byte) []byte {
 			out = append(out, r.id...)
 		}
 	}
-	return codec.AppendUints(a.held.append(out), a.backlog)
+	return codec.AppendUints(a.held.append(out), a.backlog, a.blocked)
 }
 
 func (s *state) readAgenda() agenda {
@@ -143,7 +143,7 @@ func (s *state) readAgenda() agenda {
 		}
 	}
 	a.held.read(&r)
-	a.backlog = r.Uint()
+	a.backlog, a.blocked = r.Uint(), r.Uint()
 	mustDecode("agenda", r.Done())
 	return a
 }

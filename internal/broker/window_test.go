@@ -158,3 +158,16 @@ func TestR5AFullRouteDoesNotRestartAStallLimit(t *testing.T) {
 	}
 	f.equal(f.pair(f.b, 0).Rollback, uint64(1))
 }
+
+func TestR5CallsBehindAStallTakeNoRoomFromOtherPairs(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.b.Env.Steps, f.stalling = 100, true
+	room := func() int { return f.b.Broker.Begin(f.b.State, f.b.Env).Room() }
+	for _, head := range []string{"stall", "ok"} {
+		f.a.Do(f.calls(0, append([]string{head}, many("ok", 200)...)...)...)
+		f.b.Receive(f.a)
+		f.equal(room(), 99)
+	}
+	f.stalling = false
+	f.equal([]int{f.b.Step().Stats.Decided, room()}, []int{100, 50})
+}

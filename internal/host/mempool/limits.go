@@ -26,6 +26,10 @@ func loadOf(tx *txn.Tx) load {
 	l := load{tx.Steps(), len(tx.Raw)}
 	if tx.Delivery != nil {
 		for _, body := range tx.Delivery.Bodies {
+			// An empty segment is one byte, and costs the ledger a hash and a record that it keeps.
+			if len(body) == 0 {
+				l.steps++
+			}
 			for r := codec.NewReader(body); r.Len() > 0 && r.Err() == nil; r.Bytes() {
 				l.steps++
 			}

@@ -282,3 +282,10 @@ func TestBlocksGetOnlyWhatTakesEffect_R12(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptySegmentsFillTheirQueue_R9(t *testing.T) {
+	l := newLedger(t, "a")
+	flood := source{name: "a", validator: validator}
+	l.expect(flood.deliver(t, make([][]byte, queueBlocks*blockSteps)...), Accepted)
+	l.expect(flood.deliver(t, nil), Full)
+}
