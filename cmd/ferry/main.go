@@ -1,19 +1,21 @@
 // Ferry carries ordered, exactly-once calls between services on different ledgers.
+//
+// This binary adds the trade example, its demo and the test harness to the standard command line.
 package main
 
 import (
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/contract"
-	harnessapp "tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/examples/trade"
+	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/bench"
 	"tidewater.example/ferry/harness/check"
 	"tidewater.example/ferry/internal/cli"
+	"tidewater.example/ferry/internal/demo"
 )
 
 func main() {
-	cli.Main(cli.Options{
-		Contracts: map[string]contract.Contract{harnessapp.Name: harnessapp.Contract()},
-		Commands:  []*cobra.Command{bench.Command(), check.Command()},
-	})
+	contracts := trade.Contracts()
+	contracts[app.Name] = app.Contract()
+	cli.Main(cli.Options{Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()}})
 }

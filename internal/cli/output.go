@@ -19,8 +19,8 @@ const (
 	exitUsage   = 2
 )
 
-// errReported fails a command whose printed result already says why.
-var errReported = errors.New("see the result")
+// ErrReported fails a command whose printed result already says why.
+var ErrReported = errors.New("see the result")
 
 // usageError is a mistake in the command line.
 type usageError struct{ error }
@@ -33,16 +33,16 @@ type nextError struct {
 
 func (e nextError) Unwrap() error { return e.error }
 
-// withNext adds what to try next to err, unless that is nil.
-func withNext(err error, format string, args ...any) error {
+// WithNext adds what to try next to err, unless that is nil.
+func WithNext(err error, format string, args ...any) error {
 	if err == nil {
 		return nil
 	}
 	return nextError{err, fmt.Sprintf(format, args...)}
 }
 
-// arguments accepts between least and most positional arguments.
-func arguments(least, most int) cobra.PositionalArgs {
+// Arguments accepts between least and most positional arguments.
+func Arguments(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) < least || len(args) > most {
 			return usageError{fmt.Errorf("usage: %s", cmd.UseLine())}
@@ -51,9 +51,15 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
-// print writes a command's result: value as JSON, or else what text writes, with tabs aligned as columns.
-func (a *app) print(cmd *cobra.Command, value any, text func(w io.Writer)) error {
-	if a.json {
+// JSON reports whether --json was given.
+func JSON(cmd *cobra.Command) bool {
+	set, _ := cmd.Flags().GetBool("json") // the root defines it
+	return set
+}
+
+// Print writes a command's result: value as JSON, or else what text writes, with tabs aligned as columns.
+func Print(cmd *cobra.Command, value any, text func(w io.Writer)) error {
+	if JSON(cmd) {
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		encoder.SetEscapeHTML(false)
@@ -69,7 +75,7 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	if err == nil {
 		return 0
 	}
-	if errors.Is(err, errReported) {
+	if errors.Is(err, ErrReported) {
 		return exitFailure
 	}
 	failure, code := struct {
@@ -101,4 +107,12 @@ func some(names []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 	}
 	return cmp.Or(strings.Join(names, ", "), "(none)")
+}
+
+// count writes a number with its noun.
+func count[N int | uint64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
 }

@@ -49,8 +49,8 @@ func (a *app) processCommand(role netfile.Role, short string, run func(context.C
 	cmd := &cobra.Command{
 		Use:     string(role) + " NAME",
 		Short:   short,
-		GroupID: groupRun,
-		Args:    arguments(1, 1),
+		GroupID: GroupRun,
+		Args:    Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.runProcess(cmd.Context(), role, args[0], flags, run)
 		},
@@ -77,17 +77,17 @@ func (a *app) runProcess(ctx context.Context, role netfile.Role, name string, fl
 	}
 	p.Logger = p.Logger.With("process", p.Name)
 	if p.PrivateKey, err = identity.LoadKeyFor(p.Layout.ProcessKey(p.Name), p.Key); err != nil {
-		return withNext(err, "run %s on the machine that made its key, or name the keys directory with --keys", p.Name)
+		return WithNext(err, "run %s on the machine that made its key, or name the keys directory with --keys", p.Name)
 	}
 	if role != netfile.RoleRelay {
 		if p.Listener, err = rpc.Listen(ctx, cmp.Or(flags.listen, p.Address)); err != nil {
-			return withNext(err, "stop what is using that address, change it in %s, or give --listen", p.Layout.File)
+			return WithNext(err, "stop what is using that address, change it in %s, or give --listen", p.Layout.File)
 		}
 		defer p.Listener.Close()
 	}
 	server, err := telemetry.Start(flags.metrics)
 	if err != nil {
-		return withNext(err, "give --metrics a free address")
+		return WithNext(err, "give --metrics a free address")
 	}
 	defer server.Close()
 	if flags.cpuProfile != "" {
@@ -139,7 +139,7 @@ func findProcess(network *netfile.Network, role netfile.Role, name string) (netf
 	if len(ofLedger) == 1 {
 		return ofLedger[0], nil
 	}
-	return netfile.Process{}, withNext(fmt.Errorf("the network file has no %s process named %q", role, name), "choose from: %s", some(names))
+	return netfile.Process{}, WithNext(fmt.Errorf("the network file has no %s process named %q", role, name), "choose from: %s", some(names))
 }
 
 func (a *app) logger(levelName string) (*slog.Logger, error) {

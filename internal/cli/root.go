@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -32,9 +33,9 @@ type Options struct {
 
 // The groups under which help lists commands.
 const (
-	groupRun     = "run"
-	groupInspect = "inspect"
-	groupAdmin   = "admin"
+	GroupRun     = "run"
+	GroupInspect = "inspect"
+	GroupAdmin   = "admin"
 )
 
 // app holds the global flags.
@@ -55,6 +56,7 @@ func Main(options Options) {
 }
 
 func (a *app) root() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "ferry",
 		Short:         "Ordered, exactly-once calls between services on different ledgers",
@@ -63,20 +65,32 @@ func (a *app) root() *cobra.Command {
 	}
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print the result, or a node's log, as JSON")
-	flags.StringVar(&a.paths.Dir, "dir", cmp.Or(os.Getenv("FERRY_DIR"), "ferry-net"), "the network's directory, also set by $FERRY_DIR")
+	flags.StringVar(&a.paths.Dir, "dir", defaultDir(), "the network's directory, also set by $FERRY_DIR")
 	flags.StringVar(&a.paths.File, "network", "", "the network file (default DIR/network.toml)")
 	flags.StringVar(&a.paths.Keys, "keys", "", "the directory of keys and tokens (default DIR/keys)")
 	flags.StringVar(&a.paths.Data, "data", "", "the directory of ledgers' data (default DIR/data)")
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 	root.AddGroup(
-		&cobra.Group{ID: groupRun, Title: "Run:"},
-		&cobra.Group{ID: groupInspect, Title: "Call and inspect:"},
-		&cobra.Group{ID: groupAdmin, Title: "Administer:"},
+		&cobra.Group{ID: GroupRun, Title: "Run:"},
+		&cobra.Group{ID: GroupInspect, Title: "Call and inspect:"},
+		&cobra.Group{ID: GroupAdmin, Title: "Administer:"},
 	)
 	root.AddCommand(
+		a.initCommand(),
+		a.upCommand(),
 		a.ledgerCommand(),
 		a.gatewayCommand(),
 		a.relayCommand(),
+		a.callCommand(),
+		a.queryCommand(),
+		a.cancelCommand(),
+		a.withdrawCommand(),
+		a.statusCommand(),
+		a.traceCommand(),
+		a.doctorCommand(),
+		a.adminCommand(),
+		a.memberCommand(),
+		a.validateCommand(),
 		a.versionCommand(),
 	)
 	root.AddCommand(a.Commands...)
@@ -96,7 +110,41 @@ func (a *app) layout() netfile.Layout {
 func (a *app) network() (*netfile.Network, error) {
 	network, err := netfile.Load(a.layout().File)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, withNext(fmt.Errorf("there is no network file at %s", a.layout().File), "make one with `ferry init`, or name its directory with --dir")
+		return nil, WithNext(fmt.Errorf("there is no network file at %s", a.layout().File), "make one with `ferry init`, or name its directory with --dir")
 	}
 	return network, err
 }
+
+// findLedger finds a ledger that the command line names.
+func findLedger(network *netfile.Network, name string) (*netfile.Ledger, error) {
+	if ledger := network.Ledger(name); ledger != nil {
+		return ledger, nil
+	}
+	var names []string
+	for _, ledger := range network.Ledgers {
+		names = append(names, ledger.Name)
+	}
+	return nil, WithNext(fmt.Errorf("the network file has no ledger %q", name), "choose from: %s", some(names))
+}
+
+// findService splits LEDGER/SERVICE. Only the ledger knows whether it has the service.
+func findService(network *netfile.Network, address string) (*netfile.Ledger, string, error) {
+	name, service, _ := strings.Cut(address, "/")
+	if netfile.CheckName(service) != nil {
+		return nil, "", usageError{fmt.Errorf("%q is not a service: want LEDGER/SERVICE", address)}
+	}
+	ledger, err := findLedger(network, name)
+	return ledger, service, err
+}
+
+// pathFlags repeats the flags that locate the network, for a command that is suggested next.
+func (a *app) pathFlags() (flags string) {
+	for _, flag := range [][3]string{{"dir", a.paths.Dir, defaultDir()}, {"network", a.paths.File}, {"keys", a.paths.Keys}, {"data", a.paths.Data}} {
+		if name, value, usual := flag[0], flag[1], flag[2]; value != usual {
+			flags += fmt.Sprintf(" --%s %s", name, value)
+		}
+	}
+	return flags
+}
+
+func defaultDir() string { return cmp.Or(os.Getenv("FERRY_DIR"), "ferry-net") }

@@ -13,14 +13,14 @@ func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this binary",
-		Args:  arguments(0, 0),
+		Args:  Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			version := "(devel)"
 			if info, ok := debug.ReadBuildInfo(); ok {
 				version = info.Main.Version
 			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {
+			return Print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {
 				fmt.Fprintln(w, "ferry", version, runtime.Version(), platform)
 			})
 		},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
@@ -59,4 +60,32 @@ func writePublic(path string, content []byte) error {
 		return err
 	}
 	return os.Rename(file.Name(), path)
+}
+
+// Rewrite is Write for a file that exists. Comments do not survive it, so the old text is kept as PATH.old.
+func (n *Network) Rewrite(path string) error {
+	if err := n.Validate(); err != nil {
+		return err
+	}
+	old, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := writePublic(path+".old", old); err != nil {
+		return err
+	}
+	return n.Write(path)
+}
+
+// WriteCertificate writes the certificate of a gateway whose key is here.
+func (l Layout) WriteCertificate(gateway Gateway) error {
+	key, err := identity.LoadKeyFor(l.ProcessKey(gateway.Name), gateway.Key)
+	if err != nil {
+		return err
+	}
+	certificate, err := identity.CertificatePEM(key, hostOf(gateway.Address))
+	if err != nil {
+		return err
+	}
+	return writePublic(l.Certificate(gateway.Name), certificate)
 }

@@ -41,10 +41,9 @@ type LedgerPlan struct {
 // secrets are the files that go with a generated network. They are written only once it is known to
 // be valid, so that a bad plan leaves nothing behind.
 type secrets struct {
-	layout       Layout
-	keys         map[string]ed25519.PrivateKey
-	tokens       map[string]string
-	certificates map[string][]byte
+	layout Layout
+	keys   map[string]ed25519.PrivateKey
+	tokens map[string]string
 }
 
 // Generate makes a network, and writes its file, keys, tokens and gateway certificates into layout.
@@ -53,7 +52,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	if _, err := os.Stat(layout.File); !errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(err, fmt.Errorf("%s: %w", layout.File, fs.ErrExist))
 	}
-	s := secrets{layout, map[string]ed25519.PrivateKey{}, map[string]string{}, map[string][]byte{}}
+	s := secrets{layout, map[string]ed25519.PrivateKey{}, map[string]string{}}
 	hosts, err := newHosts(plan)
 	if err != nil {
 		return nil, err
@@ -77,7 +76,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}
-	if err := s.write(); err != nil {
+	if err := s.write(network); err != nil {
 		return nil, err
 	}
 	return network, network.Write(layout.File)
@@ -116,12 +115,7 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	}
 	for i := range cmp.Or(plan.GatewayCount, 1) {
 		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)
-		l.Gateways = append(l.Gateways, Gateway{name, hosts.address(host), s.key(s.layout.ProcessKey(name))})
-		certificate, err := identity.CertificatePEM(s.keys[s.layout.ProcessKey(name)], host)
-		if err != nil {
-			return l, err
-		}
-		s.certificates[s.layout.Certificate(name)] = certificate
+		l.Gateways = append(l.Gateways, Gateway{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))})
 	}
 
 	token := identity.NewToken()
@@ -135,7 +129,7 @@ func (s *secrets) key(path string) identity.PublicKey {
 	return identity.Public(s.keys[path])
 }
 
-func (s *secrets) write() error {
+func (s *secrets) write(network *Network) error {
 	for path, key := range s.keys {
 		if err := identity.WriteKey(path, key); err != nil {
 			return err
@@ -146,9 +140,11 @@ func (s *secrets) write() error {
 			return err
 		}
 	}
-	for path, certificate := range s.certificates {
-		if err := writePublic(path, certificate); err != nil {
-			return err
+	for _, l := range network.Ledgers {
+		for _, gateway := range l.Gateways {
+			if err := s.layout.WriteCertificate(gateway); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

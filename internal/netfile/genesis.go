@@ -1,34 +1,35 @@
 package netfile
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"math"
+	"slices"
 
-	"tidewater.example/ferry/internal/attest/comet"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 )
 
-// Genesis is the registry with which a ledger starts. Its peers and relays are all those that joined
-// no later than it did.
+// Genesis is the registry with which a ledger starts: the network as it was when the ledger joined.
+// The order of peers, relays and gateways in the file does not matter.
 func (n *Network) Genesis(l *Ledger) registry.Genesis {
 	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators)}
 	for i := range n.Ledgers {
 		if peer := &n.Ledgers[i]; peer.Name != l.Name && peer.Joined <= l.Joined {
-			genesis.Peers = append(genesis.Peers, registry.Peer{
-				Name: peer.Name, Root: n.TrustRoot(peer, peer.Validators), Send: peer.Terms, Accept: l.Terms,
-			})
+			genesis.Peers = append(genesis.Peers, n.Peer(l, peer))
 		}
 	}
+	slices.SortFunc(genesis.Peers, func(a, b registry.Peer) int { return cmp.Compare(a.Name, b.Name) })
+	relays, gateways := slices.Clone(n.FormerRelays), slices.Clone(l.FormerGateways)
 	for _, relay := range n.Relays {
-		if relay.Joined <= l.Joined {
-			genesis.Relays = append(genesis.Relays, registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)})
-		}
+		relays = append(relays, Former{relay.Name, relay.Key, relay.Joined, math.MaxInt})
 	}
 	for _, gateway := range l.Gateways {
-		genesis.Gateways = append(genesis.Gateways, registry.Node{Name: gateway.Name, Key: registry.Key(gateway.Key)})
+		gateways = append(gateways, Former{gateway.Name, gateway.Key, gateway.Joined, math.MaxInt})
 	}
+	genesis.Relays, genesis.Gateways = present(relays, l.Joined), present(gateways, l.Joined)
 	for _, s := range l.Services {
 		genesis.Services = append(genesis.Services, registry.Service{Name: s.Name, Contract: s.Contract, Callers: s.Callers, StallLimitMs: s.StallLimitMS})
 	}
@@ -38,14 +39,38 @@ func (n *Network) Genesis(l *Ledger) registry.Genesis {
 	return genesis
 }
 
+func present(entries []Former, edition int) (nodes []registry.Node) {
+	for _, entry := range entries {
+		if entry.Joined <= edition && edition < entry.Left {
+			nodes = append(nodes, registry.Node{Name: entry.Name, Key: registry.Key(entry.Key)})
+		}
+	}
+	slices.SortFunc(nodes, func(a, b registry.Node) int { return cmp.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+// Peer is what ledger l registers about a peer. The trust root is the one that the peer had when l
+// joined, since the peer's route to l starts then and carries every later rotation (R14).
+func (n *Network) Peer(l, peer *Ledger) registry.Peer {
+	validators := peer.Validators
+	for _, rotation := range peer.Rotations {
+		if rotation.Edition <= l.Joined {
+			validators = rotation.Validators
+		}
+	}
+	return registry.Peer{Name: peer.Name, Root: n.TrustRoot(peer, validators), Send: peer.Terms, Accept: l.Terms}
+}
+
 // TrustRoot is the trust root of a ledger when it has these validators.
 func (n *Network) TrustRoot(l *Ledger, validators []identity.PublicKey) route.TrustRoot {
 	keys := make([]ed25519.PublicKey, len(validators))
 	for i := range validators {
 		keys[i] = validators[i][:]
 	}
+	root := quorum.Root(keys)
 	if l.Engine == Comet {
-		return comet.Root(keys)
+		// Both kinds list their keys alike. Asking the verifier would link CometBFT into every app.
+		root.Kind = Comet
 	}
-	return quorum.Root(keys)
+	return root
 }

@@ -23,17 +23,18 @@ const (
 
 // Network is the content of a network file.
 type Network struct {
-	Name    string   `toml:"name"`
-	Relays  []Relay  `toml:"relays,multiline,inline,omitempty"`
-	Ledgers []Ledger `toml:"ledgers,omitempty"`
+	Name         string   `toml:"name"`
+	Relays       []Relay  `toml:"relays,multiline,inline,omitempty"`
+	FormerRelays []Former `toml:"former_relays,multiline,inline,omitempty"`
+	Ledgers      []Ledger `toml:"ledgers,omitempty"`
 }
 
 // Ledger is one member's ledger, with the processes that serve it.
 type Ledger struct {
 	Name   string `toml:"name"`
 	Engine string `toml:"engine"`
-	// Joined is zero for founders. A ledger's genesis holds only entries that joined no later than it
-	// did, so adding to the file never changes the genesis of a ledger that is already in it.
+	// Joined is the edition of the file that first had the ledger: zero for founders. Its genesis is
+	// the network as of that edition, so no later change to the file alters it.
 	Joined int `toml:"joined,omitempty"`
 
 	BlockMS     int   `toml:"block_ms"`
@@ -49,12 +50,14 @@ type Ledger struct {
 
 	Admin identity.PublicKey `toml:"admin"`
 	// Validators is the set at genesis. It stays as it is when they rotate.
-	Validators []identity.PublicKey `toml:"validators,multiline"`
-	Nodes      []Node               `toml:"nodes,multiline,inline"`
-	Gateways   []Gateway            `toml:"gateways,multiline,inline,omitempty"`
-	Services   []Service            `toml:"services,multiline,inline,omitempty"`
-	Tokens     []Token              `toml:"tokens,multiline,inline,omitempty"`
-	Terms      Terms                `toml:"terms"`
+	Validators     []identity.PublicKey `toml:"validators,multiline"`
+	Nodes          []Node               `toml:"nodes,multiline,inline"`
+	Gateways       []Gateway            `toml:"gateways,multiline,inline,omitempty"`
+	Services       []Service            `toml:"services,multiline,inline,omitempty"`
+	Tokens         []Token              `toml:"tokens,multiline,inline,omitempty"`
+	Rotations      []Rotation           `toml:"rotations,multiline,inline,omitempty"`
+	FormerGateways []Former             `toml:"former_gateways,multiline,inline,omitempty"`
+	Terms          Terms                `toml:"terms"`
 }
 
 // Node is a process that runs a ledger: the only one if simulated, or one validator on CometBFT.
@@ -71,6 +74,7 @@ type Gateway struct {
 	Name    string             `toml:"name"`
 	Address string             `toml:"address"`
 	Key     identity.PublicKey `toml:"key"`
+	Joined  int                `toml:"joined,omitempty"`
 }
 
 // Relay is an entry of the roster. A relay listens on nothing.

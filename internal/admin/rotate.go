@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/registry"
+)
+
+// Successors returns the ledger's validators with new keys in place of some, or of all if replace is
+// zero. Each new key is stored beside the one that it replaces, which must be on this machine.
+func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicKey, error) {
+	current, err := a.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var validators []identity.PublicKey
+	for _, key := range quorum.Validators(current.Root.Data) {
+		validators = append(validators, identity.PublicKey(key))
+	}
+	if replace < 0 || replace > len(validators) {
+		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators), a.Ledger.Name)
+	}
+	for i := range cmp.Or(replace, len(validators)) {
+		if validators[i], err = a.layout.Successor(a.Ledger, validators[i]); err != nil {
+			return nil, err
+		}
+	}
+	return validators, nil
+}
+
+// Rotate hands the ledger to new validators (R14). Their nodes must have the private keys already.
+func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (uint64, error) {
+	return a.Admin(ctx, registry.Change{Rotate: new(a.network.TrustRoot(a.Ledger, validators))})
+}

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/registry"
+)
+
+func (a *app) peerAddCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add PEER", Short: "Register a ledger of the network file, with its trust root and terms", Args: Arguments(1, 1)}
+	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
+		peer, err := findLedger(s.network, args[0])
+		if err != nil {
+			return err
+		}
+		ledgers, err := s.chosen()
+		if err != nil {
+			return err
+		}
+		if ledgers = without(ledgers, peer.Name); len(ledgers) == 0 {
+			return s.noAdminKey()
+		}
+		return s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) })
+	})
+}
+
+func (a *app) peerRaiseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "raise LEDGER PEER",
+		Short: "Raise the terms with a peer",
+		Long: `Raise the terms with a peer. Terms are never lowered.
+
+The receiving ledger raises --accept first. A sender that raises --send before that is frozen by its peer.`,
+		Example: "  ferry admin peer raise customs port --accept pair_calls=500000\n  ferry admin peer raise port customs --send pair_calls=500000",
+		Args:    Arguments(2, 2),
+	}
+	accept := cmd.Flags().StringToInt64("accept", nil, "`term=value` that LEDGER accepts from PEER")
+	send := cmd.Flags().StringToInt64("send", nil, "`term=value` that PEER already accepts from LEDGER")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		if len(*accept)+len(*send) == 0 {
+			return usageError{errors.New("give --accept or --send")}
+		}
+		return s.on(args[0], "raise terms with "+args[1], func(client *admin.Admin) (uint64, error) {
+			return client.EditPeer(ctx, args[1], func(peer *registry.Peer) error {
+				return errors.Join(setTerms(&peer.Accept, *accept), setTerms(&peer.Send, *send))
+			})
+		})
+	})
+}
+
+// setTerms sets terms by the names that they have in files and in JSON.
+func setTerms(terms *registry.Terms, values map[string]int64) error {
+	encoded, _ := json.Marshal(values) // a map of numbers
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(terms); err != nil {
+		return usageError{fmt.Errorf("want the terms of the network file, with positive values: %w", err)}
+	}
+	return nil
+}
+
+func (a *app) peerTrustCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trust LEDGER PEER --validators KEY,...",
+		Short: "Replace a peer's trust root by hand",
+		Long: `Replace a peer's trust root by hand, when it was registered wrongly or the peer's keys were stolen.
+
+A planned rotation needs none of this: it travels on the route.`,
+		Args: Arguments(2, 2),
+	}
+	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` that attest the peer's next segment")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		peer, err := findLedger(s.network, args[1])
+		if err != nil {
+			return err
+		}
+		validators, err := parseKeys(*texts)
+		if err != nil {
+			return err
+		}
+		return s.on(args[0], "replace the trust root of "+peer.Name, func(client *admin.Admin) (uint64, error) {
+			return client.EditPeer(ctx, peer.Name, func(registered *registry.Peer) error {
+				registered.Root = s.network.TrustRoot(peer, validators)
+				return nil
+			})
+		})
+	})
+}
+
+func parseKeys(texts []string) ([]identity.PublicKey, error) {
+	if len(texts) == 0 {
+		return nil, usageError{errors.New("give the keys of the --validators")}
+	}
+	keys := make([]identity.PublicKey, len(texts))
+	for i, text := range texts {
+		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, usageError{err}
+		}
+	}
+	return keys, nil
+}
+
+func (a *app) thawCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "thaw LEDGER PEER", Short: "Take deliveries from a frozen peer again, at the same cursor", Args: Arguments(2, 2)}
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		if _, err := findLedger(s.network, args[1]); err != nil {
+			return err
+		}
+		return s.on(args[0], "thaw "+args[1], func(client *admin.Admin) (uint64, error) {
+			return client.Admin(ctx, registry.Change{Thaw: args[1]})
+		})
+	})
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+func (a *app) rotateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rotate LEDGER",
+		Short: "Hand a ledger to new validator keys",
+		Long: `Hand a ledger to new validator keys. Peers learn of it through their routes, and need do nothing.
+
+By default the new keys are made here, which must be where the ledger's nodes run. For nodes on other
+machines, run "ferry member key NODE" on each, and give the whole new set with --validators.`,
+		Args: Arguments(1, 1),
+	}
+	replace := cmd.Flags().Int("replace", 0, "how many validators get new keys (default all)")
+	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` of the whole new set")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		var validators []identity.PublicKey
+		if cmd.Flags().Changed("validators") {
+			if *replace != 0 {
+				return usageError{errors.New("give --replace or --validators, not both")}
+			}
+			if validators, err = parseKeys(*texts); err != nil {
+				return err
+			}
+		}
+		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
+			if validators == nil {
+				if validators, err = client.Successors(ctx, *replace); err != nil {
+					return 0, err
+				}
+			}
+			return client.Rotate(ctx, validators)
+		}); err != nil {
+			return err
+		}
+		l := s.network.Ledger(args[0])
+		l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.network.NextEdition(), Validators: validators})
+		s.result.Details["validators"] = validators
+		s.result.Next = "back up the new keys, and give this network file to any ledger that joins later"
+		return s.save()
+	})
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/registry"
+)
+
+func (a *app) showCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show LEDGER",
+		Short: "Print a ledger's registry",
+		Args:  Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			l, err := findLedger(network, args[0])
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), inspect.ReadTimeout)
+			defer cancel()
+			return a.withAdmin(network, l, func(client *admin.Admin) error {
+				current, err := client.Current(ctx)
+				if err != nil {
+					return err
+				}
+				return Print(cmd, current, func(w io.Writer) { writeRegistry(w, current) })
+			})
+		},
+	}
+}
+
+func writeRegistry(w io.Writer, r *registry.Registry) {
+	fmt.Fprintf(w, "admin\t%s\n", r.Admin)
+	for _, key := range quorum.Validators(r.Root.Data) {
+		fmt.Fprintf(w, "validator\t%x\n", []byte(key))
+	}
+	fmt.Fprintln(w, "\nSERVICE\tCONTRACT\tSTALL LIMIT\tCALLERS")
+	for _, s := range r.Services {
+		fmt.Fprintf(w, "%s\t%s\t%v\t%s\n", s.Name, s.Contract, s.StallLimit(), strings.Join(s.Callers, " "))
+	}
+	fmt.Fprintln(w, "\nTOKEN\tSERVICES")
+	for _, t := range r.Tokens {
+		fmt.Fprintf(w, "%s\t%s\n", t.Name, strings.Join(t.Services, " "))
+	}
+	fmt.Fprintln(w, "\nPEER\tTRUST ROOT\tPAIR CALLS OUT/IN\tROUTE CALLS OUT/IN")
+	for _, p := range r.Peers {
+		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d/%d\n", p.Name, p.Root.Kind, p.Send.PairCalls, p.Accept.PairCalls, p.Send.RouteCalls, p.Accept.RouteCalls)
+	}
+	writeNodes(w, "GATEWAY", r.Gateways)
+	writeNodes(w, "RELAY", r.Relays)
+}
+
+func writeNodes(w io.Writer, heading string, nodes []registry.Node) {
+	fmt.Fprintf(w, "\n%s\tKEY\n", heading)
+	for _, node := range nodes {
+		fmt.Fprintf(w, "%s\t%s\n", node.Name, node.Key)
+	}
+}

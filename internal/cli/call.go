@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// appCommand completes a command whose first argument is a service, and that acts as an app would:
+// through a gateway, with a token.
+func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	tokenFile := cmd.Flags().String("token-file", "", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
+	cmd.GroupID = GroupInspect
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		ledger, _, err := findService(network, args[0])
+		if err != nil {
+			return err
+		}
+		token := os.Getenv("FERRY_TOKEN")
+		if token == "" || *tokenFile != "" {
+			if token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
+				return WithNext(err, "give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
+			}
+		}
+		c, err := client.Open(a.layout().File, ledger.Name, token)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
+		defer cancel()
+		if err := reach(ctx, c); err != nil {
+			return WithNext(fmt.Errorf("ledger %s: %w", ledger.Name, err), "check the token, and that the network runs: `ferry doctor%s`", a.pathFlags())
+		}
+		return run(ctx, c, args)
+	}
+	return cmd
+}
+
+// reach fails soon if no gateway answers. The client would wait patiently, which suits an app but
+// not a person who has forgotten `ferry up`.
+func reach(ctx context.Context, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, 12*time.Second)
+	defer cancel()
+	_, err := c.Info(ctx)
+	return err
+}
+
+func (a *app) callCommand() *cobra.Command {
+	var call client.Call
+	var payloadFile string
+	var detach bool
+	cmd := &cobra.Command{
+		Use:   "call FROM TO [PAYLOAD]",
+		Short: "Call a service and wait for the outcome",
+		Long:  "Call a service and wait for the outcome. The exit code is 0 only if the call is executed, or with --detach, saved.",
+		Example: `  ferry call port/echo customs/echo hello
+  ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1`,
+		Args: Arguments(2, 3),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&call.Key, "key", "", "the call's key, under which it is saved at most once (default a random one)")
+	flags.StringVar(&call.After, "after", "", "refuse the call unless the one with this `key` is saved on the same pair")
+	flags.Uint8Var(&call.Lane, "lane", 0, "the pair's lane, 0 to 255")
+	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
+	flags.StringVar(&payloadFile, "payload-file", "", "read the payload from this `file`, or from standard input if it is -")
+	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if call.Payload, err = readPayload(cmd, args[2:], payloadFile); err != nil {
+			return err
+		}
+		call.From, call.To, call.Resent = args[0], args[1], call.Key != ""
+		call.Key = cmp.Or(call.Key, strings.ToLower(rand.Text()))
+		saved, err := c.Send(ctx, call)
+		if errors.Is(err, client.ErrUnknown) {
+			return WithNext(err, "send it again with --key %q, never under a new key", call.Key)
+		} else if err != nil {
+			return WithNext(err, "the call is not saved: put the cause right, and send it under a new key")
+		}
+		var status *ferryv1.CallStatus
+		if detach {
+			status, err = c.Lookup(ctx, call.From, saved.Key)
+		} else {
+			status, err = c.Await(ctx, call.From, saved)
+		}
+		if err != nil {
+			return WithNext(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w", saved.Key, saved.Index, err),
+				"see what it waits for: `ferry trace%s %q`", a.pathFlags(), saved.Key)
+		}
+		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach || status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+			return err
+		}
+		return ErrReported
+	})
+}
+
+func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error) {
+	if path == "" {
+		return []byte(strings.Join(args, "")), nil
+	}
+	if len(args) > 0 {
+		return nil, usageError{errors.New("give the payload as an argument or with --payload-file, not both")}
+	}
+	input := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	payload, err := io.ReadAll(io.LimitReader(input, txn.MaxPayloadBytes+1))
+	if len(payload) > txn.MaxPayloadBytes {
+		return nil, WithNext(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes), "send the document's hash in its place")
+	}
+	return payload, err
+}
+
+func printCall(cmd *cobra.Command, status *ferryv1.CallStatus, duplicate bool) error {
+	call := inspect.CallOf(status)
+	return Print(cmd, struct {
+		inspect.Call
+		Duplicate bool `json:"duplicate,omitempty"`
+	}{call, duplicate}, func(w io.Writer) {
+		writeCall(w, call)
+		if duplicate {
+			fmt.Fprintln(w, "note\tit was already saved under this key, and did not run again")
+		}
+	})
+}
+
+func writeCall(w io.Writer, call inspect.Call) {
+	fmt.Fprintf(w, "key\t%q\n", call.Key)
+	if call.Index > 0 {
+		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
+	}
+	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
+	if call.Verdict != "" {
+		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "), call.Result)
+	}
+}
+
+func (a *app) queryCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "query SERVICE [INPUT]", Short: "Read a service's finalized state through its contract", Args: Arguments(1, 2)}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		output, err := c.Query(ctx, args[0], []byte(strings.Join(args[1:], "")))
+		if err != nil {
+			return WithNext(err, "check the input against what the service's contract takes")
+		}
+		return Print(cmd, map[string]any{"output": inspect.Data(output)}, func(w io.Writer) { fmt.Fprintln(w, inspect.Data(output).Printable()) })
+	})
+}
+
+func (a *app) cancelCommand() *cobra.Command {
+	return a.keyCommand("cancel", "Ask the destination to roll a call back if it is still undecided", (*client.Client).Cancel)
+}
+
+func (a *app) withdrawCommand() *cobra.Command {
+	return a.keyCommand("withdraw", "Bar a key for ever, unless a call is already saved under it", (*client.Client).Withdraw)
+}
+
+func (a *app) keyCommand(verb, short string, do func(*client.Client, context.Context, string, string) (*ferryv1.CallStatus, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " FROM KEY", Short: short, Args: Arguments(2, 2)}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		status, err := do(c, ctx, args[0], args[1])
+		if err != nil {
+			return WithNext(err, "it is safe to run this again; `ferry trace%s %q` shows the call", a.pathFlags(), args[1])
+		}
+		return printCall(cmd, status, false)
+	})
+}

@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+func (a *app) memberCommand() *cobra.Command {
+	cmd := group("member", "Form a network from members that share only public files",
+		a.memberInitCommand(), a.memberAssembleCommand(), a.memberAddCommand(), a.memberKeyCommand())
+	cmd.GroupID = GroupAdmin
+	return cmd
+}
+
+func (a *app) memberInitCommand() *cobra.Command {
+	var flags planFlags
+	var relaysOnly bool
+	cmd := &cobra.Command{
+		Use:   "init NAME",
+		Short: "Make one member's keys, and the public file that describes it",
+		Long: `Make the keys of one member's ledger, gateways and relays, and write DIR/NAME.member.toml.
+
+That file is public, and is all that the other members need. Edit its parameters, terms and services before you share it.`,
+		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000",
+		Args:    Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := netfile.CheckName(args[0]); err != nil {
+				return usageError{err}
+			}
+			ledgers := args
+			if relaysOnly {
+				ledgers = nil
+			}
+			plan, err := a.buildPlan(&flags, ledgers, nil)
+			if err != nil {
+				return err
+			}
+			plan.RelayPrefix = args[0] + ".relay"
+			layout := a.layout()
+			layout.File = filepath.Join(layout.Dir, args[0]+".member.toml")
+			if _, err := generate(layout, plan); err != nil {
+				return err
+			}
+			return Print(cmd, map[string]string{"member": layout.File, "keys": layout.Keys}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n", layout.File, layout.Keys)
+				fmt.Fprintf(w, "To found a network, swap files with the others and run:\tferry member assemble%s FILE...\n", a.pathFlags())
+				fmt.Fprintf(w, "To join one, copy its network file to %s and run:\tferry member add%s %s\n", a.layout().File, a.pathFlags(), layout.File)
+			})
+		},
+	}
+	flags.register(cmd, 2)
+	cmd.Flags().BoolVar(&relaysOnly, "relays-only", false, "the member runs no ledger")
+	return cmd
+}
+
+func (a *app) memberAssembleCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "assemble FILE...",
+		Short: "Write the network file from the founding members' files",
+		Long:  "Write the network file from the founding members' files. Each member runs this itself: the same files, in any order, give the same bytes.",
+		Args:  Arguments(1, maxGenerated),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path := a.layout().File
+			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				return WithNext(cmp.Or(err, fmt.Errorf("%s exists", path)), "add a member to it with `ferry member add`")
+			}
+			network := new(netfile.Network)
+			for _, file := range args {
+				if _, err := addMember(network, file, 0); err != nil {
+					return err
+				}
+			}
+			slices.SortFunc(network.Ledgers, func(a, b netfile.Ledger) int { return cmp.Compare(a.Name, b.Name) })
+			slices.SortFunc(network.Relays, func(a, b netfile.Relay) int { return cmp.Compare(a.Name, b.Name) })
+			if err := network.Write(path); err != nil {
+				return WithNext(err, "have the members that clash change their files")
+			}
+			return Print(cmd, map[string]any{"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays)}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %s and %s.\n\nStart your part of it:\tferry up%s\n", path, count(len(network.Ledgers), "ledger"), count(len(network.Relays), "relay"), a.pathFlags())
+			})
+		},
+	}
+}
+
+func addMember(network *netfile.Network, file string, edition int) (*netfile.Network, error) {
+	member, err := netfile.Load(file)
+	if err != nil {
+		return nil, WithNext(err, "give the file that the member's `ferry member init` wrote")
+	}
+	network.Name = cmp.Or(network.Name, member.Name)
+	if err := network.Add(member, edition); err != nil {
+		return nil, WithNext(fmt.Errorf("%s: %w", file, err), "check with that member which file is right")
+	}
+	return member, nil
+}
+
+func (a *app) memberAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add FILE",
+		Short: "Add a member to a running network",
+		Long: `Add a member's ledger and relays to the network file, and register them on your own ledgers.
+
+Every member runs this, the newcomer too, on its own copy of the network file. It is safe to run again.`,
+		Args: Arguments(1, 1),
+	}
+	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
+		member, err := addMember(s.network, args[0], s.network.NextEdition())
+		if err != nil {
+			return err
+		}
+		ledgers, err := s.chosen()
+		if err != nil {
+			return err
+		}
+		if err := s.save(); err != nil {
+			return err
+		}
+		// The newcomer's own ledgers have all this in their genesis.
+		for _, l := range member.Ledgers {
+			ledgers = without(ledgers, l.Name)
+		}
+		var failures []error
+		for _, l := range member.Ledgers {
+			peer := s.network.Ledger(l.Name)
+			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }))
+		}
+		for _, relay := range member.Relays {
+			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
+		}
+		s.result.Next = "once every member has run this, the newcomer runs `ferry up`"
+		return errors.Join(failures...)
+	})
+}
+
+func (a *app) memberKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "key NAME",
+		Short: "Make a key on this machine and print its public half",
+		Long: `Make a key on this machine and print its public half, for an admin who works elsewhere.
+
+If NAME is a ledger's node, it is a new validator key for "ferry admin rotate". Otherwise it is the key of a
+new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`,
+		Args: Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			var key identity.PublicKey
+			if node, notNode := findProcess(network, netfile.RoleLedger, args[0]); notNode == nil {
+				key, err = a.layout().NewValidator(node.Ledger, node.Index)
+			} else {
+				key, err = a.processKey(args[0], key)
+			}
+			if err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"key": key}, func(w io.Writer) { fmt.Fprintln(w, key) })
+		},
+	}
+}

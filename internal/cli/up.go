@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/launch"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+const startLimit = 2 * time.Minute
+
+// started is a line of the result of `up`.
+type started struct {
+	Name    string       `json:"name"`
+	Role    netfile.Role `json:"role"`
+	Address string       `json:"address,omitempty"`
+	Metrics string       `json:"metrics"`
+	Pid     int          `json:"pid"`
+	Log     string       `json:"log"`
+}
+
+func (a *app) upCommand() *cobra.Command {
+	var host string
+	var restart bool
+	cmd := &cobra.Command{
+		Use:     "up",
+		Short:   "Run every process whose key is here, until Ctrl-C",
+		GroupID: GroupRun,
+		Args:    Arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			processes, err := a.share(network, host)
+			if err != nil {
+				return err
+			}
+			var group launch.Group
+			defer func() { err = errors.Join(err, group.Stop()) }()
+			ctx := cmd.Context()
+			starting, cancel := context.WithTimeout(ctx, startLimit)
+			defer cancel()
+			if err := group.StartAll(starting, launch.Specs(a.layout(), processes)); err != nil && ctx.Err() == nil {
+				return err
+			}
+			if ctx.Err() == nil {
+				if err := a.printStarted(cmd, &group, processes); err != nil {
+					return err
+				}
+				group.Supervise(ctx, restart, func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) })
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "Stopping.")
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
+	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
+	return cmd
+}
+
+// share lists the processes that this machine is to run.
+func (a *app) share(network *netfile.Network, host string) (mine []netfile.Process, err error) {
+	var hosts []string
+	for _, p := range network.Processes() {
+		if _, err := os.Stat(a.layout().ProcessKey(p.Name)); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if p.Host != "" && !slices.Contains(hosts, p.Host) {
+			hosts = append(hosts, p.Host)
+		}
+		if host == "" || p.Host == host {
+			mine = append(mine, p)
+		}
+	}
+	if len(mine) == 0 && len(hosts) > 0 {
+		return nil, WithNext(fmt.Errorf("no process whose key is here runs on host %q", host), "choose from: %s", some(hosts))
+	}
+	if len(mine) == 0 {
+		return nil, WithNext(fmt.Errorf("%s holds the key of no process to run", a.layout().Keys), "name the keys directory with --keys")
+	}
+	return mine, nil
+}
+
+func (a *app) printStarted(cmd *cobra.Command, group *launch.Group, processes []netfile.Process) error {
+	var list []started
+	for _, p := range processes {
+		child := group.Process(p.Name)
+		list = append(list, started{p.Name, p.Role, p.Address, child.Telemetry(), child.Pid(), child.Log})
+	}
+	return Print(cmd, map[string]any{"processes": list}, func(w io.Writer) {
+		fmt.Fprintln(w, "PROCESS\tROLE\tADDRESS\tMETRICS\tPID")
+		for _, p := range list {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", p.Name, p.Role, p.Address, p.Metrics, p.Pid)
+		}
+		fmt.Fprintf(w, "\nReady. Logs are in %s. Ctrl-C stops everything.\n", filepath.Dir(list[0].Log))
+	})
+}

@@ -1,0 +1,108 @@
+package inspect
+
+import (
+	"fmt"
+	"time"
+)
+
+// Kind is a kind of problem.
+type Kind string
+
+// The kinds. Causes come before their effects in a diagnosis, in this order.
+const (
+	UnreachableLedger Kind = "unreachable ledger"
+	HaltedLedger      Kind = "halted ledger"
+	FrozenRoute       Kind = "frozen route"
+	UnregisteredPeer  Kind = "unregistered peer"
+	NeglectedRoute    Kind = "neglected route"
+	FailingHandler    Kind = "failing handler"
+	StalledPair       Kind = "stalled pair"
+	UnansweredRoute   Kind = "unanswered route"
+	FullRoute         Kind = "full route"
+	ProcessDown       Kind = "process down"
+)
+
+var kindOrder = []Kind{
+	UnreachableLedger, HaltedLedger, FrozenRoute, UnregisteredPeer, NeglectedRoute,
+	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown,
+}
+
+// Finding is one problem, with what to do about it.
+type Finding struct {
+	Kind Kind `json:"kind"`
+	// Subject names the ledger, process, route or pair.
+	Subject string `json:"subject"`
+	// From and To are the ledgers of a route or pair. To is empty for a ledger or process.
+	From    string `json:"from"`
+	To      string `json:"to,omitempty"`
+	Pair    Pair   `json:"pair,omitzero"`
+	Problem string `json:"problem"`
+	Next    string `json:"next"`
+}
+
+func routeFinding(kind Kind, r *Route, problem, next string) Finding {
+	return Finding{Kind: kind, Subject: r.From + " -> " + r.To, From: r.From, To: r.To, Problem: problem, Next: next}
+}
+
+func unreachable(l *Ledger, waiting uint64) Finding {
+	f := Finding{
+		Kind: UnreachableLedger, Subject: l.Name, From: l.Name,
+		Problem: fmt.Sprintf("it cannot be read from here: %q", l.Unreachable),
+		Next:    fmt.Sprintf("check the network path to it, and tell the admin of %s", l.Name),
+	}
+	if waiting > 0 {
+		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
+	}
+	if l.Own {
+		f.Next = fmt.Sprintf("read its log and check the network path to it; if it is down, start it with `ferry up` or `ferry ledger %s`", l.Name)
+	}
+	return f
+}
+
+func frozen(r *Route) Finding {
+	return routeFinding(FrozenRoute, r,
+		fmt.Sprintf("%s contradicted itself, so %s takes nothing from it and saves no new call to it: %q", r.From, r.To, r.Destination.Frozen),
+		fmt.Sprintf("find out from the admin of %s whether it was restored or its keys were stolen; once it continues from segment %d of the true route, run `ferry admin thaw %s %s`",
+			r.From, r.Destination.Cursor, r.To, r.From))
+}
+
+func unregistered(r *Route) Finding {
+	return routeFinding(UnregisteredPeer, r, fmt.Sprintf("%s does not have %s as a peer, so it takes no delivery from it", r.To, r.From),
+		fmt.Sprintf("run `ferry admin peer add %s --ledger %s`", r.From, r.To))
+}
+
+func relayAdvice(r *Route) string {
+	advice := fmt.Sprintf("make sure that a relay runs which reaches both %s and %s and is registered on both", r.From, r.To)
+	if r.Destination != nil && r.Destination.Carrier != "" {
+		advice += "; the last to carry it was " + r.Destination.Carrier + ", so read its log"
+	}
+	return advice
+}
+
+// hold explains why the head of a pair does not move.
+func hold(e *PairEnd) Finding {
+	f := Finding{Kind: StalledPair, Subject: e.Pair.String(), From: e.Pair.Source(), To: e.Pair.Destination(), Pair: e.Pair}
+	held, behind := e.HeldFor().Round(100*time.Millisecond), e.Received-min(e.Received, e.Head())
+	switch e.Hold {
+	case HoldHandler:
+		f.Kind = FailingHandler
+		f.Problem = fmt.Sprintf("the handler of %s for index %d has failed for %v: %q", e.Pair.From, e.Head(), held, e.HoldDetail)
+		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry admin waive %s %d`", e.Pair.arguments(), e.Head())
+	case HoldWorker:
+		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)
+		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its deadline or the stall limit", e.Pair.To)
+	case HoldUnacked:
+		f.Problem = fmt.Sprintf("index %d has waited %v for %s to ack earlier results", e.Head(), held, f.From)
+		f.Next = fmt.Sprintf("check both routes with `ferry status %s %s`", f.From, f.To)
+	default:
+		f.Problem = fmt.Sprintf("%s has answered \"not ready\" to index %d for %v", e.Pair.To, e.Head(), held)
+		if e.HoldDetail != "" {
+			f.Problem += fmt.Sprintf(": %q", e.HoldDetail)
+		}
+		f.Next = "give the contract what it waits for, or have the caller cancel the call; otherwise it is rolled back at its deadline or the stall limit"
+	}
+	if behind > 0 {
+		f.Problem += fmt.Sprintf("; waiting behind it: %d", behind)
+	}
+	return f
+}

@@ -1,0 +1,188 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// lookupBatch is how many services are asked about in one request.
+const lookupBatch = 256
+
+// State says whether a call has passed a step.
+type State string
+
+// The states of a step. Unknown is for a step on a ledger that was not read.
+const (
+	Done    State = "done"
+	Waiting State = "waiting"
+	Unknown State = "unknown"
+)
+
+// Step is one stretch of a call's path.
+type Step struct {
+	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled".
+	Name   string `json:"name"`
+	Ledger string `json:"ledger"`
+	State  State  `json:"state"`
+}
+
+// Trace is one call's path, and what it now waits for.
+type Trace struct {
+	// Service is the one that holds the key.
+	Service string `json:"service"`
+	Call    Call   `json:"call"`
+	Steps   []Step `json:"steps,omitempty"`
+	// WaitsFor and Next are empty once the call is settled or its key withdrawn.
+	WaitsFor string `json:"waits_for,omitempty"`
+	Next     string `json:"next,omitempty"`
+}
+
+// Trace finds the calls under a key. from is a service, a ledger, or empty for every own ledger. The
+// error names the ledgers that could not be searched, and may come with traces from the others.
+func (in *Inspector) Trace(ctx context.Context, from, key string) ([]Trace, error) {
+	only, service, _ := strings.Cut(from, "/")
+	if from != "" && in.admins[only] == nil {
+		return nil, fmt.Errorf("there is %w here for ledger %s", ErrNoAdminKey, only)
+	}
+	found, failures := make([][]Trace, len(in.network.Ledgers)), make([]error, len(in.network.Ledgers))
+	var running sync.WaitGroup
+	for i, l := range in.network.Ledgers {
+		if in.admins[l.Name] != nil && (from == "" || l.Name == only) {
+			running.Go(func() {
+				if found[i], failures[i] = in.lookup(ctx, l.Name, service, key); failures[i] == nil {
+					failures[i] = in.follow(ctx, found[i])
+				}
+			})
+		}
+	}
+	running.Wait()
+	return slices.Concat(found...), errors.Join(failures...)
+}
+
+// lookup asks one service of a ledger, or all of them.
+func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (traces []Trace, err error) {
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	current, err := in.admins[ledger].Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var refs []*ledgerv1.CallRef
+	for _, s := range current.Services {
+		if service == "" || s.Name == service {
+			refs = append(refs, &ledgerv1.CallRef{Service: s.Name, Key: key})
+		}
+	}
+	for batch := range slices.Chunk(refs, lookupBatch) {
+		response, err := in.admins[ledger].Lookup(ctx, &ledgerv1.LookupRequest{Calls: batch})
+		if err != nil {
+			return nil, err
+		}
+		for i, status := range response.Calls[:min(len(batch), len(response.Calls))] {
+			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND {
+				traces = append(traces, Trace{Service: ledger + "/" + batch[i].Service, Call: CallOf(status)})
+			}
+		}
+	}
+	return traces, nil
+}
+
+func (in *Inspector) follow(ctx context.Context, traces []Trace) error {
+	for i := range traces {
+		t := &traces[i]
+		if t.Call.Index == 0 {
+			continue
+		}
+		var s *Snapshot
+		var pair *PairStatus
+		if t.Call.Stage != "settled" {
+			var err error
+			s = in.Snapshot(ctx, t.Call.Pair.Source(), t.Call.Pair.Destination())
+			if pair, err = in.pair(ctx, t.Call.Pair, s); err != nil {
+				return err
+			}
+			if pair.Source == nil {
+				return fmt.Errorf("ledger %s stopped answering", t.Call.Pair.Source())
+			}
+		}
+		t.explain(pair, s)
+	}
+	return nil
+}
+
+// explain places the call by the counters of its pair. For a settled call it needs no arguments.
+func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
+	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
+	t.Steps = []Step{
+		{"saved", source, Done}, {"sealed", source, Done}, {"delivered", destination, Done},
+		{"decided", destination, Done}, {"receipt", source, Done}, {"settled", source, Done},
+	}
+	waitFrom := func(name string) {
+		for i := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Name == name }); i < len(t.Steps); i++ {
+			t.Steps[i].State = Waiting
+		}
+	}
+	index := t.Call.Index
+	switch {
+	case pair == nil || index <= pair.Source.Callback:
+	case index <= pair.Source.Received:
+		waitFrom("settled")
+		t.waitOnPair(pair.Source, "room in a block of "+source+" to apply its outcome")
+	case pair.Destination != nil && index <= pair.Destination.Inbound:
+		waitFrom("receipt")
+		t.waitOnRoute(s, destination, source, "its receipt")
+	case pair.Destination != nil && index <= pair.Destination.Received:
+		waitFrom("decided")
+		t.waitOnPair(pair.Destination, "room in a block of "+destination+" to decide it")
+	case index+pair.Source.Unsealed > pair.Source.Outbound:
+		waitFrom("sealed")
+		t.WaitsFor = fmt.Sprintf("its turn to be sealed: the route keeps to the intake rate of %s", destination)
+		t.Next = fmt.Sprintf("watch the backlog with `ferry status %s %s`", source, destination)
+	case pair.Destination != nil:
+		waitFrom("delivered")
+		t.waitOnRoute(s, source, destination, "it")
+	default:
+		waitFrom("receipt")
+		t.Steps[2].State, t.Steps[3].State = Unknown, Unknown
+		t.WaitsFor = fmt.Sprintf("a receipt from %s, whose state cannot be read from here", destination)
+		t.Next = fmt.Sprintf("ask the admin of %s to run `ferry status %s`", destination, t.Call.Pair.arguments())
+		if l := s.Ledger(destination); l != nil && l.Unreachable != "" {
+			t.blame(unreachable(l, 0))
+		} else if back := s.Route(destination, source); back.Destination != nil && back.Destination.Frozen != "" {
+			t.blame(frozen(&back))
+		}
+	}
+}
+
+func (t *Trace) blame(f Finding) {
+	t.WaitsFor, t.Next = fmt.Sprintf("%s %s: %s", f.Kind, f.Subject, f.Problem), f.Next
+}
+
+func (t *Trace) waitOnPair(end *PairEnd, otherwise string) {
+	if end.Hold != "" {
+		t.blame(hold(end))
+		return
+	}
+	t.WaitsFor, t.Next = otherwise, "if it does not move, run `ferry doctor`"
+}
+
+func (t *Trace) waitOnRoute(s *Snapshot, from, to, what string) {
+	switch r := s.Route(from, to); {
+	case r.Destination == nil:
+		t.blame(unregistered(&r))
+	case r.Destination.Frozen != "":
+		t.blame(frozen(&r))
+	case r.Lag() > 0:
+		t.WaitsFor = fmt.Sprintf("a relay to carry %s from %s, which has sealed segment %d, to %s, which has %d", what, from, r.Source.Head, to, r.Destination.Pending)
+		t.Next = "if it does not move, " + relayAdvice(&r)
+	default:
+		t.WaitsFor, t.Next = fmt.Sprintf("a final block of %s with the delivery that holds %s", to, what), "if it does not move, run `ferry doctor`"
+	}
+}

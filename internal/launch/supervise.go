@@ -1,0 +1,55 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A process that keeps failing is started ever more slowly, between these bounds.
+const (
+	firstRestartWait = time.Second
+	lastRestartWait  = 30 * time.Second
+)
+
+// Supervise reports each of the group's present processes that ends, and starts it again if restart
+// is set. It returns when ctx ends. report may be called concurrently.
+func (g *Group) Supervise(ctx context.Context, restart bool, report func(event string)) {
+	var watchers sync.WaitGroup
+	for _, p := range g.Processes() {
+		watchers.Go(func() { g.supervise(ctx, p, restart, report) })
+	}
+	watchers.Wait()
+	<-ctx.Done()
+}
+
+func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report func(string)) {
+	for wait := firstRestartWait; ; wait = min(2*wait, lastRestartWait) {
+		began := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.Done():
+		}
+		report(p.Failure().Error())
+		if !restart {
+			return
+		}
+		if time.Since(began) > lastRestartWait {
+			wait = firstRestartWait
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		next, err := g.Start(p.Spec)
+		if err != nil {
+			report(err.Error())
+			continue
+		}
+		p = next
+		report(fmt.Sprintf("%s started again with pid %d", p.Name, p.Pid()))
+	}
+}
