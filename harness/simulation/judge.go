@@ -51,7 +51,8 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 	return left
 }
 
-// forkedBy reports whether a peer's history has another segment at this ledger's cursor.
+// forkedBy reports whether a peer's history has another segment at this ledger's cursor, and more after
+// it. Until then relays have nothing that they must deliver, and the fork may go unseen.
 func (l *ledger) forkedBy(peer *ledger) bool {
 	receiver, _, _ := l.finalized().Receiver(peer.name)
 	segment, kept := peer.finalized().Segment(l.name, receiver.Cursor.Segment)
