@@ -177,8 +177,13 @@ func (b *Block) End() Output {
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
 		b.seal(r, &out)
+		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
+			b.agenda.holding = append(b.agenda.holding, r)
+		}
+		b.stats.Held += r.held.len()
 		if r.dirty {
 			b.saveQueue(&r.ready)
+			b.saveQueue(&r.held)
 			b.saveQueue(&r.unsealed)
 			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 		}
@@ -189,7 +194,6 @@ func (b *Block) End() Output {
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}
-	b.saveQueue(&b.agenda.held)
 	if out.Due = b.agenda.due(); out.Due {
 		b.set(agendaKey, b.agenda.append(b.value[:0]))
 	} else if b.store.Get(agendaKey) != nil {
@@ -204,7 +208,7 @@ func (b *Block) End() Output {
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
 	}
-	b.stats.Held, b.stats.Backlog = b.agenda.held.len(), b.agenda.backlog
+	b.stats.Backlog = b.agenda.backlog
 	out.Events, out.Stats = b.events, b.stats
 	return out
 }

@@ -15,7 +15,7 @@ const (
 	tagBody     = 'b' // peer, segment: its messages, until acked
 	tagCall     = 'c' // pair, index: the source's record of a call, for good
 	tagEvidence = 'e' // peer, height: the delivery that froze the peer
-	tagHeld     = 'h' // position: a pair whose head cannot move
+	tagHeld     = 'h' // peer, position: a pair whose head cannot move
 	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
 	tagKey      = 'k' // service, key: the place of its call, or that it is barred, for good
 	tagLink     = 'l' // peer, segment: the link of a segment received, for good

@@ -13,7 +13,7 @@ import (
 // pair is one end of a pair. Both ends take messages in index order into an inbox, and work through
 // it: the destination decides calls, and the source applies receipts.
 //
-// While done < received, the pair is in exactly one queue: the agenda's held, or its route's ready.
+// While done < received, the pair is in exactly one of its route's queues: ready or held.
 type pair struct {
 	id     []byte
 	source bool

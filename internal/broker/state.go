@@ -34,8 +34,8 @@ type peerRoutes struct {
 	outbound, inbound usage
 	// owedMessages and owedBytes arrived after the last seal, which carried the last ack.
 	owedMessages, owedBytes uint64
-	// ready holds the pairs that have work, and unsealed those that have an outbox.
-	ready, unsealed                     queue
+	// ready has the pairs with work, held those whose head cannot move, and unsealed those with an outbox.
+	ready, held, unsealed               queue
 	unsealedMessages, undecided         uint64
 	saved, settled, decided, frozenFrom uint64
 	receivedMs                          int64
@@ -44,12 +44,13 @@ type peerRoutes struct {
 	// The rest lasts for one block.
 	dirty            bool
 	fresh            []outgoing
+	unasked          uint64
 	callers, callees map[string]*share
 }
 
 func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
-	out = codec.AppendUints(r.unsealed.append(r.ready.append(out)), r.owedMessages, r.owedBytes,
+	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, uint64(r.receivedMs))
 	return codec.AppendBytes(out, r.frozen)
 }
@@ -59,6 +60,7 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	r.outbound.read(in)
 	r.inbound.read(in)
 	r.ready.read(in)
+	r.held.read(in)
 	r.unsealed.read(in)
 	r.owedMessages, r.owedBytes, r.unsealedMessages, r.undecided = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.saved, r.settled, r.decided, r.frozenFrom = in.Uint(), in.Uint(), in.Uint(), in.Uint()
@@ -75,7 +77,10 @@ func (s *state) routesWith(peer string) *peerRoutes {
 		return nil
 	}
 	id := codec.AppendBytes(nil, peer)
-	r := &peerRoutes{id: id, peer: registered, ready: queue{tag: tagReady, owner: id}, unsealed: queue{tag: tagUnsealed, owner: id}}
+	r := &peerRoutes{
+		id: id, peer: registered,
+		ready: queue{tag: tagReady, owner: id}, held: queue{tag: tagHeld, owner: id}, unsealed: queue{tag: tagUnsealed, owner: id},
+	}
 	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {
 		in := codec.NewReader(stored)
 		r.read(&in)
@@ -111,9 +116,8 @@ func (s *state) nextSequence(session txn.Session) uint64 {
 
 // agenda is the work that waits for the end of a block. Its size does not depend on idle pairs or routes (R9).
 type agenda struct {
-	// ready is the routes whose ready queue is not empty, in turn order, and sealing those with unsealed messages.
-	ready, sealing []*peerRoutes
-	held           queue
+	// These are the routes whose ready, held and unsealed queues are not empty, in turn order.
+	ready, holding, sealing []*peerRoutes
 	// backlog counts the messages in all inboxes, and blocked those of them behind a head that is held.
 	backlog, blocked uint64
 }
@@ -121,28 +125,27 @@ type agenda struct {
 func (a *agenda) due() bool { return a.backlog > 0 || len(a.sealing) > 0 }
 
 func (a *agenda) append(out []byte) []byte {
-	for _, list := range [2][]*peerRoutes{a.ready, a.sealing} {
+	for _, list := range [...][]*peerRoutes{a.ready, a.holding, a.sealing} {
 		out = codec.AppendUints(out, uint64(len(list)))
 		for _, r := range list {
 			out = append(out, r.id...)
 		}
 	}
-	return codec.AppendUints(a.held.append(out), a.backlog, a.blocked)
+	return codec.AppendUints(out, a.backlog, a.blocked)
 }
 
 func (s *state) readAgenda() agenda {
-	a := agenda{held: queue{tag: tagHeld}}
+	var a agenda
 	stored := s.reader.Get(agendaKey)
 	if stored == nil {
 		return a
 	}
 	r := codec.NewReader(stored)
-	for _, list := range [2]*[]*peerRoutes{&a.ready, &a.sealing} {
+	for _, list := range [...]*[]*peerRoutes{&a.ready, &a.holding, &a.sealing} {
 		for range r.UpTo(uint64(r.Len())) {
 			*list = append(*list, s.routesWith(r.Text()))
 		}
 	}
-	a.held.read(&r)
 	a.backlog, a.blocked = r.Uint(), r.Uint()
 	mustDecode("agenda", r.Done())
 	return a

@@ -124,14 +124,18 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 // Held returns up to limit pairs whose head cannot move, of one local service or of all, and the
 // number of all held pairs.
 func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, total uint64) {
-	held := v.readAgenda().held
-	for position := held.head; position < min(held.tail, held.head+maxHeldScan) && len(pairs) < limit; position++ {
-		p := v.pairByID(v.reader.Get(v.keys.numbered(held.tag, held.owner, position)))
-		if service == "" || p.source && p.name.From == service || !p.source && p.name.To == service {
-			pairs = append(pairs, v.pairStatus(p))
+	scanned := 0
+	for _, r := range v.readAgenda().holding {
+		total += r.held.len()
+		for position := r.held.head; position < r.held.tail && len(pairs) < limit && scanned < maxHeldScan; position++ {
+			scanned++
+			p := v.pairByID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
+			if service == "" || p.source && p.name.From == service || !p.source && p.name.To == service {
+				pairs = append(pairs, v.pairStatus(p))
+			}
 		}
 	}
-	return pairs, held.len()
+	return pairs, total
 }
 
 // Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.

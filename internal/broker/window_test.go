@@ -119,6 +119,20 @@ func TestR9ManyHeldPairsLeaveRoom(t *testing.T) {
 	f.equal(f.b.Receive(f.a).Stats.Decided, 8)
 }
 
+func TestR9OnePeersHeldPairsDoNotDelayAnothers(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.stalling = true
+	for lane := range uint8(100) {
+		f.a.Do(f.calls(lane, "stall")...)
+	}
+	f.b.Receive(f.a)
+	f.c.Do(f.calls(0, "stall")...)
+	f.b.Receive(f.c)
+	f.stalling, f.b.Env.Steps = false, 8
+	f.b.Step()
+	f.equal(f.b.View().Routes()[1].Decided, uint64(1))
+}
+
 func TestSettledCallsLeaveOnlyTheirHistory(t *testing.T) {
 	terms := smallWindows()
 	terms.IntakeMessages = 1

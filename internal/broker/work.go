@@ -1,5 +1,7 @@
 package broker
 
+import "slices"
+
 // full reports whether the block has used its capacity. The last handler's sends may overrun it, by
 // MaxSends steps at most.
 func (b *Block) full() bool { return b.stats.Steps >= b.env.Steps || b.produced >= b.env.Bytes }
@@ -22,42 +24,51 @@ func (b *Block) step(p *pair) bool {
 		moved = b.decide(p)
 	}
 	if !moved {
-		b.agenda.held.push(p.id)
+		p.routes.held.push(p.id)
 	}
 	return moved && p.done < p.received
 }
 
-// retryHeld asks held pairs again, the longest unasked first. They get a quarter of the block at
-// most, so that any number of them leaves room for the pairs that can move (R5).
+// retryHeld asks each held pair again, once. They get a quarter of the block at most, so that any
+// number of them leaves room for the pairs that can move (R5).
 func (b *Block) retryHeld() {
-	for turns := min(b.agenda.held.len(), uint64(b.env.Steps+3)/4); turns > 0 && !b.full(); turns-- {
-		if p := b.pairByID(b.pop(&b.agenda.held)); b.step(p) {
+	for _, r := range b.agenda.holding {
+		r.unasked = r.held.len()
+	}
+	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
+		if p := b.pairByID(b.pop(&r.held)); b.step(p) {
 			b.makeReady(p)
 		}
-	}
+		r.unasked--
+		return r.unasked > 0
+	})
 }
 
-// workReady gives each route a step in turn, and within a route each pair (R9). The turn order
-// carries over to the next block.
+// workReady takes a step for each of a route's pairs in turn (R9).
 func (b *Block) workReady() {
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
-	tries := 2 * b.env.Steps
-	for len(b.agenda.ready) > 0 {
-		round := b.agenda.ready
+	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, func(r *peerRoutes) bool {
+		if p := b.pairByID(b.pop(&r.ready)); b.step(p) {
+			r.ready.push(p.id)
+		}
+		return r.ready.len() > 0
+	})
+}
+
+// inTurn goes round the routes for as long as they want turns and the block has them. It returns
+// those that want more, in the order in which the next block should go on.
+func (b *Block) inTurn(round []*peerRoutes, turns int, take func(*peerRoutes) (more bool)) []*peerRoutes {
+	for len(round) > 0 {
 		again := round[:0]
 		for i, r := range round {
-			if tries--; tries < 0 || b.full() {
-				b.agenda.ready = append(append([]*peerRoutes(nil), round[i:]...), again...)
-				return
+			if turns--; turns < 0 || b.full() {
+				return slices.Concat(round[i:], again)
 			}
-			r.dirty = true
-			if p := b.pairByID(b.pop(&r.ready)); b.step(p) {
-				r.ready.push(p.id)
-			}
-			if r.ready.len() > 0 {
+			if r.dirty = true; take(r) {
 				again = append(again, r)
 			}
 		}
-		b.agenda.ready = again
+		round = again
 	}
+	return nil
 }
