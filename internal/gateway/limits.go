@@ -49,9 +49,10 @@ const (
 
 	// A block takes batches whole, so small ones fill it better. At this size a signature costs under
 	// 0.1 µs a call.
-	maxBatchOps    = 1024
-	maxBatchBytes  = 1 << 20
-	maxSubmitBytes = 4 << 20
+	maxBatchOps      = 1024
+	maxBatchBytes    = 1 << 20
+	maxSubmitBytes   = 4 << 20
+	maxSubmitBatches = 256
 
 	// The feed keeps this much for streams that run a little behind. Slower ones read from the ledger.
 	feedBlocks = 64

@@ -203,7 +203,7 @@ func (s *submitter) request() (req *ledgerv1.SubmitRequest, end uint64) {
 	}
 	size := 0
 	for _, b := range s.open[max(s.next, s.first)-s.first:] {
-		if size += len(b.raw); size > maxSubmitBytes {
+		if size += len(b.raw); size > maxSubmitBytes || len(req.Transactions) == maxSubmitBatches {
 			break
 		}
 		req.Transactions = append(req.Transactions, b.raw)

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/testnet"
+)
+
+const asWorker = "WAREHOUSE_TEST_WORKER"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asWorker) != "" {
+		main()
+		return
+	}
+	testnet.Main(m, nil)
+}
+
+// The worker is killed while each wave of orders is in flight. The stock runs out in the last.
+func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
+	const waves, wave, stock = 6, 500, 2750
+	n := testnet.Start(t, testnet.Ledger("bank"), testnet.Ledger("port", [2]string{"warehouse", "worker"}))
+	path := filepath.Join(t.TempDir(), "warehouse.db")
+	w, _, err := openWarehouse(n.Ctx, path, stock)
+	n.Check(err)
+	defer w.db.Close()
+	shipped := func() (count int) {
+		n.Check(w.db.QueryRow(`SELECT count(*) FROM shipped`).Scan(&count))
+		return count
+	}
+	start := func() (kill func()) {
+		worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File, "-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
+		worker.Env, worker.Stderr = append(os.Environ(), asWorker+"=1"), os.Stderr
+		n.Check(worker.Start())
+		return func() { _, _ = worker.Process.Kill(), worker.Wait() }
+	}
+
+	bank := n.Client("bank")
+	sender, sent := bank.NewSender(), 0
+	for range waves {
+		kill, before := start(), shipped()
+		// Orders keep coming, so the kill finds some offered, some voted on and some decided.
+		for end := sent + wave; sent < end; sent++ {
+			payload := fmt.Appendf(nil, `{"shipment": "%d", "pallets": 1}`, sent+1)
+			pending, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "port/warehouse", Payload: payload})
+			n.Check(err)
+			if sent%100 == 0 {
+				_, err = pending.Wait(n.Ctx)
+				n.Check(err)
+			}
+		}
+		n.Until("the worker ships", func() bool { return shipped() > before })
+		kill()
+	}
+	defer start()()
+
+	index := uint64(0)
+	for res, err := range bank.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{}) {
+		n.Check(err)
+		for _, o := range res.Outcomes {
+			if index++; o.Index != index || (o.Verdict == ferryv1.Verdict_VERDICT_EXECUTED) != (index <= stock) {
+				t.Fatalf("outcome %d with a stock of %d: %v", index, stock, o)
+			}
+		}
+		if index == waves*wave {
+			break
+		}
+	}
+	n.Until("the worker has committed all", func() bool { return shipped() >= stock })
+
+	rows, err := w.db.Query(`SELECT call, shipment FROM shipped ORDER BY rowid`)
+	n.Check(err)
+	defer rows.Close()
+	count, left := 0, -1
+	for rows.Next() {
+		var call int
+		var shipment string
+		n.Check(rows.Scan(&call, &shipment))
+		if count++; call != count || shipment != strconv.Itoa(count) {
+			t.Fatalf("row %d is call %d, shipment %s", count, call, shipment)
+		}
+	}
+	n.Check(rows.Err())
+	n.Check(w.db.QueryRow(`SELECT stock FROM state`).Scan(&left))
+	if count != stock || left != 0 {
+		t.Errorf("shipped %d of %d pallets, and %d are left", count, stock, left)
+	}
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+func decodeJSON(t *testing.T, text string) (*ferryv1.Call, error) {
+	call := &ferryv1.Call{}
+	return call, newJSONCodec().UnmarshalRead(t.Context(), strings.NewReader(text), call)
+}
+
+func TestEqualJSONGivesEqualPayloadsR7(t *testing.T) {
+	const want = `{"a":[1,2.5,null],"b":"<é>"}`
+	for _, text := range []string{want, `{ "b": "<\u00e9>", "a": [1.0, 25e-1, null] }`} {
+		call, err := decodeJSON(t, `{"json": `+text+`}`)
+		if body, failure := bodyOf(call.Payload, call.Text, call.Json); err != nil || failure != nil || string(body) != want {
+			t.Errorf("%s gave %s, %v, %v", text, body, err, failure)
+		}
+	}
+}
+
+func TestJSONThatWouldChangeIsRefused(t *testing.T) {
+	for text, ok := range map[string]bool{
+		`{"json": 9007199254740992}`:       true,
+		`{"json": 0.30000000000000004}`:    true,
+		`{"json": -1.5E+300}`:              true,
+		`{"json": "\"9007199254740993"}`:   true,
+		`{"json": 9007199254740993}`:       false,
+		`{"json": [0.123456789012345678]}`: false,
+		`{"json": 1e-400}`:                 false,
+		`{"jsno": 1}`:                      false,
+		`{"json": ` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}`: false,
+		`{"json": [` + strings.Repeat("0,", maxRequestItems) + `0]}`:          false,
+	} {
+		if _, err := decodeJSON(t, text); (err == nil) != ok {
+			t.Errorf("%.60s: %v", text, err)
+		}
+	}
+}
+
+func TestRenderingLosesNothing(t *testing.T) {
+	for body, want := range map[string]string{
+		`{"a": 1}`: "json", `null`: "json", `plain`: "text", `{"id": 9007199254740993}`: "text", `{"a": 1, "a": 2}`: "text", "\"\xff\"": "bytes",
+	} {
+		raw, text, value := render([]byte(body), ferryv1.Encoding_ENCODING_JSON)
+		if got := map[string]bool{"bytes": string(raw) == body, "text": text == body, "json": value != nil}; !got[want] {
+			t.Errorf("%q is not rendered as %s: %v", body, want, got)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/testnet"
+)
+
+// sendThrough streams a wave of calls before each fault. The app never resends and sets no `after`, so
+// it is the gateway alone that gets each call saved once and in order.
+func sendThrough(t *testing.T, n *testnet.Net, port *client.Link, faults ...func()) {
+	const wave = 200
+	stream, err := port.CallStream(n.Ctx)
+	n.Check(err)
+	answered := 0
+	await := func(count int) {
+		for answered < count {
+			res, err := stream.Receive()
+			n.Check(err)
+			for _, a := range res.Answers {
+				if answered++; a.Fate != ferryv1.Fate_FATE_SAVED || a.Duplicate || a.Index != uint64(answered) || a.Position+1 != a.Index {
+					t.Fatalf("answer %d: %v", answered, a)
+				}
+			}
+		}
+	}
+	for i, fault := range faults {
+		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(i, "-"), wave)}))
+		fault()
+		await(i * wave)
+	}
+	await(len(faults) * wave)
+}
+
+func TestBatchesSurviveDropsReorgsAndRestarts(t *testing.T) {
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.FinalityMS = 200 })
+	control := n.Control("port")
+	var faults []func()
+	for seed := range uint64(4) {
+		drop := func() {
+			_, err := control.DropTransactions(n.Ctx, &simv1.DropTransactionsRequest{Share: 0.5})
+			n.Check(err)
+		}
+		reorg := func() {
+			n.Until("a reorg loses a batch", func() bool {
+				// A withdrawal makes sure that there is one to lose.
+				go func() { _, _ = port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "desk", Key: "unused"}) }()
+				return reorgDrops(n, seed) > 0
+			})
+		}
+		faults = append(faults, drop, reorg, func() { n.Revive("port.node0") })
+	}
+	sendThrough(t, n, port, faults...)
+}
+
+// reorgDrops waits for two blocks, then loses all that is not final.
+func reorgDrops(n *testnet.Net, seed uint64) uint32 {
+	blocks, err := n.Link("port", n.Token("port")).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
+	n.Check(err)
+	defer blocks.Close()
+	for range 3 {
+		_, err := blocks.Receive()
+		n.Check(err)
+	}
+	res, err := n.Control("port").Reorg(n.Ctx, &simv1.ReorgRequest{Depth: 10, Drop: 1, Seed: seed})
+	n.Check(err)
+	return res.DroppedTransactions
+}
+
+func TestBatchesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
+	plan := testnet.Ledger("port")
+	plan.Engine, plan.BlockMS = netfile.Comet, 100
+	n := testnet.Start(t, plan, testnet.Ledger("bank"))
+	port := n.Link("port", n.Token("port"))
+	n.Until("the ledger serves", func() bool {
+		_, err := port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "unused"})
+		return err == nil
+	})
+	var faults []func()
+	for _, node := range n.Network.Ledger("port").Nodes {
+		faults = append(faults, func() { n.Process(node.Name).Kill() }, func() {}, func() { n.Revive(node.Name) }, func() {})
+	}
+	sendThrough(t, n, port, faults...)
+}
+
+func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
+	n, port := start(t)
+	_, err := n.Control("port").StaleReads(n.Ctx, &simv1.StaleReadsRequest{Share: 0.6, Blocks: 5})
+	n.Check(err)
+	for _, call := range echoes("k", 12) {
+		_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
+		n.Check(err)
+		res, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: call.Key})
+		if err != nil || res.Call.Index == 0 {
+			t.Fatalf("look-up of a saved call: %v, %v", res, err)
+		}
+	}
+}
+
+func TestFloodLeavesRoomForOthersR8(t *testing.T) {
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps = 100 })
+	control := n.Control("port")
+	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
+	n.Check(err)
+	stream, err := port.CallStream(n.Ctx)
+	n.Check(err)
+	const flood = 20_000
+	calls := append(echoes("k", flood), &ferryv1.Call{From: "desk", To: "bank/echo", Key: "quiet"})
+	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+
+	saved, refused := 0, 0
+	for saved+refused < len(calls) {
+		res, err := stream.Receive()
+		n.Check(err)
+		for _, a := range res.Answers {
+			if a.Fate == ferryv1.Fate_FATE_SAVED {
+				saved++
+				continue
+			}
+			f := a.Failure
+			if a.Position == flood || a.Fate != ferryv1.Fate_FATE_REFUSED || f.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || f.Retry != ferryv1.Retry_RETRY_SAME_KEY || f.RetryAfterMs == 0 {
+				t.Fatalf("answer %v", a)
+			}
+			// Refusals come while the ledger makes no block.
+			if refused++; a.Position == flood-1 {
+				_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
+				n.Check(err)
+			}
+		}
+	}
+	res, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: calls[flood-1]})
+	if err != nil || res.Duplicate || res.Index != uint64(saved) {
+		t.Errorf("a refused call, sent again after %d were saved: %v, %v", saved, res, err)
+	}
+}
+
+func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
+	n, port := start(t)
+	stream, err := port.CallStream(n.Ctx)
+	n.Check(err)
+	_, err = stream.Receive()
+	n.Check(err)
+	n.Process("port.node0").Kill()
+
+	// Calls are accepted at first. Once the outage is plain, new ones are refused and the rest stay open.
+	refusals := make(chan *ferryv1.Answer, 1)
+	ended := make(chan error)
+	go func() {
+		ended <- drain(func() (any, error) {
+			res, err := stream.Receive()
+			if len(res.GetAnswers()) > 0 && len(refusals) == 0 {
+				refusals <- res.Answers[0]
+			}
+			return nil, err
+		})
+	}()
+	sent := 0
+	n.Until("the gateway refuses", func() bool {
+		sent++
+		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(sent, "-"), 1)}))
+		return len(refusals) > 0
+	})
+	if a := <-refusals; a.Position == 0 || a.Fate != ferryv1.Fate_FATE_REFUSED || a.Failure.Cause != ferryv1.Cause_CAUSE_UNAVAILABLE {
+		t.Errorf("first answer: %v", a)
+	}
+	n.Check(n.Process("port.gateway0").Stop())
+	wantFailure(t, <-ended, connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Retry_RETRY_SAME_KEY)
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/txn"
+)
+
+func sends(service string, count, payloadBytes int) []entry {
+	entries := make([]entry, count)
+	for i := range entries {
+		entries[i].op = txn.Op{Kind: txn.Send, Service: service, Key: "k", Peer: contract.Address{Ledger: "b", Service: "s"}, Body: make([]byte, payloadBytes)}
+	}
+	return entries
+}
+
+func testQueue(limits Limits) *queue {
+	q := newQueue(limits)
+	q.fit(maxBatchOps, maxBatchBytes)
+	return q
+}
+
+func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
+	size := sends("a", 1, 1000)[0].op.MaxSize()
+	for name, limits := range map[string]Limits{"calls": {Calls: 64, Bytes: 1 << 30}, "bytes": {Calls: 1 << 20, Bytes: 64 * size}} {
+		q, box := testQueue(limits), newMailbox()
+		for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 0} {
+			if got := 100 - q.add(box, 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
+				t.Errorf("%s: service %d got %d, want %d", name, i, got, want)
+			}
+		}
+		q.release(q.tickets)
+		if held, _ := q.state(); held != (usage{}) || q.add(box, 0, sends("a", 32, 1000)) != 0 {
+			t.Errorf("%s: %+v is held after every answer", name, held)
+		}
+	}
+}
+
+// plannedLedger admits batches after a delay, and cuts a block each second of a test's fake time.
+type plannedLedger struct {
+	start    time.Time
+	delay    time.Duration
+	reject   bool
+	next     uint64
+	arrivals []time.Duration
+	sessions map[txn.Session]bool
+}
+
+func (l *plannedLedger) Move() {}
+
+func (l *plannedLedger) Submit(_ context.Context, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+	time.Sleep(l.delay)
+	defer time.Sleep(l.delay)
+	now := time.Since(l.start)
+	for _, raw := range req.Transactions {
+		tx, err := txn.Parse(txn.Target{}, raw)
+		if err != nil {
+			return nil, err
+		}
+		if l.sessions[tx.Batch.Session] = true; l.reject {
+			return &ledgerv1.SubmitResponse{Admission: ledgerv1.Admission_ADMISSION_INVALID}, nil
+		}
+		if tx.Batch.Sequence == l.next {
+			l.next++
+			for range tx.Batch.Ops {
+				l.arrivals = append(l.arrivals, now)
+			}
+		}
+	}
+	cut := time.Second - now%time.Second
+	return &ledgerv1.SubmitResponse{
+		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, NextSequence: l.next,
+		CutsInUs: []int64{cut.Microseconds(), (cut + time.Second).Microseconds()},
+	}, nil
+}
+
+func runSubmitter(t *testing.T, l *plannedLedger) *queue {
+	l.start, l.next, l.sessions = time.Now(), 1, map[txn.Session]bool{}
+	q := testQueue(Limits{Calls: 1 << 20, Bytes: 1 << 30})
+	go newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil), slog.New(slog.DiscardHandler)).run(t.Context())
+	return q
+}
+
+func TestHoldingCostsNoCallItsBlock(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Microsecond, 20 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const blocks, gap = 5, 1200 * time.Microsecond
+			l := &plannedLedger{delay: delay}
+			q, box := runSubmitter(t, l), newMailbox()
+			var sent []time.Duration
+			for ; time.Since(l.start) < blocks*time.Second; time.Sleep(gap) {
+				sent = append(sent, time.Since(l.start))
+				q.add(box, 0, sends("a", 1, 100))
+			}
+			time.Sleep(2*time.Second + gap)
+			synctest.Wait()
+			if len(l.arrivals) != len(sent) {
+				t.Fatalf("%d of %d calls arrived", len(l.arrivals), len(sent))
+			}
+			for i, at := range sent {
+				// Without holding, a call would still wait for the round trip in progress, and then travel.
+				if unheld := at + 3*delay; l.arrivals[i]/time.Second > unheld/time.Second {
+					t.Fatalf("delay %v: the call of %v arrived at %v", delay, at, l.arrivals[i])
+				}
+			}
+			if batches := l.next - 1; batches > 15*blocks {
+				t.Errorf("delay %v: %d batches for %d blocks", delay, batches, blocks)
+			}
+		})
+	}
+}
+
+func TestRejectedSessionLeavesItsCallsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &plannedLedger{reject: true}
+		q := runSubmitter(t, l)
+		for range 2 {
+			box := newMailbox()
+			q.add(box, 0, sends("a", 1, 100))
+			if r := box.collect(t.Context(), 1)[0]; r.fate() != ferryv1.Fate_FATE_UNKNOWN {
+				t.Errorf("reply %+v", r)
+			}
+		}
+		if held, _ := q.state(); held.calls != 0 || len(l.sessions) != 2 {
+			t.Errorf("%d calls are held, after %d sessions", held.calls, len(l.sessions))
+		}
+	})
+}
