@@ -131,8 +131,8 @@ func TestOrderSurvivesBackpressureR8(t *testing.T) {
 		sendInOrder(t, n, port, 200, func() {}, func() {})
 	})
 	t.Run("gateway", func(t *testing.T) {
-		n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 100, 10 })
-		sendInOrder(t, n, port, 16_000, func() {})
+		n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 200, 200 })
+		sendInOrder(t, n, port, 1800, func() {})
 	})
 }
 

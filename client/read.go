@@ -51,6 +51,16 @@ func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallSta
 	return res.GetCall(), err
 }
 
+// Prove returns a call's outcome with its evidence, as the file that `ferry verify` reads. It waits for
+// a saved call to settle.
+func (c *Client) Prove(ctx context.Context, from, key string) ([]byte, error) {
+	res, err := ask(ctx, c, &ferryv1.ProveRequest{Service: from, Key: key}, service.Prove)
+	if err != nil {
+		return nil, err
+	}
+	return []byte(res.Proof), nil
+}
+
 // Query runs the read-only handler of a service's contract on finalized state.
 func (c *Client) Query(ctx context.Context, name string, input []byte) ([]byte, error) {
 	res, err := ask(ctx, c, &ferryv1.QueryRequest{Service: name, Input: input}, service.Query)

@@ -12,8 +12,7 @@ esac
 rpc() {
 	printf 'Authorization: Bearer %s\n' "$(cat "$dir/keys/ledgers/port/tokens/app.token")" |
 		curl --silent --show-error --fail-with-body --cacert "$dir/certs/port.gateway0.pem" \
-			--header @- --json "$2" "https://$address/ferry.v1.GatewayService/$1"
-	echo
+			--write-out '\n' --header @- --json "$2" "https://$address/ferry.v1.GatewayService/$1"
 }
 
 call='{"from": "echo", "to": "bank/echo", "key": "'$key'", "json": {"container": "MSKU-305", "tonnes": 21.5}}'
@@ -31,4 +30,3 @@ echo '# Other content under the same key is refused.'
 if rpc Call '{"call": {"from": "echo", "to": "bank/echo", "key": "'"$key"'", "text": "something else"}}'; then
 	exit 1
 fi
-echo

@@ -35,6 +35,7 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 		"index":         second(desk.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "desk", Pair: theirs.Pair, Index: 1})),
 		"withdraw":      second(desk.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "b"})),
 		"cancel":        second(desk.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "a"})),
+		"prove":         second(desk.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "a"})),
 		"query":         second(desk.Query(n.Ctx, &ferryv1.QueryRequest{Service: "echo"})),
 		"outgoing pair": second(desk.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: "echo", To: "bank/desk"}}})),
 		"incoming pair": second(desk.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{incoming}})),

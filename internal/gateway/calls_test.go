@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"strings"
@@ -11,6 +12,10 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/proof"
+	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -63,6 +68,9 @@ func TestCancelAndReadsR4(t *testing.T) {
 	if res, err := port.Query(n.Ctx, &ferryv1.QueryRequest{Service: "desk", Text: "last"}); err != nil || res.Text != `{"a":1}` {
 		t.Errorf("query: %v, %v", res, err)
 	}
+	prove := &ferryv1.ProveRequest{Service: "desk", Key: "k"}
+	_, err = port.Prove(n.Ctx, prove)
+	wantFailure(t, err, connect.CodeFailedPrecondition, ferryv1.Cause_CAUSE_NOT_SETTLED, ferryv1.Retry_RETRY_SAME_KEY)
 	for range 2 {
 		if res, err := port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "desk", Key: "k"}); err != nil || !res.Call.CancelSent {
 			t.Fatalf("cancel: %v, %v", res, err)
@@ -71,6 +79,15 @@ func TestCancelAndReadsR4(t *testing.T) {
 	found, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Pair: saved.Pair, Index: saved.Index, Wait: true})
 	if err != nil || found.Call.Key != "k" || found.Call.Stage != ferryv1.Stage_STAGE_SETTLED || found.Call.Reason != ferryv1.Reason_REASON_CANCELLED {
 		t.Errorf("look-up: %v, %v", found, err)
+	}
+	exported, err := port.Prove(n.Ctx, prove)
+	n.Check(err)
+	var evidence proof.Proof
+	n.Check(json.Unmarshal([]byte(exported.Proof), &evidence))
+	trust := proof.Trust{Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root}
+	proven, err := proof.Verify(route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}), trust, &evidence)
+	if err != nil || proven.Key != "k" || proven.Reason != contract.Cancelled {
+		t.Errorf("proof: %+v, %v", proven, err)
 	}
 	pairs := &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{saved.Pair}}
 	if res, err := port.Pairs(n.Ctx, pairs); err != nil || res.Pairs[0].Outbound != 1 || res.Pairs[0].Callback != 1 || res.Pairs[0].Rollback != 1 {

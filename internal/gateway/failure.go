@@ -27,6 +27,7 @@ var codes = map[ferryv1.Cause]connect.Code{
 	ferryv1.Cause_CAUSE_CONTRACT:      connect.CodeFailedPrecondition,
 	ferryv1.Cause_CAUSE_NOT_FOUND:     connect.CodeNotFound,
 	ferryv1.Cause_CAUSE_FROZEN:        connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_NOT_SETTLED:   connect.CodeFailedPrecondition,
 	ferryv1.Cause_CAUSE_UNANSWERED:    connect.CodeUnavailable,
 }
 

@@ -105,7 +105,7 @@ func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
 }
 
 func TestFloodLeavesRoomForOthersR8(t *testing.T) {
-	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps = 100 })
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 400, 200 })
 	control := n.Control("port")
 	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
 	n.Check(err)

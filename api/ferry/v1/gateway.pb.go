@@ -107,6 +107,8 @@ const (
 	Cause_CAUSE_FROZEN Cause = 12
 	// The request was submitted and no finalized block has answered it yet. It may still take effect.
 	Cause_CAUSE_UNANSWERED Cause = 13
+	// The call has no outcome yet.
+	Cause_CAUSE_NOT_SETTLED Cause = 14
 )
 
 // Enum value maps for Cause.
@@ -126,6 +128,7 @@ var (
 		11: "CAUSE_NOT_FOUND",
 		12: "CAUSE_FROZEN",
 		13: "CAUSE_UNANSWERED",
+		14: "CAUSE_NOT_SETTLED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -142,6 +145,7 @@ var (
 		"CAUSE_NOT_FOUND":     11,
 		"CAUSE_FROZEN":        12,
 		"CAUSE_UNANSWERED":    13,
+		"CAUSE_NOT_SETTLED":   14,
 	}
 )
 
@@ -1574,6 +1578,103 @@ func (x *OutcomesResponse) GetCursor() *Cursor {
 	return nil
 }
 
+type ProveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRequest) Reset() {
+	*x = ProveRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRequest) ProtoMessage() {}
+
+func (x *ProveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
+func (*ProveRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProveRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ProveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type ProveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The JSON file that `ferry verify` reads.
+	Proof         string `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse) Reset() {
+	*x = ProveResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse) ProtoMessage() {}
+
+func (x *ProveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
+func (*ProveResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ProveResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 type QueryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1587,7 +1688,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1700,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1713,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -1655,7 +1756,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1768,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1781,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -1721,7 +1822,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1834,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1847,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -1766,7 +1867,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1879,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1892,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -1816,7 +1917,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1929,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1942,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 type InfoResponse struct {
@@ -1856,7 +1957,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1969,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1982,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -1917,7 +2018,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2030,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2043,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -1976,7 +2077,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2089,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2102,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -2029,7 +2130,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2142,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2155,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -2106,7 +2207,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2219,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2232,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -2185,7 +2286,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2298,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2311,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -2260,7 +2361,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2373,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2386,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -2318,7 +2419,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2431,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2444,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -2365,7 +2466,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2478,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2491,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -2419,7 +2520,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2532,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2545,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -2481,7 +2582,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2594,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2607,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -2560,7 +2661,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2673,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2686,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -2763,7 +2864,12 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12-\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x11.ferry.v1.OutcomeR\boutcomes\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"~\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\":\n" +
+	"\fProveRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"%\n" +
+	"\rProveResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\tR\x05proof\"~\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12\x12\n" +
@@ -2846,7 +2952,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
-	"\rENCODING_JSON\x10\x02*\xb8\x02\n" +
+	"\rENCODING_JSON\x10\x02*\xcf\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_INVALID\x10\x01\x12\x13\n" +
@@ -2862,7 +2968,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fCAUSE_NOT_FOUND\x10\v\x12\x10\n" +
 	"\fCAUSE_FROZEN\x10\f\x12\x14\n" +
-	"\x10CAUSE_UNANSWERED\x10\r*V\n" +
+	"\x10CAUSE_UNANSWERED\x10\r\x12\x15\n" +
+	"\x11CAUSE_NOT_SETTLED\x10\x0e*V\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x12\n" +
@@ -2873,7 +2980,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xc2\x06\n" +
+	"\fFATE_UNKNOWN\x10\x032\xfc\x06\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -2883,6 +2990,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bWithdraw\x12\x19.ferry.v1.WithdrawRequest\x1a\x1a.ferry.v1.WithdrawResponse\x12;\n" +
 	"\x06Cancel\x12\x17.ferry.v1.CancelRequest\x1a\x18.ferry.v1.CancelResponse\x12C\n" +
 	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x128\n" +
+	"\x05Prove\x12\x16.ferry.v1.ProveRequest\x1a\x17.ferry.v1.ProveResponse\x128\n" +
 	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x128\n" +
 	"\x05Pairs\x12\x16.ferry.v1.PairsRequest\x1a\x17.ferry.v1.PairsResponse\x125\n" +
 	"\x04Info\x12\x15.ferry.v1.InfoRequest\x1a\x16.ferry.v1.InfoResponse\x12=\n" +
@@ -2903,7 +3011,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),              // 0: ferry.v1.Encoding
 	(Cause)(0),                 // 1: ferry.v1.Cause
@@ -2928,79 +3036,81 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*Cursor)(nil),             // 20: ferry.v1.Cursor
 	(*OutcomesRequest)(nil),    // 21: ferry.v1.OutcomesRequest
 	(*OutcomesResponse)(nil),   // 22: ferry.v1.OutcomesResponse
-	(*QueryRequest)(nil),       // 23: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),      // 24: ferry.v1.QueryResponse
-	(*PairsRequest)(nil),       // 25: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),      // 26: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),        // 27: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),       // 28: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),      // 29: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),     // 30: ferry.v1.OffersResponse
-	(*Run)(nil),                // 31: ferry.v1.Run
-	(*Offer)(nil),              // 32: ferry.v1.Offer
-	(*Vote)(nil),               // 33: ferry.v1.Vote
-	(*Ballot)(nil),             // 34: ferry.v1.Ballot
-	(*VoteRequest)(nil),        // 35: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),       // 36: ferry.v1.VoteResponse
-	(*VerdictsRequest)(nil),    // 37: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),   // 38: ferry.v1.VerdictsResponse
-	(*Decision)(nil),           // 39: ferry.v1.Decision
-	(*structpb.Value)(nil),     // 40: google.protobuf.Value
-	(*Pair)(nil),               // 41: ferry.v1.Pair
-	(Verdict)(0),               // 42: ferry.v1.Verdict
-	(Reason)(0),                // 43: ferry.v1.Reason
-	(*CallStatus)(nil),         // 44: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 45: ferry.v1.PairStatus
+	(*ProveRequest)(nil),       // 23: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),      // 24: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),       // 25: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),      // 26: ferry.v1.QueryResponse
+	(*PairsRequest)(nil),       // 27: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),      // 28: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),        // 29: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),       // 30: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),      // 31: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),     // 32: ferry.v1.OffersResponse
+	(*Run)(nil),                // 33: ferry.v1.Run
+	(*Offer)(nil),              // 34: ferry.v1.Offer
+	(*Vote)(nil),               // 35: ferry.v1.Vote
+	(*Ballot)(nil),             // 36: ferry.v1.Ballot
+	(*VoteRequest)(nil),        // 37: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),       // 38: ferry.v1.VoteResponse
+	(*VerdictsRequest)(nil),    // 39: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),   // 40: ferry.v1.VerdictsResponse
+	(*Decision)(nil),           // 41: ferry.v1.Decision
+	(*structpb.Value)(nil),     // 42: google.protobuf.Value
+	(*Pair)(nil),               // 43: ferry.v1.Pair
+	(Verdict)(0),               // 44: ferry.v1.Verdict
+	(Reason)(0),                // 45: ferry.v1.Reason
+	(*CallStatus)(nil),         // 46: ferry.v1.CallStatus
+	(*PairStatus)(nil),         // 47: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	40, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	42, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	41, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	42, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	43, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	40, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	43, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	44, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	45, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	42, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
 	4,  // 9: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	41, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	43, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 11: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 12: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 13: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
 	4,  // 14: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
 	6,  // 15: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	41, // 16: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	43, // 16: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,  // 17: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	44, // 18: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	40, // 19: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	44, // 20: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	44, // 21: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	46, // 18: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	42, // 19: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	46, // 20: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	46, // 21: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	20, // 22: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 23: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	7,  // 24: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	20, // 25: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	40, // 26: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	40, // 27: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	41, // 28: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	45, // 29: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	42, // 26: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	42, // 27: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	43, // 28: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	47, // 29: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,  // 30: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	31, // 31: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	41, // 32: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	32, // 33: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	40, // 34: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	40, // 35: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	41, // 36: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	33, // 37: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	34, // 38: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	33, // 31: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	43, // 32: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	34, // 33: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	42, // 34: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	42, // 35: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	43, // 36: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	35, // 37: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	36, // 38: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
 	20, // 39: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 40: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	39, // 41: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	41, // 41: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
 	20, // 42: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	41, // 43: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	42, // 44: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	43, // 45: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	40, // 46: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	40, // 47: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	43, // 43: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	44, // 44: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	45, // 45: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	42, // 46: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	42, // 47: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
 	8,  // 48: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
 	10, // 49: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
 	12, // 50: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
@@ -3008,27 +3118,29 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	16, // 52: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
 	18, // 53: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
 	21, // 54: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	23, // 55: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	25, // 56: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	27, // 57: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	29, // 58: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	35, // 59: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	37, // 60: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 61: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 62: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	13, // 63: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	15, // 64: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	17, // 65: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	19, // 66: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	22, // 67: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	24, // 68: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	26, // 69: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	28, // 70: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	30, // 71: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	36, // 72: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	38, // 73: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	61, // [61:74] is the sub-list for method output_type
-	48, // [48:61] is the sub-list for method input_type
+	23, // 55: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	25, // 56: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	27, // 57: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	29, // 58: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	31, // 59: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	37, // 60: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	39, // 61: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	9,  // 62: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 63: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	13, // 64: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	15, // 65: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	17, // 66: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	19, // 67: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	22, // 68: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	24, // 69: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	26, // 70: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	28, // 71: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	30, // 72: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	32, // 73: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	38, // 74: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	40, // 75: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	62, // [62:76] is the sub-list for method output_type
+	48, // [48:62] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
 	48, // [48:48] is the sub-list for extension extendee
 	0,  // [0:48] is the sub-list for field type_name
@@ -3046,7 +3158,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,8 @@ const (
 	GatewayServiceCancelProcedure = "/ferry.v1.GatewayService/Cancel"
 	// GatewayServiceOutcomesProcedure is the procedure name of the GatewayService's Outcomes RPC.
 	GatewayServiceOutcomesProcedure = "/ferry.v1.GatewayService/Outcomes"
+	// GatewayServiceProveProcedure is the procedure name of the GatewayService's Prove RPC.
+	GatewayServiceProveProcedure = "/ferry.v1.GatewayService/Prove"
 	// GatewayServiceQueryProcedure is the procedure name of the GatewayService's Query RPC.
 	GatewayServiceQueryProcedure = "/ferry.v1.GatewayService/Query"
 	// GatewayServicePairsProcedure is the procedure name of the GatewayService's Pairs RPC.
@@ -103,6 +105,13 @@ var (
 			Procedure:  GatewayServiceOutcomesProcedure,
 		}
 	})
+	gatewayServiceProveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Prove"),
+			Procedure:  GatewayServiceProveProcedure,
+		}
+	})
 	gatewayServiceQuerySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -164,6 +173,8 @@ type GatewayServiceClient interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
+	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
+	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
 	// Pairs reads this ledger's counters for pairs.
@@ -298,6 +309,8 @@ type GatewayServiceHandler interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
+	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
+	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
 	// Pairs reads this ledger's counters for pairs.
@@ -324,6 +337,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceWithdrawSpec(), Handler: adapter.withdraw},
 		connect.Method{Spec: gatewayServiceCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: gatewayServiceOutcomesSpec(), Handler: adapter.outcomes},
+		connect.Method{Spec: gatewayServiceProveSpec(), Handler: adapter.prove},
 		connect.Method{Spec: gatewayServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: gatewayServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: gatewayServiceInfoSpec(), Handler: adapter.info},
@@ -434,6 +448,10 @@ func (UnimplementedGatewayServiceHandler) Outcomes(context.Context, *v1.Outcomes
 	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Outcomes is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Prove is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Query is not implemented")
 }
@@ -516,6 +534,14 @@ func (c *gatewayServiceClient) Outcomes(ctx context.Context, req *v1.OutcomesReq
 		return GatewayServiceOutcomesClientStream{}, err
 	}
 	return GatewayServiceOutcomesClientStream{stream: stream}, nil
+}
+
+func (c *gatewayServiceClient) Prove(ctx context.Context, req *v1.ProveRequest) (*v1.ProveResponse, error) {
+	var res v1.ProveResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceProveSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *gatewayServiceClient) Query(ctx context.Context, req *v1.QueryRequest) (*v1.QueryResponse, error) {
@@ -638,6 +664,18 @@ func (h gatewayServiceHandler) outcomes(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return h.svc.Outcomes(ctx, &req, GatewayServiceOutcomesServerStream{stream: stream})
+}
+
+func (h gatewayServiceHandler) prove(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ProveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Prove(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h gatewayServiceHandler) query(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
