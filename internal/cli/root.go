@@ -88,6 +88,8 @@ func (a *app) root() *cobra.Command {
 		a.statusCommand(),
 		a.traceCommand(),
 		a.doctorCommand(),
+		a.consoleCommand(),
+		a.verifyCommand(),
 		a.adminCommand(),
 		a.memberCommand(),
 		a.validateCommand(),

@@ -31,6 +31,7 @@ type started struct {
 func (a *app) upCommand() *cobra.Command {
 	var host string
 	var restart bool
+	var consolePort uint16
 	cmd := &cobra.Command{
 		Use:     "up",
 		Short:   "Run every process whose key is here, until Ctrl-C",
@@ -45,16 +46,20 @@ func (a *app) upCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var group launch.Group
-			defer func() { err = errors.Join(err, group.Stop()) }()
 			ctx := cmd.Context()
+			consoleURL, closeConsole, err := a.startConsole(ctx, network, consolePort)
+			if err != nil {
+				return err
+			}
+			var group launch.Group
+			defer func() { err = errors.Join(err, group.Stop(), closeConsole()) }()
 			starting, cancel := context.WithTimeout(ctx, startLimit)
 			defer cancel()
 			if err := group.StartAll(starting, launch.Specs(a.layout(), processes)); err != nil && ctx.Err() == nil {
 				return err
 			}
 			if ctx.Err() == nil {
-				if err := a.printStarted(cmd, &group, processes); err != nil {
+				if err := a.printStarted(cmd, &group, processes, consoleURL); err != nil {
 					return err
 				}
 				group.Supervise(ctx, restart, func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) })
@@ -65,6 +70,7 @@ func (a *app) upCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
 	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
+	cmd.Flags().Uint16Var(&consolePort, "console-port", 0, "the web console's `port` on loopback (default any free one)")
 	return cmd
 }
 
@@ -91,16 +97,19 @@ func (a *app) share(network *netfile.Network, host string) (mine []netfile.Proce
 	return mine, nil
 }
 
-func (a *app) printStarted(cmd *cobra.Command, group *launch.Group, processes []netfile.Process) error {
+func (a *app) printStarted(cmd *cobra.Command, group *launch.Group, processes []netfile.Process, consoleURL string) error {
 	var list []started
 	for _, p := range processes {
 		child := group.Process(p.Name)
 		list = append(list, started{p.Name, p.Role, p.Address, child.Telemetry(), child.Pid(), child.Log})
 	}
-	return Print(cmd, map[string]any{"processes": list}, func(w io.Writer) {
+	return Print(cmd, map[string]any{"processes": list, "console": consoleURL}, func(w io.Writer) {
 		fmt.Fprintln(w, "PROCESS\tROLE\tADDRESS\tMETRICS\tPID")
 		for _, p := range list {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", p.Name, p.Role, p.Address, p.Metrics, p.Pid)
+		}
+		if consoleURL != "" {
+			fmt.Fprintf(w, "\nConsole: %s\n", consoleURL)
 		}
 		fmt.Fprintf(w, "\nReady. Logs are in %s. Ctrl-C stops everything.\n", filepath.Dir(list[0].Log))
 	})

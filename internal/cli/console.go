@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/console"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+func (a *app) consoleCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "console", Short: "Serve the web console on loopback, until Ctrl-C", Args: Arguments(0, 0)}
+	port := cmd.Flags().Uint16("port", 0, "the `port` to listen on (default any free one)")
+	return a.inspectCommand(cmd, func(in *inspect.Inspector, network *netfile.Network, _ []string) error {
+		url, serve, err := a.openConsole(cmd.Context(), network, in, *port)
+		if err != nil {
+			return err
+		}
+		if err := Print(cmd, map[string]string{"console": url}, func(w io.Writer) { fmt.Fprintln(w, "Console:", url) }); err != nil {
+			return err
+		}
+		return serve(cmd.Context())
+	})
+}
+
+// openConsole listens, and returns the console's address and the function that serves it. The token is
+// kept with the keys, so that the address stays good across restarts on a fixed port.
+func (a *app) openConsole(ctx context.Context, network *netfile.Network, in *inspect.Inspector, port uint16) (url string, serve func(context.Context) error, err error) {
+	path := filepath.Join(a.layout().Keys, "console.token")
+	if err := identity.WriteSecret(path, []byte(identity.NewToken()+"\n")); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", nil, err
+	}
+	token, err := identity.LoadToken(path)
+	if err != nil {
+		return "", nil, err
+	}
+	listener, err := console.Listen(ctx, port)
+	if err != nil {
+		return "", nil, WithNext(err, "choose another port for the console")
+	}
+	return console.URL(listener, token), func(ctx context.Context) error {
+		return console.Serve(ctx, listener, console.Config{Network: network, Inspector: in, Token: token})
+	}, nil
+}
+
+// startConsole serves the console in the background until stop is called. A machine that holds no
+// admin key has nothing to show, and gets no address.
+func (a *app) startConsole(ctx context.Context, network *netfile.Network, port uint16) (url string, stop func() error, err error) {
+	in, err := inspect.Open(network, a.layout())
+	if errors.Is(err, inspect.ErrNoAdminKey) {
+		return "", func() error { return nil }, nil
+	} else if err != nil {
+		return "", nil, err
+	}
+	url, serve, err := a.openConsole(ctx, network, in, port)
+	if err != nil {
+		in.Close()
+		return "", nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	served := make(chan error, 1)
+	go func() { served <- serve(ctx) }()
+	return url, func() error {
+		cancel()
+		defer in.Close()
+		return <-served
+	}, nil
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/attest"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/proof"
+)
+
+// verified is the result of `verify`.
+type verified struct {
+	Key     string       `json:"key"`
+	Pair    inspect.Pair `json:"pair"`
+	Index   uint64       `json:"index"`
+	Verdict string       `json:"verdict"`
+	Reason  string       `json:"reason,omitempty"`
+	Result  inspect.Data `json:"result"`
+	Waived  bool         `json:"waived"`
+	Height  uint64       `json:"settled_height"`
+	// PayloadChecked says that the call had the payload in --payload.
+	PayloadChecked bool `json:"payload_checked"`
+}
+
+func (a *app) verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "verify FILE", Short: "Check a proof offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
+	}
+	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`")
+	pinned := cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		encoded, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		if encoded, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), encoded); err != nil {
+			return err
+		}
+		var untrusted proof.Proof
+		if err := json.Unmarshal(encoded, &untrusted); err != nil {
+			return WithNext(fmt.Errorf("%s is not a proof: %w", args[0], err), "make one with `ferry proof`")
+		}
+		source := network.Ledger(untrusted.Ledger)
+		if source == nil {
+			return WithNext(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger), "name the right file with --network")
+		}
+		validators := source.Validators
+		if len(*pinned) > 0 {
+			validators = make([]identity.PublicKey, len(*pinned))
+		}
+		for i, text := range *pinned {
+			if validators[i], err = identity.ParsePublicKey(text); err != nil {
+				return usageError{fmt.Errorf("--validators: %w", err)}
+			}
+		}
+		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
+		proven, err := proof.Verify(attest.NewVerifiers(), trusted, &untrusted)
+		if err != nil {
+			return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
+		}
+		if *payloadFile != "" {
+			payload, err := os.ReadFile(*payloadFile)
+			if err != nil {
+				return err
+			}
+			if !proven.Sent(payload) {
+				return WithNext(errors.New("NOT proven: the call had another payload"), "compare the file with what was sent, to the last newline")
+			}
+		}
+		result := verified{
+			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
+			Pair:   inspect.Pair{From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
+			Height: proven.Height, PayloadChecked: *payloadFile != "",
+		}
+		if proven.Reason != contract.Executed {
+			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
+		}
+		return Print(cmd, result, result.write)
+	}
+	return cmd
+}
+
+func (v verified) write(w io.Writer) {
+	verdict := v.Verdict
+	if v.Reason != "" {
+		verdict += ": " + v.Reason
+	}
+	if v.Waived {
+		verdict += ", handler waived"
+	}
+	payload := "not checked; give --payload"
+	if v.PayloadChecked {
+		payload = "matches"
+	}
+	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
+		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
+}
