@@ -16,8 +16,8 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-func (f *fixture) control(s *server, key ed25519.PrivateKey) simv1connect.ControlServiceClient {
-	client, err := rpc.NewClient(rpc.ClientConfig{Address: s.address, Server: identity.Public(f.Key), Key: key})
+func (f *fixture) control(key ed25519.PrivateKey) simv1connect.ControlServiceClient {
+	client, err := rpc.NewClient(rpc.ClientConfig{Address: f.address, Server: identity.Public(f.Key), Key: key})
 	must(f.t, err)
 	f.t.Cleanup(client.Close)
 	return simv1connect.NewControlServiceClient(client.Client)
@@ -27,9 +27,9 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestOnlyTheAdminSetsFaults(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	s := f.serve()
+	f.serve()
 	for name, key := range map[string]ed25519.PrivateKey{"the gateway": f.gateway, "a stranger": identity.NewKey()} {
-		control := f.control(s, key)
+		control := f.control(key)
 		for i, err := range []error{
 			errorOf(control.Halt(ctx, &simv1.HaltRequest{Halted: true})),
 			errorOf(control.SkewClock(ctx, &simv1.SkewClockRequest{})),
@@ -46,7 +46,8 @@ func TestOnlyTheAdminSetsFaults(t *testing.T) {
 
 func TestFaultsOutOfRangeAreRefused(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	control := f.control(f.serve(), f.admin)
+	f.serve()
+	control := f.control(f.admin)
 	for i, err := range []error{
 		errorOf(control.SkewClock(ctx, &simv1.SkewClockRequest{OffsetMs: math.MinInt64})),
 		errorOf(control.Reorg(ctx, &simv1.ReorgRequest{Drop: 1.5})),
@@ -62,7 +63,7 @@ func TestFaultsOutOfRangeAreRefused(t *testing.T) {
 func TestHaltedLedgerAnswersReadsAndCutsNothing(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	s := f.serve()
-	control := f.control(s, f.admin)
+	control := f.control(f.admin)
 	must(t, errorOf(control.Halt(ctx, &simv1.HaltRequest{Halted: true})))
 	from := time.Now()
 	must(t, errorOf(control.SkewClock(ctx, &simv1.SkewClockRequest{OffsetMs: time.Hour.Milliseconds()})))
@@ -87,7 +88,7 @@ func TestHaltedLedgerAnswersReadsAndCutsNothing(t *testing.T) {
 func TestStaleReadsFallBehind(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	s := f.serve()
-	must(t, errorOf(f.control(s, f.admin).StaleReads(ctx, &simv1.StaleReadsRequest{Share: 1, Blocks: 200})))
+	must(t, errorOf(f.control(f.admin).StaleReads(ctx, &simv1.StaleReadsRequest{Share: 1, Blocks: 200})))
 	height, _, err := s.Transact(ctx, send("key"))
 	must(t, err)
 	found, err := s.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "app", Key: "key"}}})
@@ -100,7 +101,7 @@ func TestStaleReadsFallBehind(t *testing.T) {
 func TestDroppedTransactionIsAcceptedAndNeverRuns(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	s := f.serve()
-	must(t, errorOf(f.control(s, f.admin).DropTransactions(ctx, &simv1.DropTransactionsRequest{Share: 1})))
+	must(t, errorOf(f.control(f.admin).DropTransactions(ctx, &simv1.DropTransactionsRequest{Share: 1})))
 	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")}}
 	answer, err := s.Submit(ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger}, f.gateway)}})
 	must(t, err)

@@ -176,8 +176,7 @@ func rotate(root route.TrustRoot) txn.Op {
 func TestOldValidatorsSignTheRotationAndNewOnesTheRest(t *testing.T) {
 	f := newFixture(t)
 	c := f.mustOpen()
-	keys, root := newValidators(7)
-	f.validators = append(f.validators, keys...)
+	root := f.addValidators(7, 7)
 
 	f.offer(c, f.admin, rotate(root))
 	c.cut(time.Now())
@@ -206,9 +205,7 @@ func TestRotationWithoutTheKeysIsRefused(t *testing.T) {
 	f := newFixture(t)
 	c := f.mustOpen()
 	defer c.close()
-	keys, root := newValidators(4)
-	f.validators = append(f.validators, keys[:2]...)
-	f.offer(c, f.admin, rotate(root))
+	f.offer(c, f.admin, rotate(f.addValidators(4, 2)))
 	var result event.Result
 	for batch, err := range event.Results(advance(t, c).GetResults()) {
 		must(t, err)

@@ -41,24 +41,36 @@ type fixture struct {
 	t *testing.T
 	Config
 	admin, gateway ed25519.PrivateKey
-	validators     []ed25519.PrivateKey
 	sequence       uint64
+	address        string // kept through restarts
+
+	mu         sync.Mutex
+	validators []ed25519.PrivateKey
 }
 
-func newValidators(n int) (keys []ed25519.PrivateKey, root route.TrustRoot) {
+// addValidators makes a set of n, and gives the ledger the keys of so many of them.
+func (f *fixture) addValidators(n, held int) route.TrustRoot {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var public []ed25519.PublicKey
-	for range n {
+	for i := range n {
 		key := identity.NewKey()
-		keys, public = append(keys, key), append(public, key.Public().(ed25519.PublicKey))
+		if public = append(public, key.Public().(ed25519.PublicKey)); i < held {
+			f.validators = append(f.validators, key)
+		}
 	}
-	return keys, quorum.Root(public)
+	return quorum.Root(public)
+}
+
+func (f *fixture) heldKeys() ([]ed25519.PrivateKey, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.validators, nil
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, admin: identity.NewKey(), gateway: identity.NewKey()}
-	var root route.TrustRoot
-	f.validators, root = newValidators(4)
-	_, peerRoot := newValidators(1)
+	f := &fixture{t: t, admin: identity.NewKey(), gateway: identity.NewKey(), address: "127.0.0.1:0"}
+	root, peerRoot := f.addValidators(4, 4), f.addValidators(1, 0)
 	terms := registry.DefaultTerms(100_000, 8<<20, time.Second)
 	f.Config = Config{
 		Network: "test", Ledger: "port",
@@ -71,7 +83,7 @@ func newFixture(t *testing.T) *fixture {
 		Schedule: schedule.Schedule{Seed: 1, Interval: 20 * time.Millisecond, Jitter: 5 * time.Millisecond},
 		Finality: 50 * time.Millisecond, BlockSteps: 1000, BlockBytes: 8 << 20, EmptyBlocks: true,
 		DataDir: filepath.Join(t.TempDir(), "data"), Watermark: filepath.Join(t.TempDir(), "watermark"),
-		Validators: func() ([]ed25519.PrivateKey, error) { return f.validators, nil },
+		Validators: f.heldKeys,
 		Verifiers:  route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 		Key:        identity.NewKey(), Logger: slog.New(slog.DiscardHandler), disk: vfs.Default,
 	}
@@ -154,24 +166,24 @@ func attests(root route.TrustRoot, record *ledgerv1.Block) bool {
 // server is a ledger under Run.
 type server struct {
 	*ledger.Client // the gateway's
-	address        string
 	// wait returns Run's error, and stop ends it first.
 	wait, stop func() error
 }
 
 func (f *fixture) serve() *server {
 	f.t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", f.address)
 	must(f.t, err)
+	f.address = listener.Addr().String()
 	config := f.Config
 	config.Listener = listener
 	ctx, cancel := context.WithCancel(f.t.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, config) }()
-	s := &server{address: listener.Addr().String(), wait: sync.OnceValue(func() error { return <-ended })}
+	s := &server{wait: sync.OnceValue(func() error { return <-ended })}
 	s.Client, err = ledger.Dial(ledger.Config{
 		Network: f.Network, Name: f.Ledger, Key: f.gateway, Logger: f.Logger,
-		Nodes: []ledger.Node{{Name: "node", Address: s.address, Key: identity.Public(f.Key)}},
+		Nodes: []ledger.Node{{Name: "node", Address: f.address, Key: identity.Public(f.Key)}},
 	})
 	must(f.t, err)
 	s.stop = func() error {

@@ -46,11 +46,9 @@ func TestPowerCutNeverLeadsToASecondBlockAtAHeight(t *testing.T) {
 	genesis, err := c.store.Block(1)
 	must(t, err)
 	records := []*ledgerv1.Block{genesis}
-	keys, root := newValidators(4)
-	f.validators = append(f.validators, keys...)
 	for i := range 6 {
 		if f.offer(c, f.gateway, send(fmt.Sprint(i))); i == 3 {
-			f.offer(c, f.admin, rotate(root))
+			f.offer(c, f.admin, rotate(f.addValidators(4, 4)))
 		}
 		records = append(records, advance(t, c))
 	}
@@ -101,9 +99,9 @@ func TestDataThatLacksASignedBlockIsRefused(t *testing.T) {
 			f.DataDir = old
 		},
 		"holds another block 5": func(f *fixture) {
-			twin := *f
+			twin := &fixture{t: f.t, Config: f.Config, gateway: f.gateway, sequence: f.sequence}
 			twin.DataDir, twin.Watermark = backup(f.t, f.DataDir), filepath.Join(backup(f.t, filepath.Dir(f.Watermark)), "watermark")
-			grow(&twin, "fork", 3)
+			grow(twin, "fork", 3)
 			grow(f, "later", 1)
 			f.DataDir = twin.DataDir
 		},
