@@ -37,7 +37,7 @@ func (s *Store) rotateIfDue() error {
 	if err := s.log.start(full.height() + 1); err != nil {
 		return err
 	}
-	if err := s.beginEpoch(newGeneration(full.height(), full.keys*2/3), full); err != nil {
+	if err := s.beginEpoch(full.successor(), full); err != nil {
 		return err
 	}
 	s.drawTarget()

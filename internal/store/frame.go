@@ -3,6 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
 // frameHeaderBytes covers the height and the body's length (8 bytes each), the body's checksum and
@@ -52,4 +56,15 @@ func (s salt) body(data []byte, height uint64) (body []byte, ok bool) {
 	}
 	body = data[frameHeaderBytes:][:length:length]
 	return body, binary.BigEndian.Uint32(data[16:]) == s.checksum(body)
+}
+
+// encoder encodes records in one buffer, which it keeps unless a burst left it far too large.
+type encoder struct{ buffer []byte }
+
+// encode returns the record after some bytes for the caller to fill. They last until the next call.
+func (e *encoder) encode(reserved int, record *ledgerv1.Block) ([]byte, error) {
+	if size := reserved + proto.Size(record); size > cap(e.buffer) || cap(e.buffer) > 16*size+1<<20 {
+		e.buffer = make([]byte, 0, size+size/2)
+	}
+	return proto.MarshalOptions{}.MarshalAppend(e.buffer[:reserved], record)
 }

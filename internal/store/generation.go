@@ -28,8 +28,13 @@ type version struct {
 // slotsPerLock bounds how long add keeps readers out.
 const slotsPerLock = 2048
 
-func newGeneration(base uint64, expectedKeys int) *generation {
-	return &generation{base: base, slots: make([]version, slotsFor(expectedKeys))}
+func newGeneration(base uint64) *generation {
+	return &generation{base: base, slots: make([]version, 1)}
+}
+
+// successor returns the next generation, with room for as much as this one holds.
+func (g *generation) successor() *generation {
+	return &generation{base: g.height(), slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4)}
 }
 
 // get reads a key as it was at a height, which is not below the base.
@@ -64,8 +69,8 @@ func (g *generation) slot(tag uint32, key []byte) *version {
 }
 
 // add takes in the next block. No reader is at that height yet, so it may go in piece by piece.
-func (g *generation) add(l *layer, recordBytes int) {
-	g.weight += len(l.writes) + recordBytes + l.keys*writeOverheadBytes + blockOverheadBytes
+func (g *generation) add(l *layer, loggedBytes int) {
+	g.weight += loggedBytes + l.keys*writeOverheadBytes + blockOverheadBytes
 	slots := g.slotsWithRoom(l.keys)
 	block := uint32(len(g.blocks))
 	g.mu.Lock()

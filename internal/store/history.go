@@ -25,6 +25,7 @@ type history struct {
 	frames, offsets vfs.File
 	height          atomic.Uint64
 	end             atomic.Int64
+	encoder         encoder
 }
 
 func openHistory(dir directory, salt salt) (*history, error) {
@@ -77,8 +78,7 @@ func (h *history) recover(synced uint64) error {
 }
 
 func (h *history) append(record *ledgerv1.Block) error {
-	frame := make([]byte, frameHeaderBytes, frameHeaderBytes+proto.Size(record))
-	frame, err := proto.MarshalOptions{}.MarshalAppend(frame, record)
+	frame, err := h.encoder.encode(frameHeaderBytes, record)
 	if err != nil {
 		return err
 	}

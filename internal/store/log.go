@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
 const logPrefix = "log-"
@@ -16,10 +18,11 @@ const logPrefix = "log-"
 // for its first height and counts only up to the first height of the next, so a torn tail is cut
 // by starting a new file, and nothing that was synced is ever rewritten.
 type blockLog struct {
-	dir  directory
-	salt salt
-	file vfs.File
-	size int64
+	dir     directory
+	salt    salt
+	file    vfs.File
+	size    int64
+	encoder encoder
 }
 
 // loggedBlock is a frame's body: the record's length in 4 bytes, the record, and the writes.
@@ -43,18 +46,23 @@ func (l *blockLog) start(first uint64) error {
 	return l.dir.sync()
 }
 
-func (l *blockLog) append(height uint64, record, writes []byte) error {
-	front := make([]byte, frameHeaderBytes, frameHeaderBytes+4+len(record))
-	front = append(binary.BigEndian.AppendUint32(front, uint32(len(record))), record...)
-	l.salt.putHeader(front, height, front[frameHeaderBytes:], writes)
+// append writes and syncs one block, and returns the size of its frame.
+func (l *blockLog) append(record *ledgerv1.Block, writes []byte) (int, error) {
+	const recordAt = frameHeaderBytes + 4
+	front, err := l.encoder.encode(recordAt, record)
+	if err != nil {
+		return 0, err
+	}
+	binary.BigEndian.PutUint32(front[frameHeaderBytes:], uint32(len(front)-recordAt))
+	l.salt.putHeader(front, record.GetHeight(), front[frameHeaderBytes:], writes)
 	// Unlike WriteAt, a vfs.File's Write may change its argument, and writes stays in the cache.
 	for _, part := range [][]byte{front, writes} {
 		if _, err := l.file.WriteAt(part, l.size); err != nil {
-			return err
+			return 0, err
 		}
 		l.size += int64(len(part))
 	}
-	return l.file.SyncData()
+	return len(front) + len(writes), l.file.SyncData()
 }
 
 func (l *blockLog) close() error {

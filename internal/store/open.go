@@ -55,7 +55,7 @@ func (s *Store) recover(dir directory) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.beginEpoch(newGeneration(checkpoint, 0), newGeneration(checkpoint, 0)); err != nil {
+	if err := s.beginEpoch(newGeneration(checkpoint), newGeneration(checkpoint)); err != nil {
 		return err
 	}
 	firsts, err := s.log.files()
@@ -84,7 +84,7 @@ func (s *Store) recover(dir directory) (err error) {
 	}
 
 	for _, block := range blocks[checkpoint-trimmed:] {
-		s.epoch.active.add(readLayer(block.writes), len(block.record))
+		s.epoch.active.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}
 	for _, block := range blocks[s.Attested()-trimmed:] {
 		record := new(ledgerv1.Block)

@@ -25,7 +25,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
@@ -112,17 +111,14 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	if len(pending) == 0 || record.GetHeight() != next {
 		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
 	}
-	encoded, err := proto.Marshal(record)
-	if err != nil {
-		return fmt.Errorf("encode block %d: %w", next, err)
-	}
 	if err := s.rotateIfDue(); err != nil {
 		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
 	}
-	if err := s.log.append(next, encoded, pending[0].writes); err != nil {
+	logged, err := s.log.append(record, pending[0].writes)
+	if err != nil {
 		return s.fail(fmt.Errorf("write block %d: %w", next, err))
 	}
-	s.epoch.active.add(pending[0], len(encoded))
+	s.epoch.active.add(pending[0], logged)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

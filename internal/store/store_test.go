@@ -165,7 +165,7 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 			key = slices.Concat(prefix, key)
 			writes, want = appendWrite(writes, key, nil), append(want, string(key))
 		}
-		g := newGeneration(0, 0)
+		g := newGeneration(0)
 		g.add(readLayer(writes), 0)
 		for key := range g.sorted() {
 			got = append(got, string(key))
