@@ -56,7 +56,7 @@ type part struct {
 
 // run returns a report to the leader alone.
 func (p *part) run(ctx context.Context) (result *report.Report, err error) {
-	p.progress.out = p.Progress
+	p.out = p.Progress
 	if p.bed, err = testbed.Open(p.plan, p.layout, p.host); err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func (s *source) onFloor(number uint32) bool {
 
 func (s *source) count(t *tally, number uint32, call *record.Call) {
 	trail, floor, to := s.trails[number], s.floors[number], s.destination(call)
-	t.Counts.add(Counts{
+	t.add(Counts{
 		Offered:    1,
 		Saved:      one(trail.Saved != 0),
 		Refused:    one(trail.Saved == 0 && call.Refused()),
@@ -118,7 +118,7 @@ func (c *Counts) add(other Counts) {
 func sum(sources []*source, section int) (total tally) {
 	for _, s := range sources {
 		t := &s.tallies[section]
-		total.Counts.add(t.Counts)
+		total.add(t.Counts)
 		total.heard += t.heard
 		total.onFloor += t.onFloor
 		for hop := range t.hops {

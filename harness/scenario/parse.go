@@ -96,9 +96,9 @@ func within[T int | float64](c *checker, path string, value, low, high T) {
 func plain(number float64) string { return fmt.Sprintf("%.12g", number) }
 
 // span checks a range, if the file sets it.
-func (c *checker) span(path string, r Range, low, high float64) {
-	if c.file.Has(path) && (len(r) != 2 || !(low <= r[0] && r[0] <= r[1] && r[1] <= high)) {
-		c.fail(path, "must be [a, b] with %s <= a <= b <= %s", plain(low), plain(high))
+func (c *checker) span(path string, r Range, high float64) {
+	if c.file.Has(path) && (len(r) != 2 || !(0 <= r[0] && r[0] <= r[1] && r[1] <= high)) {
+		c.fail(path, "must be [a, b] with 0 <= a <= b <= %s", plain(high))
 	}
 }
 
@@ -228,7 +228,7 @@ func (c *checker) hot(path string, hot *Hot) {
 	c.ends(path, hot.From, hot.To)
 	within(c, path+"pairs", hot.Pairs, 1, mostPairs)
 	within(c, path+"rps_each", hot.RPSEach, 0, mostRate)
-	c.span(path+"window_s", hot.WindowS, 0, math.Inf(1))
+	c.span(path+"window_s", hot.WindowS, math.Inf(1))
 	c.traffic(path, hot.Traffic)
 	hot.Pairs = cmp.Or(hot.Pairs, 1)
 	if hot.WindowS == nil {
@@ -270,8 +270,8 @@ func (c *checker) traffic(path string, t Traffic) {
 			if c.file.Has(entry+".s") == c.file.Has(entry+".t") {
 				c.fail(entry, "needs either s or t")
 			}
-			c.span(entry+".s", timeout.S, 0, longestTimeoutS)
-			c.span(entry+".t", timeout.T, 0, 1e6)
+			c.span(entry+".s", timeout.S, longestTimeoutS)
+			c.span(entry+".t", timeout.T, 1e6)
 			shares = append(shares, &timeout.Share)
 		}
 		c.whole(path+"timeouts", shares)
@@ -289,7 +289,7 @@ func (c *checker) traffic(path string, t Traffic) {
 		entry := fmt.Sprintf("%sstalls[%d].", path, i)
 		c.require(entry, "share", "for_s")
 		within(c, entry+"share", stall.Share, 0, 1)
-		c.span(entry+"for_s", stall.ForS, 0, math.Inf(1))
+		c.span(entry+"for_s", stall.ForS, math.Inf(1))
 		sum += stall.Share
 	}
 	if sum > 1+shareSlack {
@@ -305,7 +305,7 @@ func (c *checker) sizes(path string, sizes []Size) {
 	for i := range sizes {
 		entry := fmt.Sprintf("%s[%d].", path, i)
 		c.require(entry, "range")
-		c.span(entry+"range", sizes[i].Range, 0, mostBodyBytes)
+		c.span(entry+"range", sizes[i].Range, mostBodyBytes)
 		shares = append(shares, &sizes[i].Share)
 	}
 	c.whole(path, shares)
@@ -350,7 +350,7 @@ func (c *checker) load() {
 		path := fmt.Sprintf("windows[%d].", i)
 		c.unique(path+"name", window.Name, names)
 		c.require(path, "window_s")
-		c.span(path+"window_s", window.WindowS, 0, longestRunS)
+		c.span(path+"window_s", window.WindowS, longestRunS)
 	}
 }
 
