@@ -15,10 +15,18 @@ func runComet(ctx context.Context, p *process) error {
 	for _, node := range l.Nodes {
 		nodes = append(nodes, comet.Node{Name: node.Name, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
+	earlier := 0
+	for _, other := range p.Network.Ledgers {
+		if other.Name == l.Name {
+			break
+		} else if other.Engine == comet.Name {
+			earlier++
+		}
+	}
 	return comet.Run(ctx, comet.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
 		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
-		Interval: l.Interval(), Seed: uint64(l.Seed), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
+		Interval: l.Interval(), Phase: comet.Phase(earlier, l.Interval()), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
 		Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics, Listening: func() { p.Ready(true) },

@@ -60,9 +60,14 @@ func (l *sharedLog) String() string {
 	return l.text.String()
 }
 
-// newCluster starts every node. Whatever the test does, no validator may contradict itself.
+// newCluster is startCluster for a test that runs beside the others.
 func newCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cluster {
 	t.Parallel()
+	return startCluster(t, validators, edit)
+}
+
+// startCluster starts every node. Whatever the test does, no validator may contradict itself.
+func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	c := &cluster{t: t, ctx: ctx, layout: netfile.In(t.TempDir()), edit: edit, stops: make([]func() error, validators)}
 	t.Cleanup(func() {

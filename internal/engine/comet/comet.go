@@ -55,9 +55,8 @@ type Config struct {
 	GenesisTime time.Time
 	Contracts   map[string]contract.Contract
 	Verifiers   *route.Verifiers
-	// Blocks are cut every Interval, at a phase that Seed draws.
-	Interval               time.Duration
-	Seed                   uint64
+	// Blocks are cut Phase after each multiple of Interval on the Unix clock.
+	Interval, Phase        time.Duration
 	BlockSteps, BlockBytes int
 	EmptyBlocks            bool
 	Nodes                  []Node

@@ -11,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/ferry/internal/engine/sim/schedule"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/rpc"
@@ -32,7 +31,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{changed: newSignal(), app: &app{
 		cfg: cfg, executor: newExecutor(cfg), metrics: newMetrics(cfg.Metrics), work: newSignal(), stopping: ctx,
-		pacer: &pacer{grid: schedule.Schedule{Seed: cfg.Seed, Interval: cfg.Interval}, settings: consensusSettings(cfg)},
+		pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase, settings: consensusSettings(cfg)},
 	}}
 	if n.disk, err = openDisk(cfg); err != nil {
 		return err

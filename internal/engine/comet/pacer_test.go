@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
-
-	"tidewater.example/ferry/internal/engine/sim/schedule"
 )
 
 func TestPacerKeepsToTheGrid(t *testing.T) {
 	const ms = time.Millisecond
-	grid := schedule.Schedule{Seed: 7, Interval: time.Second}
-	slot := grid.Next(time.Unix(1_800_000_000, 0))
+	phase := Phase(3, time.Second)
+	slot := time.Unix(1_800_000_000, 0).Add(750 * ms)
 	for _, c := range []struct {
 		name string
 		// All count from the slot.
@@ -29,7 +27,7 @@ func TestPacerKeepsToTheGrid(t *testing.T) {
 		{"catching up", -time.Hour, 20 * ms, 20 * ms, false},
 		{"refresh", 0, 20 * ms, 20 * ms, true},
 	} {
-		p := pacer{grid: grid, settings: config.DefaultConsensusConfig()}
+		p := pacer{interval: time.Second, phase: phase, settings: config.DefaultConsensusConfig()}
 		p.decided(slot.Add(c.decided), slot.Add(c.cut), c.refresh)
 		if got := c.decided + p.settings.TimeoutCommit; got != c.next {
 			t.Errorf("%s: the next round starts at %v, want %v", c.name, got, c.next)
