@@ -147,6 +147,14 @@ func (t *track) step() {
 	if effects.WatchDestination {
 		t.ask(t.destination, func() { t.destination.watchIncoming(t) })
 	}
+	if effects.UnwatchDestination {
+		t.ask(t.destination, func() { t.destination.setWatch(t, decide.Unchanged) })
+	}
+	for _, sibling := range t.tracks {
+		if effects.Vouch && sibling != t && sibling.unit() == t.unit() {
+			t.after(0, func() { sibling.handle(func() { sibling.core.Vouched(t.now) }) })
+		}
+	}
 	if effects.Fetch {
 		t.ask(t.source, func() {
 			parcels := t.source.readRoute(t.destination.name, effects.FetchAfter)

@@ -19,20 +19,25 @@ import (
 const networkFilePoll = 2 * time.Second
 
 func (a *app) relayCommand() *cobra.Command {
-	cmd := a.processCommand(netfile.RoleRelay, "Run one relay", runRelay)
+	// The file's version is noted before the file is read, so no change can fall between.
+	var version os.FileInfo
+	cmd := a.processCommand(netfile.RoleRelay, "Run one relay", func(ctx context.Context, p *process) error {
+		return runRelay(ctx, p, version)
+	})
+	cmd.PreRun = func(*cobra.Command, []string) { version, _ = os.Stat(a.layout().File) }
 	cmd.Long = `Run one relay. It needs its key and the network file, and writes nothing to disk.
 
 It follows changes to the file's relays and ledgers without a restart.`
 	return cmd
 }
 
-func runRelay(ctx context.Context, p *process) error {
+func runRelay(ctx context.Context, p *process, version os.FileInfo) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	changes := make(chan relay.Topology)
-	watcher.Go(func() { watchTopology(ctx, p, changes) })
+	watcher.Go(func() { watchTopology(ctx, p, version, changes) })
 	p.Ready(true)
 	return relay.Run(ctx, relay.Config{
 		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
@@ -44,19 +49,17 @@ func runRelay(ctx context.Context, p *process) error {
 
 // watchTopology sends the topology whenever the network file changes. A file
 // that is missing or wrong is reported once, and changes nothing.
-func watchTopology(ctx context.Context, p *process, changes chan<- relay.Topology) {
+func watchTopology(ctx context.Context, p *process, seen os.FileInfo, changes chan<- relay.Topology) {
 	ticker := time.NewTicker(networkFilePoll)
 	defer ticker.Stop()
-	// The first look reads the file again, since it may have changed since the process read it.
-	var seen os.FileInfo
-	for first := true; ; first = false {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		info, _ := os.Stat(p.Layout.File) // Load reports what is wrong
-		if !first && sameVersion(info, seen) {
+		if sameVersion(info, seen) {
 			continue
 		}
 		seen = info

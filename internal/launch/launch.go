@@ -65,8 +65,8 @@ func Specs(layout netfile.Layout, processes []netfile.Process) []Spec {
 func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 	threads, collect := min(cores, max(2, cores/count)), 200
 	if role == netfile.RoleRelay {
-		// A relay's live heap is a few MiB, so it can afford to collect less often.
-		threads, collect = max(1, min(4, cores/count)), 400
+		// A relay allocates little, so a small heap costs it few collections and saves it page faults.
+		threads, collect = max(1, min(4, cores/count)), 50
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(threads))

@@ -91,8 +91,6 @@ func (l *link) serve(reached func()) error {
 	if err != nil {
 		return err
 	}
-	// A Receive does not notice the end of its context while nothing is being sent.
-	context.AfterFunc(ctx, carry.Close)
 	s := newStream(ctx, cancel, l.relay.now)
 	written := make(chan struct{})
 	go func() {
@@ -103,6 +101,7 @@ func (l *link) serve(reached func()) error {
 	defer func() {
 		greeting.Stop()
 		cancel(nil)
+		carry.Close()
 		<-written
 		l.setStream(nil)
 	}()

@@ -63,9 +63,11 @@ type relay struct {
 	// workers counts every goroutine but the tracks' timers.
 	workers sync.WaitGroup
 
-	// mu guards the map alone. It may be taken under a track's lock, never the reverse.
+	// mu guards the maps alone. It may be taken under a track's lock, never the reverse.
 	mu     sync.RWMutex
 	tracks map[ends]*track
+	// units holds the same tracks. Its slices are replaced, never changed.
+	units map[rank.Unit][]*track
 }
 
 // view is one topology, with a link to each ledger. It is immutable.
@@ -86,7 +88,10 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("relay %q is not on the roster", config.Name)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	r := &relay{config: config, start: time.Now(), hurry: make(chan struct{}, 1), tracks: map[ends]*track{}}
+	r := &relay{
+		config: config, start: time.Now(), hurry: make(chan struct{}, 1),
+		tracks: map[ends]*track{}, units: map[rank.Unit][]*track{},
+	}
 	r.view.Store(&view{roster: rank.NewRoster(nil)})
 	r.metrics = newMetrics(r)
 	if config.Metrics != nil {
@@ -191,9 +196,25 @@ func (r *relay) track(e ends) *track {
 	t := r.tracks[e]
 	if t == nil {
 		t = newTrack(r, e)
-		r.tracks[e] = t
+		r.tracks[e], r.units[t.unit] = t, append(slices.Clip(r.units[t.unit]), t)
 	}
 	return t
+}
+
+func (r *relay) forget(t *track) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.tracks, t.ends)
+	r.units[t.unit] = slices.DeleteFunc(slices.Clone(r.units[t.unit]), func(other *track) bool { return other == t })
+	if len(r.units[t.unit]) == 0 {
+		delete(r.units, t.unit)
+	}
+}
+
+func (r *relay) siblings(unit rank.Unit) []*track {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.units[unit]
 }
 
 func (r *relay) findTrack(e ends) *track {

@@ -35,6 +35,8 @@ type track struct {
 	// fetching is the stream under which a read is running, if one is.
 	fetching *stream
 	carrying bool
+	// vouch is owed to the siblings, once the lock is released.
+	vouch bool
 	// The timer rings at ringAt, or not at all if that is zero.
 	timer      *time.Timer
 	ringAt     time.Duration
@@ -52,13 +54,27 @@ func newTrack(r *relay, e ends) *track {
 // reports whether the track was still open.
 func (t *track) step(event func(now time.Duration)) bool {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.closed {
-		return false
+	open := !t.closed
+	if open {
+		t.advance(event)
 	}
+	vouch := t.vouch
+	t.vouch = false
+	t.mu.Unlock()
+	if vouch {
+		for _, sibling := range t.relay.siblings(t.unit) {
+			if sibling != t {
+				sibling.step(sibling.core.Vouched)
+			}
+		}
+	}
+	return open
+}
+
+func (t *track) advance(event func(now time.Duration)) {
 	if t.source.ctx.Err() != nil || t.destination.ctx.Err() != nil {
 		t.retire()
-		return true
+		return
 	}
 	if s := t.source.stream.Load(); s != t.from {
 		t.from = s
@@ -76,7 +92,6 @@ func (t *track) step(event func(now time.Duration)) bool {
 	for !t.perform(now, t.core.Next(now)) {
 		now = t.relay.now()
 	}
-	return true
 }
 
 // perform reports false if the core has heard of a failure, and must be asked again.
@@ -103,6 +118,10 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.WatchDestination {
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
 	}
+	if fx.UnwatchDestination {
+		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+	t.vouch = t.vouch || fx.Vouch
 	// A read that outlasts the core's patience is left to finish: on a very
 	// slow link, starting again would never end.
 	if from := t.from; fx.Fetch && t.fetching != from {
@@ -257,7 +276,5 @@ func (t *track) retire() {
 	if t.to != nil {
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
 	}
-	t.relay.mu.Lock()
-	defer t.relay.mu.Unlock()
-	delete(t.relay.tracks, t.ends)
+	t.relay.forget(t)
 }

@@ -76,6 +76,11 @@ type Effects struct {
 	WatchSource Interest
 	// WatchDestination asks the destination for its cursor, now and as it moves.
 	WatchDestination bool
+	// UnwatchDestination ends that, until the next WatchDestination.
+	UnwatchDestination bool
+	// Vouch asks for a call of [Route.Vouched] on the other routes of the unit.
+	// It only saves notices, so it may be ignored.
+	Vouch bool
 	// Fetch asks the source for the deliveries after segment FetchAfter. Report
 	// the result, or the failure, with [Route.Fetched].
 	Fetch      bool
@@ -175,6 +180,9 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		cameFirst := cursor.Pending > old.Pending || cursor.Offered > r.head.Segment
 		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime() {
 			r.role.standDown()
+		}
+		if cursor.Pending > old.Pending {
+			r.sawProgress(now)
 		}
 	case Lower:
 		if cursor.Pending > old.Pending {

@@ -23,6 +23,12 @@ const (
 	minHoldOff    = 10 * time.Second
 	maxHoldOff    = 160 * time.Second
 
+	// secondedToDoze keeps a sparse route, whose siblings often have no segment
+	// to vouch with, from dozing and waking by turns.
+	secondedToDoze = 3
+	// dozeBytes is the size of a block's deliveries from which a route is busy.
+	dozeBytes = 64 << 10
+
 	// baseTimeout is how long a request may go unanswered, beyond round trips.
 	baseTimeout = 2 * time.Second
 	// timeoutPerKiB allows for a link of 8 Mbit/s.

@@ -21,6 +21,7 @@ type Route struct {
 	headAt time.Duration
 	cursor Cursor
 	fork   fork
+	doze   doze
 
 	// behind means that the cursor has rested behind the head since behindAt.
 	behind   bool
@@ -75,6 +76,7 @@ func (r *Route) Next(now time.Duration) Effects {
 	fx := Effects{Deliver: r.deliver[:0]}
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
+		r.dozeOrWake(now, &fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
@@ -142,7 +144,9 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	// The question queues behind the owner's delivery, if there is one. So a
 	// busy destination, or a pause of this relay, makes no duplicate.
 	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
-	r.fetchFrom(now, r.cursor.Pending, fx)
+	if !r.doze.asleep {
+		r.fetchFrom(now, r.cursor.Pending, fx)
+	}
 }
 
 // forward sends what continues the cursor, and fetches what is missing.
@@ -189,6 +193,7 @@ func (r *Route) watch(now time.Duration, fx *Effects) {
 	}
 	if r.destinationUp && r.destination.wanted {
 		r.destination.start(now)
+		r.doze.asleep, r.doze.seconded = false, 0
 		fx.WatchDestination = true
 	}
 }

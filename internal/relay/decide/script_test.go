@@ -105,6 +105,8 @@ func (s *script) play(words []string) string {
 		s.route.Unsent(now, s.parcel(args[0]))
 	case "neglected":
 		s.route.Neglected(now, uint64(s.number(args[0])))
+	case "vouched":
+		s.route.Vouched(now)
 	case "tick":
 	default:
 		s.t.Fatalf("unknown event %q", verb)
@@ -139,6 +141,8 @@ func describe(fx decide.Effects) string {
 	add(fx.WatchSource == decide.Heads, "watch heads")
 	add(fx.WatchSource == decide.Deliveries, "watch deliveries")
 	add(fx.WatchDestination, "ask cursor")
+	add(fx.UnwatchDestination, "doze")
+	add(fx.Vouch, "vouch")
 	add(fx.Fetch, "fetch after %d", fx.FetchAfter)
 	for _, parcel := range fx.Deliver {
 		add(true, "deliver %d-%d", parcel.After+1, parcel.Last)
