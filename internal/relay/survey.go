@@ -14,9 +14,10 @@ import (
 const (
 	// surveyTimeout also bounds how many rounds overlap behind a silent ledger.
 	surveyTimeout = 3 * time.Second
-	// A hurried round comes within hurryWithin, and at most once in hurryInterval.
-	hurryWithin   = time.Second
-	hurryInterval = 10 * time.Second
+	// A hurried round comes within hurryWithin, and at most once in a period.
+	hurryWithin = time.Second
+	// maxLateness bounds what slow surveys add to the grace.
+	maxLateness = 500 * time.Millisecond
 	// maxNap is how late a change of the roster may reach the schedule.
 	maxNap = 10 * time.Second
 )
@@ -37,7 +38,7 @@ func (r *relay) sweepForEver(ctx context.Context) {
 		case <-r.hurry:
 			timer.Stop()
 			if now := r.now(); now >= mayHurryAt {
-				hurriedAt, mayHurryAt = now+rand.N(hurryWithin), now+hurryInterval
+				hurriedAt, mayHurryAt = now+rand.N(hurryWithin), now+sweep.Period(r.view.Load().roster.Len())
 			}
 		case <-timer.C:
 			if v := r.view.Load(); wait <= maxNap && v.place >= 0 {
@@ -104,6 +105,7 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 
 // recheck adopts the routes whose cursors rest through every watcher's turn.
 func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <-chan sweep.Lag) {
+	began := r.now()
 	for first := range queue {
 		batch := []sweep.Lag{first}
 		for len(queue) > 0 {
@@ -113,7 +115,9 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		for _, lag := range batch {
 			farthest = max(farthest, v.links[lag.Source].roundTrip())
 		}
-		if !sleep(ctx, sweep.Grace(decide.Wait(farthest+destination.roundTrip(), 0))) {
+		// On an overloaded machine the surveys are late, and so is every owner.
+		late := min(r.now()-began, maxLateness)
+		if !sleep(ctx, sweep.Grace(decide.Wait(farthest+destination.roundTrip(), 0))+2*late) {
 			return
 		}
 		survey, ok := destination.survey()

@@ -178,8 +178,8 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	switch cursor.Carrier {
 	case Higher:
 		cameFirst := cursor.Pending > old.Pending || cursor.Offered > r.head.Segment
-		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime() {
-			r.role.standDown()
+		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime(now) {
+			r.role.standDown(now)
 		}
 		if cursor.Pending > old.Pending {
 			r.sawProgress(now)
@@ -213,7 +213,7 @@ func (r *Route) raiseHead(now time.Duration, head Head) {
 	case head.Segment > r.head.Segment:
 		// A block may cut several segments, and its last is the smallest.
 		if now-r.headAt < baseWait {
-			head.Size += r.head.Size
+			head.Size = max(head.Size, r.head.Size)
 		}
 		r.head, r.headAt = head, now
 	case head.Segment == r.head.Segment && head.Link != [32]byte{}:

@@ -17,6 +17,12 @@ const (
 	maxDeliveryBytes    = 4 << 20
 	backlogSegmentBytes = 64 << 10
 
+	// Each false alarm doubles a route's wait, up to maxDoublings times, and one
+	// doubling is forgotten in each forgetAlarm. Otherwise standbys would add
+	// their duplicates to a machine that is late because it is overloaded.
+	maxDoublings = 5
+	forgetAlarm  = 8 * time.Second
+
 	// lossesToYield is more than a healthy owner loses after a false alarm:
 	// the late segment, and the race for the next one.
 	lossesToYield = 3
@@ -26,7 +32,7 @@ const (
 	// secondedToDoze keeps a sparse route, whose siblings often have no segment
 	// to vouch with, from dozing and waking by turns.
 	secondedToDoze = 3
-	// dozeBytes is the size of a block's deliveries from which a route is busy.
+	// dozeBytes is the size of a delivery from which a route is busy.
 	dozeBytes = 64 << 10
 
 	// baseTimeout is how long a request may go unanswered, beyond round trips.

@@ -10,6 +10,9 @@ type role struct {
 	losses int
 	// After a yield, the relay does not reclaim the route before reclaimAt.
 	holdOff, reclaimAt time.Duration
+	steppedInAt        time.Duration
+	// waryUntil is when the last false alarm will have been forgotten.
+	waryUntil time.Duration
 }
 
 func (r *role) adopter() bool { return r.rank >= Watchers }
@@ -17,13 +20,27 @@ func (r *role) adopter() bool { return r.rank >= Watchers }
 // turn is the multiple of the wait that this relay lets pass.
 func (r *role) turn() time.Duration { return time.Duration(min(max(r.rank, 1), Watchers)) }
 
-func (r *role) stepIn() {
+// patience is the factor by which recent false alarms lengthen the wait.
+func (r *role) patience(now time.Duration) time.Duration {
+	return 1 << ((max(r.waryUntil-now, 0) + forgetAlarm - 1) / forgetAlarm)
+}
+
+func (r *role) falseAlarm(now time.Duration) {
+	r.waryUntil = min(max(r.waryUntil, now)+forgetAlarm, now+maxDoublings*forgetAlarm)
+}
+
+func (r *role) stepIn(now time.Duration) {
 	if !r.carrying {
-		r.carrying, r.losses = true, 0
+		r.carrying, r.losses, r.steppedInAt = true, 0, now
 	}
 }
 
-func (r *role) standDown() { r.carrying = false }
+func (r *role) standDown(now time.Duration) {
+	if r.carrying && r.steppedInAt != 0 && now-r.steppedInAt < forgetAlarm {
+		r.falseAlarm(now)
+	}
+	r.carrying = false
+}
 
 func (r *role) won() { r.losses, r.holdOff = 0, 0 }
 

@@ -125,7 +125,11 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 		return
 	}
 	lagging := r.head.Segment > r.cursor.Pending && !r.cursor.Blocked
-	if !lagging || r.steppingIn && r.cursor.Pending > r.restingAt {
+	overtaken := r.steppingIn && r.cursor.Pending > r.restingAt
+	if overtaken {
+		r.role.falseAlarm(now)
+	}
+	if !lagging || overtaken {
 		r.behind, r.steppingIn = false, false
 	}
 	if r.steppingIn {
@@ -137,7 +141,7 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	if !r.behind {
 		r.behind, r.behindAt = true, now
 	}
-	if due := r.behindAt + r.role.turn()*r.wait(); now < due {
+	if due := r.behindAt + r.role.turn()*r.role.patience(now)*r.wait(); now < due {
 		fx.wake(due)
 		return
 	}
@@ -168,7 +172,7 @@ func (r *Route) forward(now time.Duration, fx *Effects) {
 		}
 		fx.Deliver = append(fx.Deliver, r.pipe.send(now, at))
 		r.steppingIn = false
-		r.role.stepIn()
+		r.role.stepIn(now)
 	}
 }
 
@@ -237,8 +241,8 @@ func (r *Route) wait() time.Duration {
 
 // inTime is stricter than the wait, so that a relay on the edge of it does not
 // gain and lose the route by turns.
-func (r *Route) inTime() time.Duration {
-	return Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) * 3 / 4
+func (r *Route) inTime(now time.Duration) time.Duration {
+	return r.role.patience(now) * Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) * 3 / 4
 }
 
 func (fx *Effects) wake(at time.Duration) {
