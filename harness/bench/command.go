@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/cli"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -29,7 +30,7 @@ func Command() *cobra.Command {
 			"its faults, drains, checks every call against the promises, and reports. It exits non-zero on a\n" +
 			"violation or an unresolved call, and leaves no process or data behind.",
 		Example: "  ferry bench scenarios/smoke.toml\n  ferry bench scenarios/storm.toml --seed 5 --keep run5 --json",
-		Args:    oneFile,
+		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
 			result, err := Run(command.Context(), s, c.Options)
 			return errors.Join(err, show(command, result))
@@ -47,7 +48,7 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		Use:     "prepare FILE --hosts A,B,C",
 		Short:   "Write a scenario's network for several machines into --dir",
 		Example: "  ferry bench prepare scenarios/peak.toml --dir net --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
-		Args:    oneFile,
+		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
 			if err := Prepare(s, layoutOf(command), hosts, basePort); err != nil {
 				return err
@@ -71,7 +72,7 @@ func (c *commandLine) joinCommand() *cobra.Command {
 		Long: "Join is run on every prepared host within three minutes. Each drives the ledgers whose gateway it has.\n" +
 			"The first host gathers the records, checks them and prints the report.",
 		Example: "  ferry up --dir net --host 10.0.0.2 &\n  ferry bench join scenarios/peak.toml --dir net --host 10.0.0.2",
-		Args:    oneFile,
+		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
 			result, err := Join(command.Context(), s, layoutOf(command), host, up, c.Options)
 			return errors.Join(err, show(command, result))
@@ -90,13 +91,6 @@ func (c *commandLine) addFlags(command *cobra.Command) {
 	flags.StringSliceVar(&c.Profile, "profile", nil, "save CPU and heap profiles of the processes that match these `patterns`, such as 'port-0.*,relay-1?,load'")
 	flags.StringVar(&c.ProfileDir, "profile-dir", "", "the `directory` for profiles (default profiles, under --keep if that is given)")
 	flags.DurationVar(&c.Tick, "tick", DefaultTick, "how often the load sends the calls that are due")
-}
-
-func oneFile(command *cobra.Command, args []string) error {
-	if len(args) != 1 {
-		return command.FlagErrorFunc()(command, fmt.Errorf("usage: %s", command.UseLine()))
-	}
-	return nil
 }
 
 func (c *commandLine) withScenario(run func(*cobra.Command, *scenario.Scenario) error) func(*cobra.Command, []string) error {
@@ -121,10 +115,10 @@ func layoutOf(command *cobra.Command) netfile.Layout {
 }
 
 func show(command *cobra.Command, result *report.Report) error {
-	switch asJSON, _ := command.Flags().GetBool("json"); {
+	switch {
 	case result == nil:
 		return nil
-	case asJSON:
+	case cli.JSON(command):
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(result)

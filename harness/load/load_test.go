@@ -168,7 +168,7 @@ func TestLatenessQuantiles(t *testing.T) {
 		late.add(1250)
 	}
 	late.add(5_000_000)
-	if p99, most := late.Quantile(0.99), late.Quantile(1); p99 != 1300*time.Microsecond || most != 5*time.Second {
+	if p99, most := late.Quantile(0.99), late.Quantile(1); p99 < 1250*time.Microsecond || p99 > 1263*time.Microsecond || most != 5*time.Second {
 		t.Errorf("p99 %v, max %v", p99, most)
 	}
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,19 +11,23 @@ import (
 )
 
 const (
-	latenessStepUs = 100
-	latenessSteps  = 2000
+	// Buckets grow by 1% from 0.1 ms, which reaches past half an hour.
+	latenessFirstUs = 100
+	latenessGrowth  = 1.01
+	latenessSteps   = 1700
 )
+
+var logGrowth = math.Log(latenessGrowth)
 
 // Lateness is a histogram of the time from a call's scheduled send until it was handed to its stream.
 type Lateness struct {
-	// Counts has steps of 0.1 ms. The last takes all that is later.
 	Counts [latenessSteps]int64
 	MaxUs  int64
 }
 
 func (l *Lateness) add(lateUs int64) {
-	l.Counts[min(lateUs/latenessStepUs, latenessSteps-1)]++
+	step := math.Ceil(math.Log(float64(max(lateUs, latenessFirstUs))/latenessFirstUs) / logGrowth)
+	l.Counts[min(int(step), latenessSteps-1)]++
 	l.MaxUs = max(l.MaxUs, lateUs)
 }
 
@@ -35,7 +40,7 @@ func (l *Lateness) Quantile(share float64) time.Duration {
 	us := l.MaxUs
 	for step, count := range l.Counts[:latenessSteps-1] {
 		if seen += count; float64(seen) >= share*float64(total) {
-			us = min(us, int64(step+1)*latenessStepUs)
+			us = min(us, int64(latenessFirstUs*math.Pow(latenessGrowth, float64(step))))
 			break
 		}
 	}

@@ -16,6 +16,7 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 	for _, samples := range run.Samples {
 		s := samples[max(0, sort.Search(len(samples), func(i int) bool { return samples[i].At > at })-1)]
 		total.At = max(total.At, s.At)
+		total.MachineCPU += s.MachineCPU
 		total.Deliveries += s.Deliveries
 		total.Duplicates += s.Duplicates
 		for sum, usage := range map[*testbed.Usage]testbed.Usage{&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load} {
@@ -23,6 +24,11 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 		}
 	}
 	return total
+}
+
+// others is the CPU time between two samples that went to neither the network nor the load.
+func others(before, after testbed.Sample) float64 {
+	return max(0, after.MachineCPU-after.CPU()-after.Load.CPU-(before.MachineCPU-before.CPU()-before.Load.CPU))
 }
 
 // addCosts fills in what the network spent during a stretch of time, for so many calls.
@@ -52,6 +58,7 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 	}
 	cpu := func(before, after float64) Number { return perCall(known(after-before) * 1e6) }
 	section.Cores = Number(known(last.CPU()-first.CPU()) / (last.At - first.At).Seconds())
+	section.OtherCores = Number(known(others(first, last)) / (last.At - first.At).Seconds())
 	section.CPU = CPU{
 		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU), Relay: cpu(first.Relay.CPU, last.Relay.CPU),
 		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
@@ -72,6 +79,7 @@ func (run *Run) timeline(sources []*source) []Second {
 		second := &timeline[i]
 		before, after := run.sampleAt(time.Duration(i)*time.Second), run.sampleAt(time.Duration(i+1)*time.Second)
 		second.Cores, second.RSSMiB = Number(after.CPU()-before.CPU()), Number(after.Resident()/mib)
+		second.OtherCores = Number(others(before, after))
 		for _, s := range sources {
 			if i < len(s.seconds) {
 				second.Offered += s.seconds[i].Offered

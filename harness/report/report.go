@@ -84,9 +84,10 @@ type Section struct {
 	BlockBytesPerCall   Number `json:"block_bytes_per_call"`
 	ProofBytesPerCall   Number `json:"proof_bytes_per_call"`
 	CPU                 CPU    `json:"cpu_us_per_call"`
-	// Cores is the network's CPU time for each second.
-	Cores Number `json:"cores"`
-	RSS   RSS    `json:"rss_mib"`
+	// Cores is the network's CPU time for each second, and OtherCores that of whatever else the machines ran.
+	Cores      Number `json:"cores"`
+	OtherCores Number `json:"other_cores"`
+	RSS        RSS    `json:"rss_mib"`
 }
 
 // Counts are of the clients' calls.
@@ -164,11 +165,12 @@ type Load struct {
 
 // Second is one second of the run. Offered and OffFloor go by the time that calls were scheduled for.
 type Second struct {
-	Offered  uint64 `json:"offered"`
-	OffFloor uint64 `json:"off_floor"`
-	Heard    uint64 `json:"heard"`
-	Cores    Number `json:"cores"`
-	RSSMiB   Number `json:"rss_mib"`
+	Offered    uint64 `json:"offered"`
+	OffFloor   uint64 `json:"off_floor"`
+	Heard      uint64 `json:"heard"`
+	Cores      Number `json:"cores"`
+	OtherCores Number `json:"other_cores"`
+	RSSMiB     Number `json:"rss_mib"`
 }
 
 // Build works out the report of a run that check has judged.

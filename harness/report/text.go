@@ -69,6 +69,7 @@ var rows = []struct {
 	{"  gateways", func(s *Section) any { return s.CPU.Gateway.ratio(1) }},
 	{"  load, not included", func(s *Section) any { return s.CPU.Load.ratio(1) }},
 	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
+	{"  by other programs", func(s *Section) any { return s.OtherCores.ratio(2) }},
 	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},
 	{"  largest ledger", func(s *Section) any { return s.RSS.LedgerMax.text(0) }},
 	{"  largest relay", func(s *Section) any { return s.RSS.RelayMax.text(0) }},

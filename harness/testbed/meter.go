@@ -33,6 +33,8 @@ type Sample struct {
 	// At counts from the start of the load.
 	At                           time.Duration
 	Ledger, Gateway, Relay, Load Usage
+	// MachineCPU is the seconds that the whole machine has been busy, or kept from running by its host.
+	MachineCPU float64
 	// Deliveries and Duplicates are as of the last sample that counted them.
 	Deliveries, Duplicates uint64
 }
@@ -121,6 +123,11 @@ func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 	var own account
 	own.read(os.Getpid(), thorough)
 	s.Load.add(&own, thorough)
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := proc.Stat()
+		cpu := stat.CPUTotal
+		s.MachineCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	}
 	return s
 }
 
