@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/merkle"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -68,16 +66,14 @@ type Output struct {
 // Block is a block being made. It is for one goroutine.
 type Block struct {
 	state
+	*scratch
 	store  kv.Store
 	env    Env
 	nowMs  int64
 	agenda agenda
 
-	dirtyPairs  []*pair
-	dirtyShares []*share
-	events      event.Block
-	stats       Stats
-	rotation    *route.TrustRoot
+	stats    Stats
+	rotation *route.TrustRoot
 	// produced counts the bytes of the results and payloads that handlers made.
 	produced int
 	// brokerKeys counts the keys given to handlers' sends.
@@ -85,22 +81,19 @@ type Block struct {
 
 	handler handlerContext
 	intake  intake
-	hasher  merkle.Builder
-	results []event.Result
-	// value is where a record is encoded before set copies it.
-	value []byte
 }
 
 // Begin starts a block on a store that has had Genesis.
 func (b *Broker) Begin(store kv.Store, env Env) *Block {
-	block := &Block{state: b.newState(store), store: store, env: env, nowMs: env.Time.UnixMilli()}
+	memory := scratches.Get().(*scratch)
+	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
 	block.agenda = block.readAgenda()
 	block.handler.block = block
 	return block
 }
 
 func (b *Block) set(key, value []byte) {
-	b.store.Set(key, bytes.Clone(value))
+	b.store.Set(key, b.arena.clone(value))
 	b.value = value
 }
 
@@ -136,7 +129,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	}
 	b.set(b.keys.plain(tagSession, batch.Session.Append(nil)), codec.AppendUints(b.value[:0], batch.Sequence))
 
-	b.results = b.results[:0]
+	b.results = emptied(b.results)
 	for i := range batch.Ops {
 		var result event.Result
 		switch op := &batch.Ops[i]; op.Kind {
@@ -162,7 +155,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 }
 
 // End does the queued work that fits, cuts segments and writes the block's state. A block with
-// nothing to do writes nothing and makes no statement.
+// nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
 	b.retryHeld()
 	b.workReady()
@@ -209,7 +202,7 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
-	out.Events, out.Stats = b.events, b.stats
+	out.Events, out.Stats, b.scratch = b.release(), b.stats, nil
 	return out
 }
 

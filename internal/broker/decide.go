@@ -30,7 +30,7 @@ func (b *Block) decide(p *pair) bool {
 		}
 		return false
 	}
-	call := b.inbox(p, p.done+1)
+	call := b.head(p)
 	m, service := b.mark(p, call.Index), b.settings.services[p.name.To]
 	ruled := b.rule(p, &call, service, m)
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
@@ -105,7 +105,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m mark) rul
 	})
 	switch {
 	case failed == nil:
-		return ruling{result: bytes.Clone(result)}
+		return ruling{result: b.arena.clone(result)}
 	case failed.notReady:
 		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}
 	case failed.panicked || oversized:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/event"
@@ -14,9 +15,7 @@ import (
 // intake is one delivery, vetted in full before any of it takes effect (R15).
 type intake struct {
 	// number tells this delivery's trials from those of earlier ones in the block.
-	number   uint64
-	releases []release
-	arrivals []arrival
+	number uint64
 	// window is the route's inbound usage as it would be.
 	window usage
 }
@@ -30,6 +29,8 @@ type release struct {
 type arrival struct {
 	pair    *pair
 	message route.Message
+	// next is the position of the pair's next arrival.
+	next uint32
 }
 
 // trial is a pair's counters as they would be, part way through the delivery being vetted.
@@ -60,11 +61,13 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	if err != nil && !errors.Is(err, route.ErrFork) {
 		return err
 	}
+	before := len(b.arrivals)
 	if err == nil {
 		err = b.vet(r, delivery.Seal.Ack, checked.Fresh)
 	}
 	r.dirty = true
 	if err != nil {
+		b.arrivals = slices.Delete(b.arrivals, before, len(b.arrivals))
 		r.frozen, r.frozenFrom = cleanText(err.Error()), b.env.Height
 		b.store.Set(b.keys.numbered(tagEvidence, r.id, b.env.Height), tx.Raw)
 		b.notice(event.Frozen, r.peer.Name, r.frozen)
@@ -72,8 +75,8 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	}
 
 	b.takeAck(r, delivery.Seal.Ack)
-	for i := range b.intake.arrivals {
-		b.take(r, &b.intake.arrivals[i])
+	for position := before; position < len(b.arrivals); position++ {
+		b.take(r, uint32(position))
 	}
 	for _, cursor := range checked.Cursors {
 		b.set(b.keys.numbered(tagLink, r.id, cursor.Segment), append(b.value[:0], cursor.Link[:]...))
@@ -86,10 +89,9 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	return nil
 }
 
-// vet fills the intake, or says how the peer contradicts itself. It changes no record.
+// vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
-	in := &b.intake
-	*in = intake{number: in.number + 1, releases: in.releases[:0], arrivals: in.arrivals[:0], window: r.inbound}
+	b.intake, b.releases = intake{number: b.intake.number + 1, window: r.inbound}, emptied(b.releases)
 	if err := b.vetAck(r, ack); err != nil {
 		return err
 	}
@@ -117,7 +119,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 			t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
 			b.intake.window.calls--
 			b.intake.window.bytes -= freed.callBytes
-			b.intake.releases = append(b.intake.releases, freed)
+			b.releases = append(b.releases, freed)
 		}
 	}
 	if made != ack {
@@ -169,7 +171,7 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 		if problem != "" {
 			return fmt.Errorf("index %d of %s to %s, lane %d, %s", message.Index, p.name.From, p.name.To, p.name.Lane, problem)
 		}
-		in.arrivals = append(in.arrivals, arrival{p, message})
+		b.arrivals = append(b.arrivals, arrival{pair: p, message: message})
 	}
 	return nil
 }
@@ -179,7 +181,7 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 	if ack.Segment <= r.acked.Segment {
 		return
 	}
-	for _, freed := range b.intake.releases {
+	for _, freed := range b.releases {
 		for _, window := range [2]*usage{&freed.pair.usage, &r.inbound} {
 			window.calls--
 			window.bytes -= freed.callBytes
@@ -195,8 +197,9 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 }
 
 // take puts a vetted message in its pair's inbox.
-func (b *Block) take(r *peerRoutes, a *arrival) {
-	p, message, size := a.pair, &a.message, uint64(len(a.message.Body))
+func (b *Block) take(r *peerRoutes, position uint32) {
+	p, message := b.arrivals[position].pair, &b.arrivals[position].message
+	size := uint64(len(message.Body))
 	r.owedMessages, r.owedBytes = r.owedMessages+1, r.owedBytes+size
 	switch message.Kind {
 	case route.Cancel:
@@ -220,8 +223,7 @@ func (b *Block) take(r *peerRoutes, a *arrival) {
 	if p.done == p.received {
 		b.makeReady(p)
 	}
-	p.received++
-	p.arrived = append(p.arrived, *message)
+	b.enqueue(p, position)
 	b.agenda.backlog++
 	if p.held() {
 		b.agenda.blocked++

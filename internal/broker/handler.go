@@ -153,11 +153,12 @@ func (s *state) appValue(inBroker *bool, service, key string) []byte {
 
 func (h *handlerContext) Set(key string, value []byte) {
 	h.charge(len(key) + len(value))
-	if len(value) == 0 {
-		value = nil
+	kept := write{key: key}
+	if len(value) > 0 {
+		kept.value = h.block.arena.clone(value)
 	}
 	h.latest[key] = len(h.writes)
-	h.writes = append(h.writes, write{key, bytes.Clone(value)})
+	h.writes = append(h.writes, kept)
 }
 
 func (h *handlerContext) Delete(key string) { h.Set(key, nil) }

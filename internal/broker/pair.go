@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"bytes"
-
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/codec"
@@ -34,10 +32,10 @@ type pair struct {
 
 	// The rest lasts for one block.
 	dirty bool
-	// arrived is the end of the inbox that is not stored.
-	arrived        []route.Message
-	caller, callee *share
-	trial          trial
+	// The last messages of the inbox are not stored, but chained through the block's arrivals.
+	arrived, firstArrival, lastArrival uint32
+	caller, callee                     *share
+	trial                              trial
 }
 
 func (p *pair) append(out []byte) []byte {
@@ -61,23 +59,24 @@ func (p *pair) place(index uint64) event.Place {
 // pair returns one end of a pair. One that has had no call is all zero, and is not written unless touched.
 func (s *state) pair(routes *peerRoutes, source bool, name route.Pair) *pair {
 	s.id = appendPairID(s.id[:0], source, routes.peer.Name, name)
-	if found := s.pairs[string(s.id)]; found != nil {
+	if found := s.decoded.pairs[string(s.id)]; found != nil {
 		return found
 	}
-	p := &pair{id: bytes.Clone(s.id), source: source, name: name, routes: routes}
+	p := s.decoded.pairSlab.take()
+	p.id, p.source, p.name, p.routes = s.arena.clone(s.id), source, name, routes
 	p.outbox.tag, p.outbox.owner = tagOutbox, p.id
 	if stored := s.reader.Get(s.keys.plain(tagPair, p.id)); stored != nil {
 		r := codec.NewReader(stored)
 		p.read(&r)
 		mustDecode("pair", r.Done())
 	}
-	s.pairs[string(p.id)] = p
+	s.decoded.pairs[codec.Text(p.id)] = p
 	return p
 }
 
 // pairByID is pair for an item of a queue.
 func (s *state) pairByID(id []byte) *pair {
-	if found := s.pairs[string(id)]; found != nil {
+	if found := s.decoded.pairs[string(id)]; found != nil {
 		return found
 	}
 	r := codec.NewReader(id)
@@ -113,11 +112,26 @@ func (b *Block) touch(p *pair) {
 	}
 }
 
-// inbox returns the message at an index from done+1 to received.
-func (s *state) inbox(p *pair, index uint64) route.Message {
-	if fromEnd := p.received - index; fromEnd < uint64(len(p.arrived)) {
-		return p.arrived[uint64(len(p.arrived))-1-fromEnd]
+// enqueue puts one of the block's arrivals at the end of its pair's inbox.
+func (b *Block) enqueue(p *pair, position uint32) {
+	if p.arrived == 0 {
+		p.firstArrival = position
+	} else {
+		b.arrivals[p.lastArrival].next = position
 	}
+	p.lastArrival, p.arrived, p.received = position, p.arrived+1, p.received+1
+}
+
+// head is the first message of an inbox that is not empty.
+func (b *Block) head(p *pair) route.Message {
+	if p.received-p.done == uint64(p.arrived) {
+		return b.arrivals[p.firstArrival].message
+	}
+	return b.inbox(p, p.done+1)
+}
+
+// inbox returns a stored message: between blocks, any from done+1 to received.
+func (s *state) inbox(p *pair, index uint64) route.Message {
 	r := codec.NewReader(s.reader.Get(s.keys.numbered(tagInbox, p.id, index)))
 	message := route.ReadMessage(&r)
 	mustDecode("inbox", r.Done())
@@ -127,8 +141,8 @@ func (s *state) inbox(p *pair, index uint64) route.Message {
 // finish takes the head off the inbox, with its mark.
 func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
 	p.done++
-	if p.received-p.done < uint64(len(p.arrived)) {
-		p.arrived = p.arrived[1:]
+	if p.received-p.done < uint64(p.arrived) {
+		p.arrived, p.firstArrival = p.arrived-1, b.arrivals[p.firstArrival].next
 	} else {
 		b.store.Delete(b.keys.numbered(tagInbox, p.id, p.done))
 	}
@@ -164,8 +178,8 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 }
 
 func (b *Block) savePair(p *pair) {
-	for i := range p.arrived {
-		message := &p.arrived[i]
+	for position := p.firstArrival; p.arrived > 0; p.arrived, position = p.arrived-1, b.arrivals[position].next {
+		message := &b.arrivals[position].message
 		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
 	}
 	b.saveQueue(&p.outbox)

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/route"
 )
@@ -28,7 +30,11 @@ func (o *outgoing) size() uint64 {
 }
 
 func (b *Block) emit(o outgoing) {
-	o.pair.routes.fresh = append(o.pair.routes.fresh, o)
+	r := o.pair.routes
+	if last := len(b.outgoing) - 1; r.fresh == nil && last >= 0 {
+		r.fresh, b.outgoing = b.outgoing[last], b.outgoing[:last]
+	}
+	r.fresh = append(r.fresh, o)
 	b.touch(o.pair)
 }
 
@@ -40,7 +46,7 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	if b.rotation != nil {
-		messages = append(messages, outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
+		messages = append(slices.Clip(messages), outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
 	}
 	// The peer stops deciding a pair at PairBytes of unacked results, so the ack must not wait that long (R13).
 	if len(messages) == 0 && (4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes) {
@@ -78,7 +84,7 @@ func (b *Block) admitToRoute(r *peerRoutes) []outgoing {
 		o.pair.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
 	}
 	r.unsealedMessages += uint64(len(r.fresh))
-	admitted := r.fresh[:0]
+	var admitted []outgoing
 	for size = 0; r.unsealed.len() > 0 && uint64(len(admitted)) < maxMessages && size < maxBytes; {
 		p := b.pairByID(b.pop(&r.unsealed))
 		stored := codec.NewReader(b.pop(&p.outbox))

@@ -9,7 +9,7 @@ import (
 // settle applies the pair's next outcome, or holds the pair if its handler fails (R6). A proven
 // receipt is the only way to get here: the source's clock plays no part (R4).
 func (b *Block) settle(p *pair) bool {
-	receipt := b.inbox(p, p.done+1)
+	receipt := b.head(p)
 	m, record := b.mark(p, receipt.Index), b.call(p, receipt.Index)
 
 	handlers := &b.settings.services[p.name.From].handlers

@@ -13,14 +13,14 @@ type state struct {
 	broker   *Broker
 	reader   kv.Reader
 	settings *settings
-	routes   map[string]*peerRoutes
-	pairs    map[string]*pair
+	decoded  *cache
+	arena    arena
 	keys     keys
 	id       []byte
 }
 
-func (b *Broker) newState(reader kv.Reader) state {
-	return state{broker: b, reader: reader, settings: b.settings(reader), routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}}
+func (b *Broker) newState(reader kv.Reader, decoded *cache) state {
+	return state{broker: b, reader: reader, settings: b.settings(reader), decoded: decoded}
 }
 
 // peerRoutes is this ledger's end of the route to a peer and of the route from it.
@@ -42,10 +42,9 @@ type peerRoutes struct {
 	frozen                              string
 
 	// The rest lasts for one block.
-	dirty            bool
-	fresh            []outgoing
-	unasked          uint64
-	callers, callees map[string]*share
+	dirty   bool
+	fresh   []outgoing
+	unasked uint64
 }
 
 func (r *peerRoutes) append(out []byte) []byte {
@@ -69,7 +68,7 @@ func (r *peerRoutes) read(in *codec.Reader) {
 
 // routesWith returns nil if the peer is not registered.
 func (s *state) routesWith(peer string) *peerRoutes {
-	if found := s.routes[peer]; found != nil {
+	if found := s.decoded.routes[peer]; found != nil {
 		return found
 	}
 	registered := s.settings.peers[peer]
@@ -86,7 +85,7 @@ func (s *state) routesWith(peer string) *peerRoutes {
 		r.read(&in)
 		mustDecode("route", in.Done())
 	}
-	s.routes[registered.Name] = r
+	s.decoded.routes[registered.Name] = r
 	return r
 }
 

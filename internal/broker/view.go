@@ -14,7 +14,10 @@ import (
 type View struct{ state }
 
 // View returns a view of a state that has had Genesis.
-func (b *Broker) View(reader kv.Reader) *View { return &View{b.newState(reader)} }
+func (b *Broker) View(reader kv.Reader) *View {
+	decoded := newCache()
+	return &View{b.newState(reader, &decoded)}
+}
 
 // Registry must not be changed. It is usually the same pointer for as long as the registry is the same.
 func (v *View) Registry() *registry.Registry { return v.settings.Registry }

@@ -29,24 +29,19 @@ type share struct {
 }
 
 func (s *state) share(r *peerRoutes, source bool, service string) *share {
-	shares := &r.callees
-	if source {
-		shares = &r.callers
-	}
-	found := (*shares)[service]
+	s.id = append(codec.AppendBool(append(s.id[:0], r.id...), source), service...)
+	found := s.decoded.shares[string(s.id)]
 	if found != nil {
 		return found
 	}
-	found = &share{id: append(codec.AppendBool(append(make([]byte, 0, len(r.id)+1+len(service)), r.id...), source), service...)}
+	found = s.decoded.shareSlab.take()
+	found.id = s.arena.clone(s.id)
 	if stored := s.reader.Get(s.keys.plain(tagUsage, found.id)); stored != nil {
 		reader := codec.NewReader(stored)
 		found.read(&reader)
 		mustDecode("usage", reader.Done())
 	}
-	if *shares == nil {
-		*shares = map[string]*share{}
-	}
-	(*shares)[service] = found
+	s.decoded.shares[codec.Text(found.id)] = found
 	return found
 }
 

@@ -129,10 +129,10 @@ func (r *Reader) Hash() (hash [32]byte) {
 func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
 
 // Text is Bytes as a string.
-func (r *Reader) Text() string {
-	data := r.Bytes()
-	return unsafe.String(unsafe.SliceData(data), len(data))
-}
+func (r *Reader) Text() string { return Text(r.Bytes()) }
+
+// Text is a string that shares the memory of data, which must never change.
+func Text(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // Rest reads all that is left.
 func (r *Reader) Rest() []byte { return r.Take(uint64(len(r.rest))) }
