@@ -38,12 +38,11 @@ func runRelay(ctx context.Context, p *process, version os.FileInfo) error {
 	defer cancel()
 	changes := make(chan relay.Topology)
 	watcher.Go(func() { watchTopology(ctx, p, version, changes) })
-	p.Ready(true)
 	return relay.Run(ctx, relay.Config{
 		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
 		Verifiers: attest.NewVerifiers(),
 		Topology:  topologyOf(p.Network), Changes: changes,
-		Logger: p.Logger, Metrics: p.Metrics,
+		Ready: func() { p.Ready(true) }, Logger: p.Logger, Metrics: p.Metrics,
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type link struct {
 	// stream is nil unless the ledger has answered on it.
 	stream  atomic.Pointer[stream]
 	fetches chan struct{}
+	// tried is closed when the first stream has been answered or has failed.
+	tried chan struct{}
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
@@ -40,7 +43,10 @@ func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*
 	if err != nil {
 		return nil, err
 	}
-	l := &link{relay: r, name: name, nodes: nodes, client: client, fetches: make(chan struct{}, maxFetches)}
+	l := &link{
+		relay: r, name: name, nodes: nodes, client: client,
+		fetches: make(chan struct{}, maxFetches), tried: make(chan struct{}),
+	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l, nil
 }
@@ -54,7 +60,7 @@ func (l *link) close() {
 func (l *link) run() {
 	defer l.close()
 	log := l.relay.config.Logger.With("ledger", l.name)
-	reported := ""
+	reported, tried := "", sync.OnceFunc(func() { close(l.tried) })
 	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
 		began := time.Now()
 		err := l.serve(func() {
@@ -62,7 +68,9 @@ func (l *link) run() {
 				log.Info("ledger reached")
 			}
 			reported = ""
+			tried()
 		})
+		tried()
 		if l.ctx.Err() != nil {
 			return
 		}

@@ -82,11 +82,11 @@ func (n *network) start(name string) *runningRelay {
 	key := identity.NewKey()
 	n.do(func() { n.relays[identity.Public(key)] = name })
 	ctx, cancel := context.WithCancel(n.t.Context())
-	stopped := make(chan struct{})
+	ready, stopped := make(chan struct{}), make(chan struct{})
 	r := &runningRelay{stop: func() { cancel(); <-stopped }, changes: make(chan relay.Topology), metrics: prometheus.NewPedanticRegistry()}
 	config := relay.Config{
 		Network: networkName, Name: name, Key: key, Verifiers: n.verifiers,
-		Topology: n.topology(), Changes: r.changes, Logger: n.logger.With("relay", name), Metrics: r.metrics,
+		Ready: func() { close(ready) }, Topology: n.topology(), Changes: r.changes, Logger: n.logger.With("relay", name), Metrics: r.metrics,
 	}
 	n.running.Go(func() {
 		defer close(stopped)
@@ -94,6 +94,10 @@ func (n *network) start(name string) *runningRelay {
 			n.t.Error(err)
 		}
 	})
+	select {
+	case <-ready:
+	case <-stopped:
+	}
 	return r
 }
 

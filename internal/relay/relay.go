@@ -30,6 +30,9 @@ import (
 	"tidewater.example/ferry/internal/route"
 )
 
+// startTimeout keeps a silent ledger from holding up Config.Ready.
+const startTimeout = 3 * time.Second
+
 // Topology is the part of a network that may change while a relay runs.
 type Topology struct {
 	// Roster names every relay. One that is taken off it hands over its routes.
@@ -48,7 +51,9 @@ type Config struct {
 	Topology  Topology
 	// Changes, if set, brings each later topology.
 	Changes <-chan Topology
-	Logger  *slog.Logger
+	// Ready, if set, is called once every ledger has been tried, or after startTimeout.
+	Ready  func()
+	Logger *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -113,6 +118,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	r.workers.Go(func() { r.sweepForEver(ctx) })
+	if config.Ready != nil {
+		r.awaitLinks(ctx)
+		config.Ready()
+	}
 	for changes := config.Changes; ; {
 		select {
 		case <-ctx.Done():
@@ -123,6 +132,17 @@ func Run(ctx context.Context, config Config) error {
 			} else if err := r.apply(ctx, topology); err != nil {
 				config.Logger.Error("keeping the former topology", "error", err)
 			}
+		}
+	}
+}
+
+func (r *relay) awaitLinks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for _, l := range r.view.Load().links {
+		select {
+		case <-l.tried:
+		case <-ctx.Done():
 		}
 	}
 }
