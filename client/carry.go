@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/pace"
 )
 
 // flight is one attempt at a call.
@@ -21,6 +22,7 @@ type carrier struct {
 	*pipeline
 	stream   ferryv1connect.GatewayServiceCallStreamClientStream
 	patience time.Duration
+	pace     pace.Stream
 
 	// The rest is guarded by the pipeline's mutex.
 	// flights holds the unanswered attempts by their position in the stream.
@@ -72,9 +74,10 @@ func (c *carrier) send(ctx context.Context) {
 			case <-c.wake:
 			case <-ctx.Done():
 			}
+			c.hold(ctx)
 			continue
 		}
-		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights))}
+		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights)), WantPlan: c.pace.Ask(time.Now())}
 		c.mu.Lock()
 		if len(c.flights) == 0 {
 			c.silence.Reset(c.patience)
@@ -91,12 +94,24 @@ func (c *carrier) send(ctx context.Context) {
 	}
 }
 
+// hold waits for more calls to share a request, while that costs none of them its block.
+func (c *carrier) hold(ctx context.Context) {
+	if hold, _ := c.pace.Hold(time.Now()); hold > 0 {
+		select {
+		case <-time.After(hold):
+		case <-c.full:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (c *carrier) receive() error {
 	for {
 		res, err := c.stream.Receive()
 		if err != nil {
 			return err
 		}
+		c.pace.Learn(time.Now(), res.Plan)
 		if err := c.settle(res.Answers); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/pace"
 )
 
 const (
@@ -42,18 +43,21 @@ type chain struct {
 type pipeline struct {
 	client *Client
 	room   *semaphore.Weighted
-	wake   chan struct{}
+	// wake is signalled when a call is ready, and full when a whole request is.
+	wake, full chan struct{}
 
 	mu     sync.Mutex
 	chains map[*chain]struct{}
 	ready  []*chain
-	closed bool
+	// addedCalls and addedBytes count what was added since the last request.
+	addedCalls, addedBytes int
+	closed                 bool
 	// trouble is why calls are waiting, to explain one that is given up.
 	trouble error
 }
 
 func newPipeline(c *Client) *pipeline {
-	return &pipeline{client: c, room: semaphore.NewWeighted(maxPendingBytes), wake: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
+	return &pipeline{client: c, room: semaphore.NewWeighted(maxPendingBytes), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
 }
 
 func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
@@ -85,6 +89,9 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 		l.giveUp(p, ErrClosed)
 	}
 	l.enqueue(p.chain)
+	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls || l.addedBytes >= pace.FullBytes {
+		signal(l.full)
+	}
 	return p, nil
 }
 
@@ -94,8 +101,19 @@ func (l *pipeline) enqueue(c *chain) {
 	}
 	c.queued = true
 	l.ready = append(l.ready, c)
+	signal(l.wake)
+}
+
+func signal(c chan struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func unsignal(c chan struct{}) {
+	select {
+	case <-c:
 	default:
 	}
 }
@@ -117,6 +135,11 @@ func (l *pipeline) take() (flights []flight) {
 			}
 		}
 		l.enqueue(c)
+	}
+	if len(l.ready) == 0 {
+		l.addedCalls, l.addedBytes = 0, 0
+		unsignal(l.wake)
+		unsignal(l.full)
 	}
 	return flights
 }

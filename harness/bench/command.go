@@ -90,7 +90,7 @@ func (c *commandLine) addFlags(command *cobra.Command) {
 	flags.StringVar(&c.Keep, "keep", "", "keep the record, the report and the logs in this new `directory`")
 	flags.StringSliceVar(&c.Profile, "profile", nil, "save CPU and heap profiles of the processes that match these `patterns`, such as 'port-0.*,relay-1?,load'")
 	flags.StringVar(&c.ProfileDir, "profile-dir", "", "the `directory` for profiles (default profiles, under --keep if that is given)")
-	flags.DurationVar(&c.Tick, "tick", DefaultTick, "how often the load sends the calls that are due")
+	flags.DurationVar(&c.Tick, "tick", DefaultTick, "how often the load sends the calls that are due, when it does not hold them")
 }
 
 func (c *commandLine) withScenario(run func(*cobra.Command, *scenario.Scenario) error) func(*cobra.Command, []string) error {

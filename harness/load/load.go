@@ -36,7 +36,7 @@ type Config struct {
 	Token    string
 	// Admin waives the handlers that are scripted to fail.
 	Admin *ledger.Client
-	// Tick is how often due calls are sent.
+	// Tick is how often due calls are sent when they are not held against the ledger's plan.
 	Tick time.Duration
 }
 

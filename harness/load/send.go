@@ -11,11 +11,10 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/pace"
 )
 
 const (
-	mostBatchCalls = 1024
-	mostBatchBytes = 1 << 20
 	// longestSleep bounds how late a resend is when no call is due.
 	longestSleep = 50 * time.Millisecond
 	// unknownDelay keeps a gateway that answers "unknown" at once from being asked in a tight loop.
@@ -27,6 +26,8 @@ type sender struct {
 	// next is the first call that was never sent.
 	next    uint32
 	resends queue
+	// heldUs is the time until which that call is held on purpose, or zero.
+	heldUs int64
 
 	// The request and its parts are reused from batch to batch.
 	request  ferryv1.CallStreamRequest
@@ -47,6 +48,8 @@ type flight struct {
 	// base is the stream position of attempts[0], and timed the first position whose silence is not yet judged.
 	base, timed uint64
 	attempts    []attempt
+	// pace has its own lock.
+	pace pace.Stream
 }
 
 // send serves one call stream until it breaks. Attempts that it leaves unanswered are made again on the next.
@@ -75,7 +78,7 @@ func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) err
 	return context.Cause(ctx)
 }
 
-// pace sends what is due, tick after tick.
+// pace sends what is due, batch after batch.
 func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight) error {
 	openedUs := time.Now().UnixMicro()
 	select {
@@ -85,9 +88,12 @@ func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceC
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for s := &d.sender; ; {
+	s := &d.sender
+	s.heldUs = 0
+	for hold := d.Plan.Clients.Hold == nil || *d.Plan.Clients.Hold; ; {
 		d.fill(inFlight, time.Now().UnixMicro(), openedUs)
 		if len(s.request.Calls) > 0 {
+			s.request.WantPlan = hold && inFlight.pace.Ask(time.Now())
 			if err := stream.Send(&s.request); err != nil {
 				return err
 			}
@@ -95,7 +101,7 @@ func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceC
 		if s.full() {
 			continue
 		}
-		timer.Reset(d.untilNextTick())
+		timer.Reset(d.untilNextBatch(&inFlight.pace))
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
@@ -104,13 +110,27 @@ func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceC
 	}
 }
 
-// untilNextTick skips the ticks in which nothing is due.
-func (d *Driver) untilNextTick() time.Duration {
-	if d.sender.next == d.Calls.Len() {
+// untilNextBatch holds the next call as the Go client would: for as long as the gateway's plan allows, or
+// until a whole batch is due. With no plan it waits for the call's tick.
+func (d *Driver) untilNextBatch(paced *pace.Stream) time.Duration {
+	s := &d.sender
+	if s.next == d.Calls.Len() {
 		return longestSleep
 	}
-	due := time.UnixMicro(d.Calls.Call(d.sender.next).ScheduledUs)
-	return min(longestSleep, time.Until(due.Truncate(d.Tick).Add(d.Tick)))
+	due := time.UnixMicro(d.Calls.Call(s.next).ScheduledUs)
+	hold, known := paced.Hold(due)
+	if !known {
+		s.heldUs = 0
+		return min(longestSleep, time.Until(due.Truncate(d.Tick).Add(d.Tick)))
+	}
+	s.heldUs = due.Add(hold).UnixMicro()
+	for next, bytes := s.next, 0; next < d.Calls.Len() && d.Calls.Call(next).ScheduledUs < s.heldUs; next++ {
+		call := d.Calls.Call(next)
+		if bytes += int(call.Spec.PayloadBytes); next+1-s.next >= pace.FullCalls || bytes >= pace.FullBytes {
+			s.heldUs = call.ScheduledUs
+		}
+	}
+	return min(longestSleep, time.Until(time.UnixMicro(s.heldUs)))
 }
 
 // fill builds the next request: resends first, then calls that have fallen due.
@@ -135,13 +155,13 @@ func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
 		}
 	}
 	first := s.next
-	for ; s.next < d.Calls.Len() && !s.full(); s.next++ {
+	for ; nowUs >= s.heldUs && s.next < d.Calls.Len() && !s.full(); s.next++ {
 		scheduledUs := d.Calls.Call(s.next).ScheduledUs
 		if scheduledUs > nowUs {
 			break
 		}
 		if scheduledUs >= openedUs { // Waiting for a gateway to come back is not the generator's lateness.
-			d.lateness.add(nowUs - scheduledUs)
+			d.lateness.add(nowUs - max(scheduledUs, s.heldUs))
 		}
 		d.add(inFlight, s.next, nowUs)
 		if d.twice[s.next] {
@@ -169,7 +189,7 @@ func (d *Driver) findSilences(f *flight, nowUs int64) {
 }
 
 func (s *sender) full() bool {
-	return len(s.request.Calls) >= mostBatchCalls || len(s.payloads) >= mostBatchBytes
+	return len(s.request.Calls) >= pace.FullCalls || len(s.payloads) >= pace.FullBytes
 }
 
 func (d *Driver) again(inFlight *flight, number uint32, nowUs int64) {
@@ -199,6 +219,7 @@ func (d *Driver) readAnswers(stream ferryv1connect.GatewayServiceCallStreamClien
 		if err != nil {
 			return err
 		}
+		inFlight.pace.Learn(time.Now(), response.Plan)
 		if numbers, err = inFlight.land(response.Answers, numbers[:0]); err != nil {
 			return err
 		}

@@ -154,6 +154,8 @@ type Stall struct {
 type Clients struct {
 	RetryAfterS    float64 `toml:"retry_after_s"`
 	DuplicateShare float64 `toml:"duplicate_share"`
+	// Hold has calls wait for others while their block is far off, as the Go client does. It is true if unset.
+	Hold *bool `toml:"hold"`
 }
 
 // Window is an extra section of the report.

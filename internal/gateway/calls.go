@@ -155,7 +155,8 @@ type callStream struct {
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
-	total atomic.Int64
+	total    atomic.Int64
+	wantPlan atomic.Bool
 }
 
 // CallStream implements the API.
@@ -194,6 +195,10 @@ func (s *callStream) receive(ctx context.Context) error {
 		if err = errors.Join(t.ended(), err); err != nil {
 			return err
 		}
+		if req.WantPlan {
+			s.wantPlan.Store(true)
+			s.box.signal()
+		}
 		for calls := range slices.Chunk(req.Calls, maxBatchOps) {
 			entries = appendSends(entries[:0], t, calls...)
 			s.enqueue(s.box, position, entries)
@@ -216,6 +221,11 @@ func (s *callStream) answer(ctx context.Context) error {
 		case <-s.box.wake:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if s.wantPlan.Swap(false) {
+			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.queue.tell()}); err != nil {
+				return err
+			}
 		}
 		for replies := s.box.take(); len(replies) > 0; {
 			count := 0

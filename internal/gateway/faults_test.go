@@ -49,25 +49,22 @@ func TestBatchesSurviveDropsReorgsAndRestarts(t *testing.T) {
 			n.Check(err)
 		}
 		reorg := func() {
-			n.Until("a reorg loses a batch", func() bool {
-				// A withdrawal makes sure that there is one to lose.
-				go func() { _, _ = port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "desk", Key: "unused"}) }()
-				return reorgDrops(n, seed) > 0
-			})
+			n.Until("a reorg loses a batch", func() bool { return reorgDrops(n, port, seed) > 0 })
 		}
 		faults = append(faults, drop, reorg, func() { n.Revive("port.node0") })
 	}
 	sendThrough(t, n, port, faults...)
 }
 
-// reorgDrops waits for two blocks, then loses all that is not final.
-func reorgDrops(n *testnet.Net, seed uint64) uint32 {
-	blocks, err := n.Link("port", n.Token("port")).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
+// reorgDrops puts a withdrawal into each of a few blocks, then loses all that is not final.
+func reorgDrops(n *testnet.Net, port *client.Link, seed uint64) uint32 {
+	blocks, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
 	n.Check(err)
 	defer blocks.Close()
-	for range 3 {
+	for range 4 {
 		_, err := blocks.Receive()
 		n.Check(err)
+		go func() { _, _ = port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "desk", Key: "unused"}) }()
 	}
 	res, err := n.Control("port").Reorg(n.Ctx, &simv1.ReorgRequest{Depth: 10, Drop: 1, Seed: seed})
 	n.Check(err)

@@ -58,6 +58,11 @@ const (
 	feedBlocks = 64
 	feedBytes  = 16 << 20
 
+	// guard is how long before a cut the gateway stops holding calls. It covers signing, admission and a
+	// late wake-up. linger is the hold when the next cut is not known.
+	guard  = 5 * time.Millisecond
+	linger = 2 * time.Millisecond
+
 	// answerWait is how long a unary request waits for its block before it says "unknown".
 	answerWait = 30 * time.Second
 	// readWait is how long a read tries to reach a node that is up to date.

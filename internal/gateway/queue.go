@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/pace"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -34,7 +35,7 @@ type queue struct {
 	tickets []ticket
 	bytes   int
 	due     time.Time
-	pace    pace
+	plan    pace.Plan
 	// held counts operations from admission until their block, and shares does so for each service.
 	held   usage
 	shares map[string]*usage
@@ -101,7 +102,7 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 		q.alarm.Reset(0)
 	} else if waiting == 0 && len(q.ops) > 0 {
 		now := time.Now()
-		hold := q.pace.hold(now)
+		hold := q.hold(now)
 		q.due = now.Add(hold)
 		q.alarm.Reset(hold)
 	}
@@ -111,6 +112,19 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 		box.signal()
 	}
 	return len(refusals)
+}
+
+func (q *queue) hold(now time.Time) time.Duration {
+	if hold, known := q.plan.Hold(now, guard); known {
+		return hold
+	}
+	return linger
+}
+
+func (q *queue) tell() *ferryv1.Plan {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.plan.Tell(time.Now())
 }
 
 // room lets a service hold no more than is free. One that floods gets half, two get a third each, and
@@ -176,8 +190,8 @@ func (q *queue) arm(idle time.Duration) {
 func (q *queue) reached(sent, received time.Time, cutsInMicros []int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.pace.learn(sent, received, cutsInMicros)
-	if due := received.Add(q.pace.hold(received)); due.Before(q.due) {
+	q.plan.Learn(sent, received, cutsInMicros)
+	if due := received.Add(q.hold(received)); due.Before(q.due) {
 		q.due = due
 	}
 }

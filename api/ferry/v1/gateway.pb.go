@@ -919,16 +919,119 @@ func (x *CallBatchResponse) GetAnswers() []*Answer {
 	return nil
 }
 
-type CallStreamRequest struct {
+// Plan is when the ledger will cut its next blocks; it is empty if the gateway does not know. An app
+// may hold calls and send them together, so long as each reaches the gateway in time for its cut.
+type Plan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	Cuts          []*Cut                 `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plan) Reset() {
+	*x = Plan{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plan) ProtoMessage() {}
+
+func (x *Plan) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plan.ProtoReflect.Descriptor instead.
+func (*Plan) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Plan) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// Cut brackets one planned block.
+type Cut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A call is in time if it is sent this long after the request that asked for the plan.
+	EarlyUs int64 `protobuf:"varint,1,opt,name=early_us,json=earlyUs,proto3" json:"early_us,omitempty"`
+	// The block has been cut this long after the plan was received.
+	LateUs        int64 `protobuf:"varint,2,opt,name=late_us,json=lateUs,proto3" json:"late_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cut) GetEarlyUs() int64 {
+	if x != nil {
+		return x.EarlyUs
+	}
+	return 0
+}
+
+func (x *Cut) GetLateUs() int64 {
+	if x != nil {
+		return x.LateUs
+	}
+	return 0
+}
+
+type CallStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Ask for a response with the plan, at once.
+	WantPlan      bool `protobuf:"varint,2,opt,name=want_plan,json=wantPlan,proto3" json:"want_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallStreamRequest) Reset() {
 	*x = CallStreamRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1043,7 @@ func (x *CallStreamRequest) String() string {
 func (*CallStreamRequest) ProtoMessage() {}
 
 func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1056,7 @@ func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamRequest.ProtoReflect.Descriptor instead.
 func (*CallStreamRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallStreamRequest) GetCalls() []*Call {
@@ -963,18 +1066,26 @@ func (x *CallStreamRequest) GetCalls() []*Call {
 	return nil
 }
 
+func (x *CallStreamRequest) GetWantPlan() bool {
+	if x != nil {
+		return x.WantPlan
+	}
+	return false
+}
+
 // CallStreamResponse answers calls. The first comes at once, empty, to say that the stream is accepted.
 type CallStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For any calls sent so far. The gateway's own refusals overtake earlier calls' answers.
 	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Plan          *Plan     `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallStreamResponse) Reset() {
 	*x = CallStreamResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1097,7 @@ func (x *CallStreamResponse) String() string {
 func (*CallStreamResponse) ProtoMessage() {}
 
 func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,12 +1110,19 @@ func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamResponse.ProtoReflect.Descriptor instead.
 func (*CallStreamResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallStreamResponse) GetAnswers() []*Answer {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *CallStreamResponse) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -1027,7 +1145,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1157,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1170,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRequest) GetService() string {
@@ -1117,7 +1235,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1247,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1260,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1183,7 +1301,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1313,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1326,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WithdrawRequest) GetService() string {
@@ -1236,7 +1354,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1366,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1379,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WithdrawResponse) GetHeight() uint64 {
@@ -1288,7 +1406,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1418,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1431,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelRequest) GetService() string {
@@ -1341,7 +1459,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1471,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1484,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelResponse) GetHeight() uint64 {
@@ -1394,7 +1512,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1524,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1537,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -1451,7 +1569,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1581,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1594,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomesRequest) GetServices() []string {
@@ -1522,7 +1640,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1652,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1665,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesResponse) GetHeight() uint64 {
@@ -1588,7 +1706,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1718,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1731,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -1640,7 +1758,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1770,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1783,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -1688,7 +1806,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1818,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1831,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -1756,7 +1874,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1886,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1899,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -1822,7 +1940,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1952,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1965,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -1867,7 +1985,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1997,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2010,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -1917,7 +2035,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2047,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2060,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 type InfoResponse struct {
@@ -1957,7 +2075,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2087,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2100,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -2018,7 +2136,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2148,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2161,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -2077,7 +2195,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2207,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2220,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -2130,7 +2248,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2260,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2273,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -2207,7 +2325,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2337,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2350,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -2286,7 +2404,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2416,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2429,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -2361,7 +2479,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2491,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2504,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -2419,7 +2537,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2549,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2562,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -2466,7 +2584,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2596,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2609,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -2520,7 +2638,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2650,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2663,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -2582,7 +2700,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2712,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2725,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -2661,7 +2779,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2791,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2804,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -2820,11 +2938,18 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x10CallBatchRequest\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\"?\n" +
 	"\x11CallBatchResponse\x12*\n" +
-	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\"9\n" +
+	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\")\n" +
+	"\x04Plan\x12!\n" +
+	"\x04cuts\x18\x01 \x03(\v2\r.ferry.v1.CutR\x04cuts\"9\n" +
+	"\x03Cut\x12\x19\n" +
+	"\bearly_us\x18\x01 \x01(\x03R\aearlyUs\x12\x17\n" +
+	"\alate_us\x18\x02 \x01(\x03R\x06lateUs\"V\n" +
 	"\x11CallStreamRequest\x12$\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\"@\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\x12\x1b\n" +
+	"\twant_plan\x18\x02 \x01(\bR\bwantPlan\"d\n" +
 	"\x12CallStreamResponse\x12*\n" +
-	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\"\xd8\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\x12\"\n" +
+	"\x04plan\x18\x02 \x01(\v2\x0e.ferry.v1.PlanR\x04plan\"\xd8\x01\n" +
 	"\rLookupRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
@@ -3011,7 +3136,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),              // 0: ferry.v1.Encoding
 	(Cause)(0),                 // 1: ferry.v1.Cause
@@ -3025,125 +3150,129 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*CallResponse)(nil),       // 9: ferry.v1.CallResponse
 	(*CallBatchRequest)(nil),   // 10: ferry.v1.CallBatchRequest
 	(*CallBatchResponse)(nil),  // 11: ferry.v1.CallBatchResponse
-	(*CallStreamRequest)(nil),  // 12: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil), // 13: ferry.v1.CallStreamResponse
-	(*LookupRequest)(nil),      // 14: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),     // 15: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),    // 16: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),   // 17: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),      // 18: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),     // 19: ferry.v1.CancelResponse
-	(*Cursor)(nil),             // 20: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),    // 21: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),   // 22: ferry.v1.OutcomesResponse
-	(*ProveRequest)(nil),       // 23: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),      // 24: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),       // 25: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),      // 26: ferry.v1.QueryResponse
-	(*PairsRequest)(nil),       // 27: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),      // 28: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),        // 29: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),       // 30: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),      // 31: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),     // 32: ferry.v1.OffersResponse
-	(*Run)(nil),                // 33: ferry.v1.Run
-	(*Offer)(nil),              // 34: ferry.v1.Offer
-	(*Vote)(nil),               // 35: ferry.v1.Vote
-	(*Ballot)(nil),             // 36: ferry.v1.Ballot
-	(*VoteRequest)(nil),        // 37: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),       // 38: ferry.v1.VoteResponse
-	(*VerdictsRequest)(nil),    // 39: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),   // 40: ferry.v1.VerdictsResponse
-	(*Decision)(nil),           // 41: ferry.v1.Decision
-	(*structpb.Value)(nil),     // 42: google.protobuf.Value
-	(*Pair)(nil),               // 43: ferry.v1.Pair
-	(Verdict)(0),               // 44: ferry.v1.Verdict
-	(Reason)(0),                // 45: ferry.v1.Reason
-	(*CallStatus)(nil),         // 46: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 47: ferry.v1.PairStatus
+	(*Plan)(nil),               // 12: ferry.v1.Plan
+	(*Cut)(nil),                // 13: ferry.v1.Cut
+	(*CallStreamRequest)(nil),  // 14: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil), // 15: ferry.v1.CallStreamResponse
+	(*LookupRequest)(nil),      // 16: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),     // 17: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),    // 18: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),   // 19: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),      // 20: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),     // 21: ferry.v1.CancelResponse
+	(*Cursor)(nil),             // 22: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),    // 23: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),   // 24: ferry.v1.OutcomesResponse
+	(*ProveRequest)(nil),       // 25: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),      // 26: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),       // 27: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),      // 28: ferry.v1.QueryResponse
+	(*PairsRequest)(nil),       // 29: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),      // 30: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),        // 31: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),       // 32: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),      // 33: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),     // 34: ferry.v1.OffersResponse
+	(*Run)(nil),                // 35: ferry.v1.Run
+	(*Offer)(nil),              // 36: ferry.v1.Offer
+	(*Vote)(nil),               // 37: ferry.v1.Vote
+	(*Ballot)(nil),             // 38: ferry.v1.Ballot
+	(*VoteRequest)(nil),        // 39: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),       // 40: ferry.v1.VoteResponse
+	(*VerdictsRequest)(nil),    // 41: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),   // 42: ferry.v1.VerdictsResponse
+	(*Decision)(nil),           // 43: ferry.v1.Decision
+	(*structpb.Value)(nil),     // 44: google.protobuf.Value
+	(*Pair)(nil),               // 45: ferry.v1.Pair
+	(Verdict)(0),               // 46: ferry.v1.Verdict
+	(Reason)(0),                // 47: ferry.v1.Reason
+	(*CallStatus)(nil),         // 48: ferry.v1.CallStatus
+	(*PairStatus)(nil),         // 49: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	42, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	44, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	43, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	44, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	45, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	42, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	45, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	46, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	47, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	44, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
 	4,  // 9: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	43, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	45, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 11: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 12: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 13: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	4,  // 14: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	6,  // 15: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	43, // 16: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,  // 17: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	46, // 18: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	42, // 19: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	46, // 20: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	46, // 21: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	20, // 22: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 23: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	7,  // 24: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	20, // 25: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	42, // 26: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	42, // 27: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	43, // 28: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	47, // 29: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 30: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	33, // 31: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	43, // 32: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	34, // 33: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	42, // 34: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	42, // 35: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	43, // 36: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	35, // 37: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	36, // 38: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	20, // 39: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 40: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	41, // 41: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	20, // 42: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	43, // 43: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	44, // 44: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	45, // 45: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	42, // 46: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	42, // 47: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 48: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 49: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	12, // 50: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	14, // 51: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	16, // 52: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	18, // 53: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	21, // 54: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	23, // 55: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	25, // 56: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	27, // 57: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	29, // 58: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	31, // 59: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	37, // 60: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	39, // 61: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 62: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 63: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	13, // 64: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	15, // 65: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	17, // 66: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	19, // 67: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	22, // 68: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	24, // 69: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	26, // 70: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	28, // 71: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	30, // 72: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	32, // 73: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	38, // 74: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	40, // 75: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	62, // [62:76] is the sub-list for method output_type
-	48, // [48:62] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	13, // 14: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,  // 15: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	6,  // 16: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	12, // 17: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	45, // 18: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,  // 19: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	48, // 20: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	44, // 21: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	48, // 22: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	48, // 23: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	22, // 24: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 25: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	7,  // 26: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	22, // 27: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	44, // 28: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	44, // 29: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	45, // 30: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	49, // 31: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 32: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	35, // 33: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	45, // 34: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	36, // 35: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	44, // 36: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	44, // 37: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	45, // 38: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	37, // 39: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	38, // 40: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	22, // 41: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 42: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	43, // 43: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	22, // 44: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	45, // 45: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	46, // 46: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	47, // 47: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	44, // 48: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	44, // 49: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	8,  // 50: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	10, // 51: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	14, // 52: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	16, // 53: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	18, // 54: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	20, // 55: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	23, // 56: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	25, // 57: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	27, // 58: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	29, // 59: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	31, // 60: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	33, // 61: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	39, // 62: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	41, // 63: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	9,  // 64: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 65: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	15, // 66: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	17, // 67: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	19, // 68: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	21, // 69: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	24, // 70: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	26, // 71: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	28, // 72: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	30, // 73: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	32, // 74: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	34, // 75: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	40, // 76: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	42, // 77: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	64, // [64:78] is the sub-list for method output_type
+	50, // [50:64] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -3158,7 +3287,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
