@@ -89,6 +89,7 @@ func (a *app) root() *cobra.Command {
 		a.traceCommand(),
 		a.doctorCommand(),
 		a.consoleCommand(),
+		a.proofCommand(),
 		a.verifyCommand(),
 		a.adminCommand(),
 		a.memberCommand(),
