@@ -9,8 +9,10 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -49,21 +51,47 @@ func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *cl
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		if err := reach(ctx, c); err != nil {
-			return WithNext(fmt.Errorf("ledger %s: %w", ledger.Name, err), "check the token, and that the network runs: `ferry doctor%s`", a.pathFlags())
+		if err := reach(ctx, ledger.Gateways, token); connect.CodeOf(err) == connect.CodeUnauthenticated {
+			return WithNext(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
+		} else if err != nil {
+			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
 		}
 		return run(ctx, c, args)
 	}
 	return cmd
 }
 
-// reach fails soon if no gateway answers. The client would wait patiently, which suits an app but
-// not a person who has forgotten `ferry up`.
-func reach(ctx context.Context, c *client.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, 12*time.Second)
+// reach returns nil as soon as one gateway takes the token. The client would wait patiently for that,
+// which suits an app but not a person who has forgotten `ferry up`.
+func reach(ctx context.Context, gateways []netfile.Gateway, token string) error {
+	ctx, cancel := context.WithTimeout(ctx, inspect.ReadTimeout)
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	defer cancel()
-	_, err := c.Info(ctx)
-	return err
+	answers := make(chan error, len(gateways))
+	for _, gateway := range gateways {
+		asking.Go(func() {
+			link, err := client.Dial(client.Gateway{Address: gateway.Address, Key: gateway.Key[:]}, token)
+			if err == nil {
+				defer link.Close()
+				_, err = link.Info(ctx, &ferryv1.InfoRequest{})
+			}
+			// A gateway that has only just started, or has lost its ledger, may serve before the wait ends.
+			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.IsRemote() && failure.Code() == connect.CodeUnavailable {
+				err = nil
+			}
+			answers <- err
+		})
+	}
+	var failures []error
+	for range gateways {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
 }
 
 func (a *app) callCommand() *cobra.Command {
@@ -95,7 +123,7 @@ func (a *app) callCommand() *cobra.Command {
 		if errors.Is(err, client.ErrUnknown) {
 			return WithNext(err, "send it again with --key %q, never under a new key", call.Key)
 		} else if err != nil {
-			return WithNext(err, "the call is not saved: put the cause right, and send it under a new key")
+			return WithNext(err, "put the cause right, and send it under a new key")
 		}
 		var status *ferryv1.CallStatus
 		if detach {

@@ -1,10 +1,6 @@
 package netfile
 
-import (
-	"cmp"
-
-	"tidewater.example/ferry/internal/registry"
-)
+import "tidewater.example/ferry/internal/registry"
 
 // Terms are what a ledger accepts from each peer.
 type Terms = registry.Terms
@@ -16,21 +12,32 @@ const (
 )
 
 // SetDefaults fills in every parameter and term that is zero.
-func (l *Ledger) SetDefaults() {
-	l.Engine = cmp.Or(l.Engine, Sim)
-	l.BlockMS = cmp.Or(l.BlockMS, defaultBlockMS)
-	l.BlockSteps = cmp.Or(l.BlockSteps, defaultBlockSteps)
-	l.BlockMiB = cmp.Or(l.BlockMiB, defaultBlockMiB)
+func (l *Ledger) SetDefaults() { l.setDefaults() }
+
+// setDefaults also returns the fields that it filled in.
+func (l *Ledger) setDefaults() (filled []string) {
+	fill(&filled, "engine", &l.Engine, Sim)
+	fill(&filled, "block_ms", &l.BlockMS, defaultBlockMS)
+	fill(&filled, "block_steps", &l.BlockSteps, defaultBlockSteps)
+	fill(&filled, "block_mib", &l.BlockMiB, defaultBlockMiB)
 	l.EmptyBlocks = new(l.MakesEmptyBlocks())
 
 	t, usual := &l.Terms, registry.DefaultTerms(l.BlockSteps, l.BlockBytes(), l.Interval())
-	t.PayloadBytes = cmp.Or(t.PayloadBytes, usual.PayloadBytes)
-	t.SegmentBytes = cmp.Or(t.SegmentBytes, usual.SegmentBytes)
-	t.DeliveryBytes = cmp.Or(t.DeliveryBytes, usual.DeliveryBytes)
-	t.PairCalls = cmp.Or(t.PairCalls, usual.PairCalls)
-	t.PairBytes = cmp.Or(t.PairBytes, usual.PairBytes)
-	t.RouteCalls = cmp.Or(t.RouteCalls, usual.RouteCalls)
-	t.RouteBytes = cmp.Or(t.RouteBytes, usual.RouteBytes)
-	t.IntakeMessages = cmp.Or(t.IntakeMessages, usual.IntakeMessages)
-	t.IntakeBytes = cmp.Or(t.IntakeBytes, usual.IntakeBytes)
+	fill(&filled, "terms.payload_bytes", &t.PayloadBytes, usual.PayloadBytes)
+	fill(&filled, "terms.segment_bytes", &t.SegmentBytes, usual.SegmentBytes)
+	fill(&filled, "terms.delivery_bytes", &t.DeliveryBytes, usual.DeliveryBytes)
+	fill(&filled, "terms.pair_calls", &t.PairCalls, usual.PairCalls)
+	fill(&filled, "terms.pair_bytes", &t.PairBytes, usual.PairBytes)
+	fill(&filled, "terms.route_calls", &t.RouteCalls, usual.RouteCalls)
+	fill(&filled, "terms.route_bytes", &t.RouteBytes, usual.RouteBytes)
+	fill(&filled, "terms.intake_messages", &t.IntakeMessages, usual.IntakeMessages)
+	fill(&filled, "terms.intake_bytes", &t.IntakeBytes, usual.IntakeBytes)
+	return filled
+}
+
+func fill[T comparable](filled *[]string, field string, value *T, usual T) {
+	var zero T
+	if *value == zero {
+		*value, *filled = usual, append(*filled, field)
+	}
 }

@@ -23,13 +23,26 @@ func Load(path string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range network.Ledgers {
-		network.Ledgers[i].SetDefaults()
+	if err := fillIn(network, file); err != nil {
+		return nil, err
 	}
 	if err := network.check(file.Errorf); err != nil {
 		return nil, err
 	}
 	return network, nil
+}
+
+// fillIn sets the defaults, but does not take a zero that someone wrote for a field that was left out.
+func fillIn(network *Network, file *tomlfile.File) error {
+	var mistakes []error
+	for i := range network.Ledgers {
+		for _, field := range network.Ledgers[i].setDefaults() {
+			if path := fmt.Sprintf("ledgers[%d].%s", i, field); file.Has(path) {
+				mistakes = append(mistakes, file.Errorf(path, "cannot be zero or empty: leave it out for the default"))
+			}
+		}
+	}
+	return errors.Join(mistakes...)
 }
 
 const header = "# A Ferry network. This file is public: it holds no secret.\n\n"

@@ -15,6 +15,7 @@ import (
 
 const (
 	maxValidators = 256
+	maxEdition    = 1 << 30
 	maxReported   = 20
 	hourMS        = 3_600_000
 )
@@ -70,17 +71,19 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 		at := fmt.Sprintf("relays[%d].", i)
 		c.name(at+"name", "process", relay.Name)
 		c.key(at+"key", relay.Key)
-		c.within(at+"joined", int64(relay.Joined), 0, 1<<30)
+		c.within(at+"joined", int64(relay.Joined), 0, maxEdition)
 		if relay.Host != "" && !validHost(relay.Host) {
 			c.addf(at+"host", "%.80q is not a host's name or IP", relay.Host)
 		}
 	}
+	c.formers("former_relays", n.FormerRelays)
 	for i := range n.Ledgers {
 		at, l := fmt.Sprintf("ledgers[%d].", i), &n.Ledgers[i]
 		c.name(at+"name", "ledger", l.Name)
 		if c.blocks(at, l) {
 			c.terms(at+"terms.", l)
 		}
+		c.validators(at, l)
 		c.processes(at, l)
 		c.services(at, l)
 	}
@@ -96,7 +99,7 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	if l.Engine != Sim && l.Engine != Comet {
 		c.addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
 	}
-	c.within(at+"joined", int64(l.Joined), 0, 1<<30)
+	c.within(at+"joined", int64(l.Joined), 0, maxEdition)
 	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
 		c.within(at+"jitter_ms", int64(l.JitterMS), 0, int64(l.BlockMS))
 	}
@@ -116,14 +119,39 @@ func (c *checker) terms(at string, l *Ledger) {
 	}
 }
 
-func (c *checker) processes(at string, l *Ledger) {
-	c.key(at+"admin", l.Admin)
-	if len(l.Validators) == 0 || len(l.Validators) > maxValidators {
-		c.addf(at+"validators", "has %d keys: want 1 to %d", len(l.Validators), maxValidators)
+func (c *checker) validators(at string, l *Ledger) {
+	count := func(field string, keys []identity.PublicKey) {
+		if len(keys) == 0 || len(keys) > maxValidators {
+			c.addf(field, "has %d keys: want 1 to %d", len(keys), maxValidators)
+		}
 	}
+	count(at+"validators", l.Validators)
 	for i, key := range l.Validators {
 		c.key(fmt.Sprintf("%svalidators[%d]", at, i), key)
 	}
+	last := l.Joined
+	for i, rotation := range l.Rotations {
+		at := fmt.Sprintf("%srotations[%d].", at, i)
+		count(at+"validators", rotation.Validators)
+		c.within(at+"edition", int64(rotation.Edition), int64(last)+1, maxEdition)
+		last = rotation.Edition
+	}
+}
+
+func (c *checker) formers(list string, formers []Former) {
+	for i, former := range formers {
+		at := fmt.Sprintf("%s[%d].", list, i)
+		c.add(at+"name", CheckName(former.Name))
+		c.within(at+"left", int64(former.Left), int64(former.Joined)+1, maxEdition)
+		if former.Key.IsZero() {
+			c.addf(at+"key", "is missing")
+		}
+	}
+}
+
+func (c *checker) processes(at string, l *Ledger) {
+	c.key(at+"admin", l.Admin)
+	c.formers(at+"former_gateways", l.FormerGateways)
 	if l.Engine == Sim && len(l.Nodes) != 1 {
 		c.addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
 	} else if l.Engine == Comet && len(l.Nodes) < len(l.Validators) {
@@ -143,6 +171,7 @@ func (c *checker) processes(at string, l *Ledger) {
 		c.name(at+"name", "process", gateway.Name)
 		c.address(at+"address", gateway.Address)
 		c.key(at+"key", gateway.Key)
+		c.within(at+"joined", int64(gateway.Joined), 0, maxEdition)
 	}
 }
 
