@@ -1,10 +1,6 @@
 package netfile
 
-import (
-	"path/filepath"
-
-	"tidewater.example/ferry/internal/identity"
-)
+import "path/filepath"
 
 // Layout says where one machine keeps a network's files. Keys are apart from data, so that a data
 // directory can be lost, copied or restored without touching a secret or a signer's watermark.
@@ -32,11 +28,6 @@ func (l Layout) AdminKey(ledger string) string {
 // ValidatorKeys is the directory of a simulated ledger's validator keys, past and present.
 func (l Layout) ValidatorKeys(ledger string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "validators")
-}
-
-// ValidatorKey is the file of one validator's key.
-func (l Layout) ValidatorKey(ledger string, key identity.PublicKey) string {
-	return filepath.Join(l.ValidatorKeys(ledger), key.String()+".key")
 }
 
 // Token is the file of an app's token.

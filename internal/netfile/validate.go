@@ -229,7 +229,9 @@ func (c *checker) unique(field, scope, value string) {
 }
 
 func (c *checker) name(field, scope, name string) {
-	if c.add(field, CheckName(name)) {
+	if name == "" {
+		c.addf(field, "is missing")
+	} else if c.add(field, CheckName(name)) {
 		c.unique(field, scope, name)
 	}
 }
