@@ -77,7 +77,8 @@ func reach(ctx context.Context, gateways []netfile.Gateway, token string) error 
 				_, err = link.Info(ctx, &ferryv1.InfoRequest{})
 			}
 			// A gateway that has only just started, or has lost its ledger, may serve before the wait ends.
-			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.IsRemote() && failure.Code() == connect.CodeUnavailable {
+			// Only its own errors have details.
+			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnavailable && len(failure.Details()) > 0 {
 				err = nil
 			}
 			answers <- err

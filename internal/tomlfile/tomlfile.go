@@ -6,11 +6,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // File is where a decoded file's fields are. Fields are written like "faults[2].kind", counting from 0.
@@ -27,10 +31,13 @@ type field struct {
 
 // Decode fills target from data, and fails on a field that target does not have. The name is for messages.
 func Decode(name string, data []byte, target any) (*File, error) {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
 	file := &File{name: name, lines: map[string]int{}}
 	file.index(data)
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
 		for i := range unknown.Errors {
@@ -41,12 +48,28 @@ func Decode(name string, data []byte, target any) (*File, error) {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := bad.Position()
-		return nil, fmt.Errorf("%s:%d: %s%s", name, line, file.at(line, column), strings.TrimPrefix(bad.Error(), "toml: "))
+		return nil, fmt.Errorf("%s:%d: %s%s", name, line, file.at(line, column), problem(bad, data))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return file, nil
+}
+
+var (
+	goField = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type `)
+	oneByte = regexp.MustCompile(`U\+00[89A-F][0-9A-F]( '.')?`)
+)
+
+// problem rewords the decoder's message, which names Go's fields, and only the first byte of a character.
+func problem(bad *toml.DecodeError, data []byte) string {
+	message := goField.ReplaceAllString(strings.TrimPrefix(bad.Error(), "toml: "), "has a value of type $1, want ")
+	line, column := bad.Position()
+	if lines := bytes.Split(data, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
+		character, _ := utf8.DecodeRune(lines[line-1][column-1:])
+		message = oneByte.ReplaceAllLiteralString(message, fmt.Sprintf("%U %q", character, character))
+	}
+	return message
 }
 
 // Errorf complains about a field. For one that is absent it gives the line of what should hold it.
