@@ -46,7 +46,7 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 		l := s.network.Ledger(args[0])
 		l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.network.NextEdition(), Validators: validators})
 		s.result.Details["validators"] = validators
-		s.result.Next = "back up the new keys, and give this network file to any ledger that joins later"
+		s.result.Next = "back up the new keys"
 		return s.save()
 	})
 }

@@ -93,8 +93,9 @@ func TestMembersFoundAndJoin(t *testing.T) {
 	port.Expect("member add "+customsFile, 0, "port add peer customs", "port add relay customs.relay-0")
 	port.Expect("member add "+customsFile, 0, "already so")
 	bank.Expect("member add "+customsFile, 0, "bank add peer customs")
-	customs.Must(os.WriteFile(customs.Layout.File, file(port), 0o600))
-	customs.Expect("member add "+customsFile, 0)
+	port.OK("member", "export", portFile+".now")
+	bank.OK("member", "export", bankFile+".now")
+	customs.OK("member", "assemble", customsFile, portFile+".now", bankFile+".now")
 	bank.Expect("admin rotate bank --validators "+key, 0)
 	customs.Start()
 	// The founders' relays learn of the new ledger from their files.
@@ -109,4 +110,19 @@ func TestMembersFoundAndJoin(t *testing.T) {
 
 	_, impostorFile := member("bank")
 	port.Expect("member add "+impostorFile, 1, "a different ledger named bank")
+}
+
+// R14 on CometBFT, where each validator is a process.
+func TestCometLedgerRotatesAndHalts(t *testing.T) {
+	t.Parallel()
+	o := clitest.New(t)
+	o.OK("member", "init", "bank", "--engine", "comet", "--block-ms", "200", "--relays", "1")
+	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, clitest.Quick...)...)
+	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"), filepath.Join(o.Layout.Dir, "port.member.toml"))
+	o.Start()
+	o.Expect("call bank/echo port/echo", 0, "executed")
+	o.Expect("admin rotate bank --replace 1", 0, "final at height")
+	o.Expect("call bank/echo port/echo", 0, "index 2", "executed")
+	o.Stop("bank.node2", "bank.node3")
+	o.Expect("doctor", 1, "ledger: bank", "bank.node2", "bank.node3")
 }

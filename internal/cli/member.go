@@ -20,7 +20,7 @@ import (
 
 func (a *app) memberCommand() *cobra.Command {
 	cmd := group("member", "Form a network from members that share only public files",
-		a.memberInitCommand(), a.memberAssembleCommand(), a.memberAddCommand(), a.memberKeyCommand())
+		a.memberInitCommand(), a.memberAssembleCommand(), a.memberAddCommand(), a.memberExportCommand(), a.memberKeyCommand())
 	cmd.GroupID = GroupAdmin
 	return cmd
 }
@@ -56,8 +56,7 @@ That file is public, and is all that the other members need. Edit its parameters
 			}
 			return Print(cmd, map[string]string{"member": layout.File, "keys": layout.Keys}, func(w io.Writer) {
 				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n", layout.File, layout.Keys)
-				fmt.Fprintf(w, "To found a network, swap files with the others and run:\tferry member assemble%s FILE...\n", a.pathFlags())
-				fmt.Fprintf(w, "To join one, copy its network file to %s and run:\tferry member add%s %s\n", a.layout().File, a.pathFlags(), layout.File)
+				fmt.Fprintf(w, "Swap files with the other members, and give all of them, yours too, to:\tferry member assemble%s FILE...\n", a.pathFlags())
 			})
 		},
 	}
@@ -69,8 +68,8 @@ That file is public, and is all that the other members need. Edit its parameters
 func (a *app) memberAssembleCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "assemble FILE...",
-		Short: "Write the network file from the founding members' files",
-		Long:  "Write the network file from the founding members' files. Each member runs this itself: the same files, in any order, give the same bytes.",
+		Short: "Write the network file from the members' files",
+		Long:  "Write the network file from the members' files. Each member runs this itself: the same files, in any order, give the same bytes.",
 		Args:  Arguments(1, maxGenerated),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := a.layout().File
@@ -113,7 +112,7 @@ func (a *app) memberAddCommand() *cobra.Command {
 		Short: "Add a member to a running network",
 		Long: `Add a member's ledger and relays to the network file, and register them on your own ledgers.
 
-Every member runs this, the newcomer too, on its own copy of the network file. It is safe to run again.`,
+Each present member runs this on its own copy of the network file. It is safe to run again.`,
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
@@ -128,7 +127,7 @@ Every member runs this, the newcomer too, on its own copy of the network file. I
 		if err := s.save(); err != nil {
 			return err
 		}
-		// The newcomer's own ledgers have all this in their genesis.
+		// If the newcomer's keys are here too, its ledgers have all this in their genesis.
 		for _, l := range member.Ledgers {
 			ledgers = without(ledgers, l.Name)
 		}
@@ -140,9 +139,39 @@ Every member runs this, the newcomer too, on its own copy of the network file. I
 		for _, relay := range member.Relays {
 			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
 		}
-		s.result.Next = "once every member has run this, the newcomer runs `ferry up`"
+		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes", a.pathFlags())
 		return errors.Join(failures...)
 	})
+}
+
+func (a *app) memberExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write your ledgers and relays as they are now, for a newcomer",
+		Long: `Write your ledgers and relays as they are now, for a newcomer to assemble its network file from.
+
+Do not rotate validators between "ferry member add" and this: your route to the newcomer starts with the set in the file.`,
+		Args: Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			if _, err := os.Stat(args[0]); !errors.Is(err, fs.ErrNotExist) {
+				return WithNext(cmp.Or(err, fmt.Errorf("%s exists", args[0])), "give a new file's name")
+			}
+			share := network.Share(a.layout())
+			if len(share.Processes()) == 0 {
+				return WithNext(fmt.Errorf("%s holds the key of no ledger or relay", a.layout().Keys), "name the keys directory with --keys")
+			}
+			if err := share.Write(args[0]); err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"member": args[0], "ledgers": len(share.Ledgers), "relays": len(share.Relays)}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"), count(len(share.Relays), "relay"))
+			})
+		},
+	}
 }
 
 func (a *app) memberKeyCommand() *cobra.Command {

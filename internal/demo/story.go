@@ -35,6 +35,7 @@ func (s *story) tell(ctx context.Context) {
 	s.await(ctx, trade.Port, "declare-s1", `executed: "permit 1"`)
 
 	s.begin("A call that succeeds: the buyer pays 400, the carrier releases S1, and the seller is paid.")
+	s.accounts(ctx, 1000, 0, 1000)
 	paid := payment("pay-s1", "S1", 400)
 	s.send(ctx, paid, "saved with index 1")
 	s.await(ctx, trade.Bank, paid.Key, `executed: "released"`)

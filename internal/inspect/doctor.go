@@ -136,10 +136,10 @@ func (v *visit) ledger(l *Ledger) {
 	if l.Unreachable != "" {
 		v.broken[l.Name] = true
 		v.add(unreachable(l, open))
-		return
 	}
 	for _, down := range l.Down {
-		if l.Own {
+		// An unreachable ledger's finding says all there is to say of its only node, and of its gateways.
+		if l.Own && (l.Unreachable == "" || l.Engine == netfile.Comet && down.Role == netfile.RoleLedger) {
 			v.add(Finding{
 				Kind: ProcessDown, Subject: down.Name, From: l.Name,
 				Problem: fmt.Sprintf("it does not answer at %s: %q", down.Address, down.Cause),
@@ -147,7 +147,7 @@ func (v *visit) ledger(l *Ledger) {
 			})
 		}
 	}
-	if !l.Own || !due {
+	if !l.Read() || !due {
 		return
 	}
 	if waited, late := v.overdue(waitKey{HaltedLedger, l.Name, ""}, l.Height, leg(v.ledgers[l.Name])+slack); late {

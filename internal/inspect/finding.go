@@ -2,7 +2,10 @@ package inspect
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/netfile"
 )
 
 // Kind is a kind of problem.
@@ -54,7 +57,10 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
 	if l.Own {
-		f.Next = fmt.Sprintf("read its log and check the network path to it; if it is down, start it with `ferry up` or `ferry ledger %s`", l.Name)
+		f.Next = "read its log and check the network path to it; if it is down, start it with `ferry up`"
+		if at := slices.IndexFunc(l.Down, func(d Down) bool { return d.Role == netfile.RoleLedger }); at >= 0 {
+			f.Next += " or `ferry ledger " + l.Down[at].Name + "`"
+		}
 	}
 	return f
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -75,6 +76,36 @@ func (n *Network) Add(member *Network, edition int) error {
 		}
 	}
 	return errors.Join(conflicts...)
+}
+
+// Share is the part of the network whose keys are in layout, as it is now and with no history: a
+// member's file for a newcomer. It leaves out services and tokens, which no peer needs.
+func (n *Network) Share(layout Layout) *Network {
+	held := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	share := &Network{Name: n.Name}
+	for _, l := range n.Ledgers {
+		if !held(layout.AdminKey(l.Name)) {
+			continue
+		}
+		if len(l.Rotations) > 0 {
+			l.Validators = l.Rotations[len(l.Rotations)-1].Validators
+		}
+		l.Joined, l.Rotations, l.FormerGateways, l.Services, l.Tokens = 0, nil, nil, nil, nil
+		l.Gateways = slices.Clone(l.Gateways)
+		for i := range l.Gateways {
+			l.Gateways[i].Joined = 0
+		}
+		share.Ledgers = append(share.Ledgers, l)
+	}
+	for _, relay := range n.Relays {
+		if relay.Joined = 0; held(layout.ProcessKey(relay.Name)) {
+			share.Relays = append(share.Relays, relay)
+		}
+	}
+	return share
 }
 
 func sameLedger(a, b Ledger) bool {
