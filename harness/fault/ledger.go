@@ -33,7 +33,7 @@ func persist(ctx context.Context, ask func() error) error {
 	}
 }
 
-// command sends a request to a simulated ledger's controls, unless the ledger is down.
+// command sends a request to a node's controls, unless the ledger is down.
 func (in *Injector) command(ctx context.Context, p netfile.Process, send func(context.Context, simv1connect.ControlServiceClient) error) error {
 	return persist(ctx, func() error {
 		return in.alone(p, func() error {
@@ -47,7 +47,7 @@ func (in *Injector) command(ctx context.Context, p netfile.Process, send func(co
 	})
 }
 
-// control sets one of a simulated ledger's controls. Of overlapping episodes, the last counts.
+// control sets one of a node's controls. Of overlapping episodes, the last counts.
 func (in *Injector) control(ctx context.Context, p netfile.Process, kind scenario.Kind) error {
 	return in.command(ctx, p, func(ctx context.Context, controls simv1connect.ControlServiceClient) (err error) {
 		var fault scenario.Fault

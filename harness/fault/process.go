@@ -33,7 +33,7 @@ func (in *Injector) enforce(ctx context.Context, p netfile.Process, kind scenari
 	if kind != scenario.Pause && p.Role != netfile.RoleLedger {
 		return nil
 	}
-	if kind != scenario.Pause && p.Ledger.Engine == netfile.Sim {
+	if kind != scenario.Pause && (kind != scenario.Halt || p.Ledger.Engine == netfile.Sim) {
 		return in.control(ctx, p, kind)
 	}
 	return in.alone(p, func() error {
@@ -95,7 +95,7 @@ func (in *Injector) restart(ctx context.Context, e *episode, end time.Time) erro
 	})
 }
 
-// comeBack starts a process on the disk that the episode asks for. A simulated ledger must refuse any
+// comeBack starts a process on the disk that the episode asks for. A ledger of one node must refuse any
 // but its own; the harness then puts that back, as its operator would.
 func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process) error {
 	in.mu.Lock()
@@ -117,8 +117,8 @@ func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process)
 			return err
 		}
 	}
-	refusal := in.bed.Start(ctx, p.Name, p.Ledger.Engine == netfile.Sim)
-	if refusal == nil || p.Ledger.Engine != netfile.Sim {
+	refusal := in.bed.Start(ctx, p.Name, len(p.Ledger.Nodes) == 1)
+	if refusal == nil || len(p.Ledger.Nodes) > 1 {
 		return errors.Join(refusal, os.RemoveAll(aside))
 	}
 	if err := errors.Join(os.RemoveAll(data), os.Rename(aside, data)); err != nil {

@@ -11,8 +11,8 @@ import (
 // rule is the fields of one kind of fault, beside those that every kind has.
 type rule struct {
 	required, optional []string
-	// ledgersOnly kinds take only ledger: targets, and simOnly kinds only simulated ledgers.
-	ledgersOnly, simOnly bool
+	// ledgersOnly kinds take only ledger: targets.
+	ledgersOnly bool
 }
 
 var commonFields = []string{"name", "kind", "at_s", "repeat", "wave", "every_s"}
@@ -25,12 +25,12 @@ var rules = map[Kind]rule{
 	AddRelays:        {required: []string{"count"}, optional: []string{"target"}},
 	Slow:             {required: []string{"target", "delay_ms"}, optional: []string{"for_s"}},
 	Partition:        {required: []string{"a", "b"}, optional: []string{"for_s", "one_way"}},
-	ClockSkew:        {required: []string{"target", "offset_s"}, optional: []string{"for_s"}, ledgersOnly: true, simOnly: true},
+	ClockSkew:        {required: []string{"target", "offset_s"}, optional: []string{"for_s"}, ledgersOnly: true},
 	Halt:             {required: []string{"target"}, optional: []string{"for_s"}, ledgersOnly: true},
-	Reorg:            {required: []string{"target", "depth"}, optional: []string{"drop"}, ledgersOnly: true, simOnly: true},
+	Reorg:            {required: []string{"target", "depth"}, optional: []string{"drop"}, ledgersOnly: true},
 	RotateValidators: {required: []string{"target", "replace"}, ledgersOnly: true},
-	StaleReads:       {required: []string{"target", "share", "blocks"}, optional: []string{"for_s"}, ledgersOnly: true, simOnly: true},
-	DropTxs:          {required: []string{"target", "share"}, optional: []string{"for_s"}, ledgersOnly: true, simOnly: true},
+	StaleReads:       {required: []string{"target", "share", "blocks"}, optional: []string{"for_s"}, ledgersOnly: true},
+	DropTxs:          {required: []string{"target", "share"}, optional: []string{"for_s"}, ledgersOnly: true},
 	BadInput:         {required: []string{"target", "rps"}, optional: []string{"for_s"}, ledgersOnly: true},
 }
 
@@ -107,17 +107,11 @@ func (c *checker) target(path, text string, kind Kind) {
 		c.fail(path, "%v", err)
 		return
 	}
-	rule, ledgers := rules[kind], c.Ledgers()
+	rule := rules[kind]
 	if target.Scope == Everything {
 		target.Ledgers, _ = c.Select("all")
 	}
 	if rule.ledgersOnly && target.Ledgers == nil {
 		c.fail(path, "%s acts on ledgers: write ledger:all, ledger:GROUP or ledger:GROUP/i", kind)
-	}
-	for _, number := range target.Ledgers {
-		if ledger := ledgers[number]; rule.simOnly && ledger.Engine != EngineSim {
-			c.fail(path, "%s needs a simulated ledger, and %s runs on %s", kind, ledger.Label, ledger.Engine)
-			return
-		}
 	}
 }

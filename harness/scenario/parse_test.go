@@ -78,7 +78,6 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{fault("kind = 'kill', target = 'relays:1', depth = 2"), "s.toml:17: faults[0].depth: does not apply to kill"},
 		{fault("kind = 'kill', target = 'relays:1', repeat = 2"), "s.toml:17: faults[0].every_s: is missing"},
 		{fault("kind = 'halt', target = 'relays:1'"), "s.toml:17: faults[0].target: halt acts on ledgers"},
-		{fault("kind = 'reorg', target = 'ledger:all', depth = 1"), "s.toml:17: faults[0].target: reorg needs a simulated ledger"},
 		{fault("kind = 'restart', target = 'everything', disk = 'old'"), "s.toml:17: faults[0].age_s: goes with"},
 	} {
 		if _, err := Parse("s.toml", []byte(test.text)); err == nil || !strings.HasPrefix(err.Error(), test.want) {

@@ -80,6 +80,7 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 	for i, spec := range launch.Specs(layout, local) {
 		m := &member{spec: spec}
 		if p := local[i]; p.Role == netfile.RoleLedger {
+			m.spec.Args = append(m.spec.Args, "--allow-faults")
 			if m.admin, err = rpc.NewClient(rpc.ClientConfig{Address: p.Address, Server: p.Key, Key: keys[p.Ledger.Name]}); err != nil {
 				return nil, err
 			}

@@ -9,7 +9,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 )
 
-func runComet(ctx context.Context, p *process) error {
+func runComet(ctx context.Context, p *process, allowFaults bool) error {
 	l := p.Ledger
 	var nodes []comet.Node
 	for _, node := range l.Nodes {
@@ -29,6 +29,6 @@ func runComet(ctx context.Context, p *process) error {
 		Interval: l.Interval(), Phase: comet.Phase(earlier, l.Interval()), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
-		Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics, Listening: func() { p.Ready(true) },
+		AllowFaults: allowFaults, Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics, Listening: func() { p.Ready(true) },
 	})
 }

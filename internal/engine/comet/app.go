@@ -33,6 +33,7 @@ type app struct {
 	signer   *signer
 	pacer    *pacer
 	metrics  *metrics
+	faults   faults
 	work     signal
 	// stopping ends with the node. CometBFT passes no context of its own.
 	stopping context.Context
@@ -91,7 +92,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	switch {
 	case req.Height == 1:
 		txs = append(txs, a.cfg.Genesis.Encode())
-	case !a.pacer.stale(req.Time, cut):
+	case !a.pacer.stale(req.Time, a.faults.clock(cut)):
 		// Deliveries may leave less room than this. A batch that finds none waits for the next block.
 		room := a.cfg.BlockSteps - int(min(a.last.backlog, uint64(a.cfg.BlockSteps/2)))
 		a.host.Fill(func(tx *txn.Tx) host.Fate {
@@ -108,6 +109,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 // ProcessProposal checks a block's size, and that block 1 holds this node's genesis. Any other
 // content is safe to decide, because a transaction that does not apply changes nothing.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.faults.proposed(req.Hash, req.Time)
 	_, txs := unstamp(req.Txs, req.Time)
 	size := 0
 	for _, tx := range txs {
@@ -130,7 +132,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	defer catchFailure(&err)
 	decided := time.Now()
 	cut, txs := unstamp(req.Txs, req.Time)
-	a.pacer.decided(decided, cut, req.Height == 1 || len(txs) == 0 && a.pacer.stale(req.Time, cut))
+	a.pacer.decided(decided, cut, req.Height == 1 || len(txs) == 0 && a.pacer.stale(req.Time, a.faults.clock(cut)))
 	if a.last != nil {
 		if err := a.publish(a.last); err != nil {
 			return nil, err

@@ -72,6 +72,8 @@ type Config struct {
 	Listener net.Listener
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
+	// AllowFaults lets the admin make this node lose transactions, answer late and misstate the time. It is for tests.
+	AllowFaults bool
 	// Listening, if set, is called once both ports are open. The node may not answer until much later.
 	Listening func()
 }

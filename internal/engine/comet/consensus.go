@@ -47,6 +47,7 @@ type machine struct {
 	stopped chan struct{}
 	app     proxy.AppConns
 	events  *types.EventBus
+	log     logger
 }
 
 // consensusSettings has no TimeoutCommit: the pacer sets it for each block.
@@ -76,8 +77,8 @@ func genesisState(cfg *Config) (*types.GenesisDoc, state.State, error) {
 // newMachine brings the app level with CometBFT's blocks, by replaying those that it lacks.
 // After a success the caller owes a close.
 func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *machine, err error) {
-	log := logger{to: cfg.Logger, stopping: ctx}
-	m := &machine{work: app.work, running: make(chan struct{}), stopped: make(chan struct{}), events: types.NewEventBus()}
+	log := newLogger(ctx, cfg.Logger)
+	m := &machine{log: log, work: app.work, running: make(chan struct{}), stopped: make(chan struct{}), events: types.NewEventBus()}
 	m.markRunning = sync.OnceFunc(func() {
 		close(m.running)
 		go func() {
@@ -103,11 +104,17 @@ func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *mach
 	if err != nil {
 		return nil, fmt.Errorf("open CometBFT's evidence: %w", err)
 	}
+	var voter types.PrivValidator = app.signer
+	tolerance := app.pacer.settings.BlockTimeTolerance
+	if cfg.AllowFaults {
+		// A skewed node's wall clock is not really wrong, and would refuse its own blocks as too early.
+		voter, tolerance = skewedSigner{voter, &app.faults}, 0
+	}
 	executor := state.NewBlockExecutor(disk.states, log, m.app.Consensus(), &mempool.NopMempool{}, pool, disk.blocks,
-		state.BlockExecutorWithBlockTimeTolerance(app.pacer.settings.BlockTimeTolerance))
+		state.BlockExecutorWithBlockTimeTolerance(tolerance))
 	m.state = consensus.NewState(app.pacer.settings, last.Copy(), executor, disk.blocks, m, pool)
 	m.state.SetLogger(log)
-	m.state.SetPrivValidator(app.signer)
+	m.state.SetPrivValidator(voter)
 
 	// Block sync waits for a peer, which a ledger's only validator can do without.
 	key, _ := app.signer.GetPubKey()
@@ -140,7 +147,7 @@ func (m *machine) replay(ctx context.Context, cfg *Config, disk *disk) (state.St
 			"block_ms, block_steps or block_mib: restore those in the network file", cfg.DataDir)
 	}
 	handshake := consensus.NewHandshaker(disk.states, last, disk.blocks, doc)
-	handshake.SetLogger(logger{to: cfg.Logger, stopping: ctx})
+	handshake.SetLogger(m.log)
 	if err := handshake.HandshakeWithContext(ctx, m.app); err != nil {
 		return state.State{}, fmt.Errorf("replay CometBFT's blocks: %w", err)
 	}

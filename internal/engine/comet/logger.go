@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 )
@@ -18,6 +20,17 @@ type logger struct {
 	stopping context.Context
 	// fields are formatted only when a line is written, because CometBFT adds some at every step.
 	fields []any
+	warned *atomic.Pointer[warning]
+}
+
+// warning is the last one written.
+type warning struct {
+	text string
+	at   time.Time
+}
+
+func newLogger(stopping context.Context, to *slog.Logger) logger {
+	return logger{to: to, stopping: stopping, warned: new(atomic.Pointer[warning])}
 }
 
 func (logger) Debug(string, ...any)              {}
@@ -31,11 +44,19 @@ func (l logger) Error(text string, fields ...any) {
 			return
 		}
 	}
-	l.write(slog.LevelWarn, text, fields)
+	// Some errors come once for every part of a block.
+	level, now := slog.LevelWarn, time.Now()
+	if last := l.warned.Load(); last != nil && last.text == text && now.Sub(last.at) < time.Second {
+		level = slog.LevelDebug
+	} else {
+		l.warned.Store(&warning{text, now})
+	}
+	l.write(level, text, fields)
 }
 
 func (l logger) With(fields ...any) cmtlog.Logger {
-	return logger{l.to, l.stopping, slices.Concat(l.fields, fields)}
+	l.fields = slices.Concat(l.fields, fields)
+	return l
 }
 
 func (l logger) write(level slog.Level, text string, fields []any) {

@@ -39,7 +39,7 @@ func TestOnlyTheLedgersNodesConnect(t *testing.T) {
 		g := &greeter{met: make(chan p2p.ID, len(nodes))}
 		g.BaseReactor = *p2p.NewBaseReactor("greeter", g)
 		quiet := slog.New(slog.DiscardHandler)
-		n := newNetwork(&Config{Key: keys[self], Nodes: known, Logger: quiet}, logger{to: quiet, stopping: t.Context()}, map[string]p2p.Reactor{"GREETER": g})
+		n := newNetwork(&Config{Key: keys[self], Nodes: known, Logger: quiet}, newLogger(t.Context(), quiet), map[string]p2p.Reactor{"GREETER": g})
 		if err := n.start(); err != nil {
 			t.Fatal(err)
 		}

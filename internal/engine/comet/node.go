@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/rpc"
@@ -51,7 +52,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	n.reporter = &reporter{signer: n.signer, replayed: n.machine.running, withVotes: n.machine.withVotes}
 	n.reporter.BaseReactor, n.reporter.sessions.ctx = *p2p.NewBaseReactor("reporter", n.reporter), ctx
 	n.machine.reactors["REPORTER"], n.machine.reactors["FORWARDER"] = n.reporter, n.forwarder
-	n.network = newNetwork(cfg, logger{to: cfg.Logger, stopping: ctx}, n.machine.reactors)
+	n.network = newNetwork(cfg, n.machine.log, n.machine.reactors)
 	if err := n.network.start(); err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func (n *node) openHost(ctx context.Context) (err error) {
 		return err
 	}
 	n.host.SetServing(false)
-	n.forwarder.host, n.executor.parse = n.host, n.host.Parse
+	n.forwarder.host, n.faults.host, n.executor.parse = n.host, n.host, n.host.Parse
 	return nil
 }
 
@@ -104,6 +105,9 @@ func (n *node) recover(ctx context.Context) (err error) {
 func (n *node) spawn(ctx context.Context, group *errgroup.Group) {
 	services := connect.NewServer()
 	n.host.Register(services)
+	if n.cfg.AllowFaults {
+		simv1connect.RegisterControlServiceHandler(services, &n.faults)
+	}
 	group.Go(func() error {
 		return rpc.Serve(ctx, n.cfg.Listener, services, rpc.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
 	})

@@ -97,15 +97,15 @@ func (s *standing) judge() {
 	}
 	everyone := self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
 	witnesses := s.count(func(p *heard) bool { return p.witnessed >= 0 && p.witnessed <= s.height })
+	lag := s.maxLag
+	if s.lagging || !s.cleared {
+		lag = 1
+	}
 	if !s.cleared && (everyone || 3*(self+witnesses) > 2*size) {
 		s.cleared, s.doubtful = true, s.height+2
 	}
 	s.informed = s.informed || everyone
 
-	lag := s.maxLag
-	if s.lagging {
-		lag = 1
-	}
 	// Over a third includes an honest validator.
 	s.lagging = 3*s.count(func(p *heard) bool { return p.connected && p.latest > s.height+lag }) > size
 }
@@ -140,7 +140,7 @@ func (s *standing) count(test func(*heard) bool) int {
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 // It sits out the doubtful heights unless it is informed or the ledger has stalled without it.
 func (s *standing) maySign(height int64, stalled bool) bool {
-	return s.cleared && (height > s.doubtful || s.informed || stalled)
+	return s.cleared && !s.lagging && (height > s.doubtful || s.informed || stalled)
 }
 
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.

@@ -64,6 +64,9 @@ func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 	expect("one peer says that it is ahead", true)
 	s.hear("c", from("c", 20, true))
 	expect("two do", false)
+	if s.maySign(10, true) {
+		t.Error("it signs at a height that is long decided")
+	}
 	advance(18)
 	expect("nearly level", false)
 	advance(19)
