@@ -58,13 +58,14 @@ func (s salt) body(data []byte, height uint64) (body []byte, ok bool) {
 	return body, binary.BigEndian.Uint32(data[16:]) == s.checksum(body)
 }
 
-// encoder encodes records in one buffer, which it keeps unless a burst left it far too large.
+// encoder encodes records in one buffer, so long as they are of a usual size.
 type encoder struct{ buffer []byte }
 
 // encode returns the record after some bytes for the caller to fill. They last until the next call.
 func (e *encoder) encode(reserved int, record *ledgerv1.Block) ([]byte, error) {
-	if size := reserved + proto.Size(record); size > cap(e.buffer) || cap(e.buffer) > 16*size+1<<20 {
-		e.buffer = make([]byte, 0, size+size/2)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...), record)
+	if cap(encoded) <= keptBufferBytes {
+		e.buffer = encoded
 	}
-	return proto.MarshalOptions{}.MarshalAppend(e.buffer[:reserved], record)
+	return encoded, err
 }

@@ -121,3 +121,24 @@ func (g *generation) slotsWithRoom(more int) []version {
 
 // height returns the height of its last block. It is for the writer, or for a finished generation.
 func (g *generation) height() uint64 { return g.base + uint64(len(g.blocks)) }
+
+// position locates a write in a generation.
+type position struct{ block, at uint32 }
+
+// without returns the last write to each key of a finished generation that another does not hold.
+func (g *generation) without(other *generation) []position {
+	writes := make([]position, 0, g.keys)
+	for piece := range slices.Chunk(g.slots, slotsPerLock) {
+		other.mu.RLock()
+		for _, v := range piece {
+			if v.tag == 0 {
+				continue
+			}
+			if key, _, _ := writeAt(g.blocks[v.block], v.at); other.slot(v.tag, key).tag == 0 {
+				writes = append(writes, position{v.block, v.at})
+			}
+		}
+		other.mu.RUnlock()
+	}
+	return writes
+}

@@ -10,6 +10,10 @@ const (
 	minGenerationBlocks   = 8
 	heavyGenerationFactor = 6
 
+	// checkpointFullness is how full the active generation is when the one before is checkpointed.
+	// The later that is, the more of its keys have been written again and can be left out.
+	checkpointFullness = 0.6
+
 	// stallGenerationFactor is the weight, in usual generations, at which Commit waits for the last
 	// checkpoint instead of using more memory. Only a disk slower than the blocks gets there.
 	stallGenerationFactor = 12
@@ -21,6 +25,9 @@ const (
 
 	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
 	maxWritesBytes = 1<<32 - 1
+
+	// keptBufferBytes bounds a buffer that is kept for the next record.
+	keptBufferBytes = 4 << 20
 
 	// tableBytes keeps each table's bloom filter, which is read whole, near 50 KiB.
 	tableBytes = 2 << 20

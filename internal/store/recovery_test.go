@@ -228,7 +228,7 @@ func TestDamagedTableIsNeverReadAsState(t *testing.T) {
 	}
 	d.Seal()
 	must(t, s.Commit(recordAt(1, "")))
-	fill(t, s, 2)
+	fill(t, s, 9)
 	must(t, s.Close())
 	paths, _ := filepath.Glob(filepath.Join(dir, tablesName, "*.sst"))
 	edit(t, paths[0], flip(50_000))

@@ -10,7 +10,7 @@ import (
 // as they were when it began, so later checkpoints do not show through.
 type epoch struct {
 	active *generation
-	// previous is being checkpointed, and afterwards serves as a cache of recent keys.
+	// previous is checkpointed during this epoch.
 	previous *generation
 	tables   *pinnedTables
 	holders  atomic.Int64

@@ -56,7 +56,8 @@ type Store struct {
 	spare      *workspace // lent to each draft in turn
 	unattested []*ledgerv1.Block
 
-	rotateAt      int           // the active generation's target weight
+	target        int           // the weight at which the active generation is full
+	unsaved       bool          // the previous generation's checkpoint has not started
 	checkpointing chan struct{} // closed unless a checkpoint is running
 
 	mu      sync.Mutex
@@ -111,7 +112,7 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	if len(pending) == 0 || record.GetHeight() != next {
 		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
 	}
-	if err := s.rotateIfDue(); err != nil {
+	if err := s.makeRoom(); err != nil {
 		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
 	}
 	logged, err := s.log.append(record, pending[0].writes)

@@ -157,7 +157,7 @@ func TestLargeBlockSpansSeveralTables(t *testing.T) {
 
 func TestCheckpointOrdersAnyKeys(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		prefix := make([]byte, rapid.SampledFrom([]int{0, 5, 16, 300}).Draw(t, "prefix"))
+		prefix := make([]byte, rapid.SampledFrom([]int{0, 5, 16, 600}).Draw(t, "prefix"))
 		keys := rapid.SliceOfDistinct(rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 20), func(k []byte) string { return string(k) }).Draw(t, "keys")
 		var writes []byte
 		var want, got []string
@@ -167,7 +167,7 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 		}
 		g := newGeneration(0)
 		g.add(readLayer(writes), 0)
-		for key := range g.sorted() {
+		for key := range g.sortedWithout(newGeneration(0)) {
 			got = append(got, string(key))
 		}
 		if slices.Sort(want); !slices.Equal(got, want) {
