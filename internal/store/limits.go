@@ -29,8 +29,12 @@ const (
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 
-	// tableBytes keeps each table's bloom filter, which is read whole, near 50 KiB.
-	tableBytes = 2 << 20
+	// tableBytes keeps each table's bloom filter, which is read whole, near 100 KiB.
+	tableBytes = 4 << 20
+	// tableBlockBytes is what one read of an old key takes from the disk.
+	tableBlockBytes = 8 << 10
+	// levelZeroThreshold makes Pebble compact after about eight checkpoints.
+	levelZeroThreshold = 16
 	// tableCacheBytes holds the filters and indexes of about 20 million keys.
 	tableCacheBytes = 32 << 20
 	// maxIdleCursors bounds the Pebble iterators that an epoch keeps for its next readers.

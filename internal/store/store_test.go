@@ -131,7 +131,7 @@ func TestMemoryAndLogStayBoundedAsHistoryGrows(t *testing.T) {
 func TestLargeBlockSpansSeveralTables(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{GenerationBytes: tiny})
-	const keys = 30_000
+	const keys = 50_000
 	pair := func(i int) (key, value []byte) {
 		return fmt.Appendf(nil, "big/%x", i*7919), bytes.Repeat([]byte{byte(i)}, 1+i%400)
 	}

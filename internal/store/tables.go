@@ -50,7 +50,7 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 		DisableWAL:            true,
 		MemTableSize:          256 << 10,
 		CacheSize:             tableCacheBytes,
-		L0CompactionThreshold: 8,
+		L0CompactionThreshold: levelZeroThreshold,
 		L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = fail(fmt.Errorf("compact the state: %w", err)) },
@@ -64,6 +64,7 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = tableBytes
+		options.Levels[level].BlockSize = tableBlockBytes
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
