@@ -30,7 +30,7 @@ type queue struct {
 	alarm *time.Timer
 
 	mu sync.Mutex
-	// ops and tickets are the operations that wait to be signed. They must go by due.
+	// ops and tickets are the operations that wait to be signed, which they do until due.
 	ops     []txn.Op
 	tickets []ticket
 	bytes   int
@@ -101,10 +101,7 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 		q.due = time.Now()
 		q.alarm.Reset(0)
 	} else if waiting == 0 && len(q.ops) > 0 {
-		now := time.Now()
-		hold := q.hold(now)
-		q.due = now.Add(hold)
-		q.alarm.Reset(hold)
+		q.alarm.Reset(time.Until(q.due))
 	}
 	q.mu.Unlock()
 	if len(refusals) > 0 {
@@ -164,9 +161,13 @@ func (q *queue) release(tickets []ticket) {
 func (q *queue) take(spare []txn.Op) ([]txn.Op, []ticket) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.ops) == 0 || time.Now().Before(q.due) {
+	now := time.Now()
+	if len(q.ops) == 0 || now.Before(q.due) {
 		return spare, nil
 	}
+	// The hold counts from this batch and not from the next call, so calls that come seldom, or that
+	// their app has held already, are not kept waiting.
+	q.due = now.Add(q.hold(now))
 	ops, tickets := q.ops, q.tickets
 	q.ops, q.tickets, q.bytes = spare, nil, 0
 	return ops, tickets

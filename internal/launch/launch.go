@@ -68,6 +68,10 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 		// A relay allocates little, so a small heap costs it few collections and saves it page faults.
 		threads, collect = max(1, min(4, cores/count)), 50
 	}
+	if role == netfile.RoleGateway {
+		// A gateway's work is a chain of hand-offs, and with a second thread most of them wake it.
+		threads = max(1, cores/count)
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(threads))
 	}

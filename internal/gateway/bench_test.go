@@ -1,0 +1,235 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// bed is two real ledgers with 100 ms blocks, roomy enough not to be the limit for small calls.
+type bed struct {
+	*testnet.Net
+	b       *testing.B
+	port    *client.Link
+	payload []byte
+}
+
+// eachSize runs a benchmark with small payloads and with the largest. An op is one call.
+func eachSize(b *testing.B, run func(*bed)) {
+	for _, size := range []int{100, txn.MaxPayloadBytes} {
+		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
+			n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS, l.BlockSteps, l.BlockMiB = 100, 200_000, 64 })
+			b.SetBytes(int64(size))
+			run(&bed{n, b, port, bytes.Repeat([]byte("x"), size)})
+		})
+	}
+}
+
+var cpuSeconds = regexp.MustCompile(`(?m)^process_cpu_seconds_total (.+)$`)
+
+// measure times run, and reports the rate and what it cost one gateway.
+func (d *bed) measure(gateway string, run func()) {
+	cpu := func() float64 {
+		res, err := http.Get("http://" + d.Process(gateway).Telemetry() + "/metrics")
+		d.Check(err)
+		defer res.Body.Close()
+		page, err := io.ReadAll(res.Body)
+		d.Check(err)
+		seconds, err := strconv.ParseFloat(string(cpuSeconds.FindSubmatch(page)[1]), 64)
+		d.Check(err)
+		return seconds
+	}
+	before := cpu()
+	d.b.ResetTimer()
+	run()
+	d.b.StopTimer()
+	d.b.ReportMetric(float64(d.b.N)/d.b.Elapsed().Seconds(), "calls/s")
+	d.b.ReportMetric((cpu()-before)*1e6/float64(d.b.N), "gateway-µs/call")
+}
+
+// share has callers take the benchmark's calls in runs of step.
+func (d *bed) share(callers, step int, do func(first, count int) error) {
+	var next atomic.Int64
+	var group errgroup.Group
+	for range callers {
+		group.Go(func() (err error) {
+			for err == nil {
+				first := int(next.Add(int64(step))) - step
+				if first >= d.b.N {
+					break
+				}
+				err = do(first, min(step, d.b.N-first))
+			}
+			return err
+		})
+	}
+	d.Check(group.Wait())
+}
+
+// fit is how many calls, up to most, have this many bytes between them.
+func (d *bed) fit(most, size int) int { return min(most, size/len(d.payload)) }
+
+// stream saves calls in order on one pair, through the Go client.
+func (d *bed) stream(to string, count int) {
+	sender := d.Client("port").NewSender()
+	var last *client.Pending
+	for i := range count {
+		var err error
+		last, err = sender.Send(d.Ctx, client.Call{From: "echo", To: to, Key: strconv.Itoa(i), Payload: d.payload})
+		d.Check(err)
+	}
+	_, err := last.Wait(d.Ctx)
+	d.Check(err)
+}
+
+func (d *bed) settle(count int) {
+	d.stream("bank/echo", count)
+	_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(count - 1), Wait: true})
+	d.Check(err)
+}
+
+func (d *bed) jsonLink() ferryv1connect.GatewayServiceClient {
+	gateway, header := d.Network.Ledger("port").Gateways[0], "Bearer "+d.Token("port")
+	link, err := rpc.NewClient(rpc.ClientConfig{
+		Address: gateway.Address, Server: gateway.Key, Options: []connecthttp.Option{connecthttp.WithProtoJSON()},
+		Interceptors: []connect.ClientInterceptor{func(next connect.ClientFunc) connect.ClientFunc {
+			return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+				info, _ := connect.CallInfoForClientContext(ctx)
+				info.RequestHeader().Set("Authorization", header)
+				return next(ctx, spec)
+			}
+		}},
+	})
+	d.Check(err)
+	d.b.Cleanup(link.Close)
+	service := ferryv1connect.NewGatewayServiceClient(link.Client)
+	_, err = service.Info(d.Ctx, &ferryv1.InfoRequest{})
+	d.Check(err)
+	return service
+}
+
+func BenchmarkSingleJSONCall(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		link, text := d.jsonLink(), string(d.payload)
+		d.measure("port.gateway0", func() {
+			d.share(d.fit(2000, 16<<20), 1, func(i, _ int) error {
+				for {
+					_, err := link.Call(d.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(i), Text: text}})
+					if connect.CodeOf(err) != connect.CodeResourceExhausted {
+						return err
+					}
+				}
+			})
+		})
+	})
+}
+
+func BenchmarkCallBatch(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		d.measure("port.gateway0", func() {
+			d.share(32, d.fit(2000, 1<<20), func(first, count int) error {
+				calls := make([]*ferryv1.Call, count)
+				for i := range calls {
+					calls[i] = &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(first + i), Payload: d.payload}
+				}
+				for len(calls) > 0 {
+					res, err := d.port.CallBatch(d.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
+					if err != nil {
+						return err
+					}
+					var again []*ferryv1.Call
+					for i, a := range res.Answers {
+						if a.Failure != nil {
+							again = append(again, calls[i])
+						}
+					}
+					if calls = again; len(calls) > 0 {
+						time.Sleep(10 * time.Millisecond)
+					}
+				}
+				return nil
+			})
+		})
+	})
+}
+
+func BenchmarkCallStream(b *testing.B) {
+	eachSize(b, func(d *bed) { d.measure("port.gateway0", func() { d.stream("bank/echo", d.b.N) }) })
+}
+
+// Look-ups go one at a time, so ns/op is their latency.
+func BenchmarkLookup(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		d.settle(16)
+		d.measure("port.gateway0", func() {
+			d.share(1, 1, func(i, _ int) error {
+				_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(i % 16)})
+				return err
+			})
+		})
+	})
+}
+
+// The stream reads the same history again and again.
+func BenchmarkOutcomes(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		history := d.fit(100_000, 64<<20)
+		d.settle(history)
+		d.measure("port.gateway0", func() {
+			d.share(1, history, func(_, count int) error {
+				stream, err := d.port.Outcomes(d.Ctx, &ferryv1.OutcomesRequest{})
+				d.Check(err)
+				take(d.Net, stream, count)
+				return stream.Close()
+			})
+		})
+	})
+}
+
+// One worker serves one pair. The time runs from the first send to the last commit.
+func BenchmarkWorker(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		bank, errDone, left := d.Client("bank"), errors.New("done"), d.b.N
+		d.measure("bank.gateway0", func() {
+			stopped := make(chan error, 1)
+			go func() {
+				stopped <- bank.Work(d.Ctx, client.Worker{
+					Service: "clerk",
+					Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+						return make([]client.Vote, len(run.Offers)), nil
+					},
+					Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
+						if left -= len(decisions); left == 0 {
+							return errDone
+						}
+						return nil
+					},
+				})
+			}()
+			d.stream("bank/clerk", d.b.N)
+			if err := <-stopped; !errors.Is(err, errDone) {
+				d.Check(err)
+			}
+		})
+	})
+}
