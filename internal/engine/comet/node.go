@@ -130,8 +130,6 @@ func (n *node) supervise(ctx context.Context) error {
 	var last status
 	for {
 		now := n.signer.status()
-		// Block 1 holds the registry, and block 2 attests it.
-		now.answers = now.answers && now.height >= 2
 		if now.height != last.height || now.cleared != last.cleared {
 			stalled.Reset(patience)
 			n.reporter.announce()

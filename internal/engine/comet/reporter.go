@@ -67,7 +67,9 @@ func (r *reporter) Receive(envelope p2p.Envelope) {
 		r.Switch.StopPeerForError(envelope.Src, fmt.Errorf("malformed report: %w", err))
 		return
 	}
-	r.signer.hear(string(envelope.Src.ID()), heard)
+	if envelope.Src.IsRunning() {
+		r.signer.hear(string(envelope.Src.ID()), heard)
+	}
 }
 
 // announce sends every peer a fresh report.

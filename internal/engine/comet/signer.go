@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -191,7 +192,6 @@ func (s *signer) signWithheld() {
 		return
 	}
 	for _, encoded := range s.withheld {
-		// The file signer refuses only what it has signed or passed, and CometBFT's log holds those votes.
 		if s.sign(&encoded) != nil {
 			continue
 		}
@@ -205,13 +205,35 @@ func (s *signer) signWithheld() {
 
 // sign signs a vote, unless its slot holds an earlier one, which it casts again instead.
 func (s *signer) sign(vote *cmtproto.Vote) error {
-	if earlier := s.recalled[slot{vote.Height, vote.Round, vote.Type}]; earlier != nil {
-		again := earlier.Copy()
-		again.ValidatorIndex = vote.ValidatorIndex // the signature does not cover it
-		s.post(again)
-		return errWithheld
+	earlier := s.recalled[slot{vote.Height, vote.Round, vote.Type}]
+	if earlier == nil {
+		err := s.file.SignVote(s.chainID, vote)
+		if err == nil {
+			return nil
+		}
+		if earlier = s.lastSigned(vote.Height); earlier == nil {
+			return err
+		}
 	}
-	return s.file.SignVote(s.chainID, vote)
+	again := earlier.Copy()
+	again.ValidatorAddress, again.ValidatorIndex = vote.ValidatorAddress, vote.ValidatorIndex // neither is signed
+	s.post(again)
+	return errWithheld
+}
+
+// lastSigned returns the file signer's last signature, if that is a vote at this height. It may have
+// reached nobody: CometBFT cannot replay its log for the first height after a block sync.
+func (s *signer) lastSigned(height int64) *types.Vote {
+	last := s.file.LastSignState
+	var signed cmtproto.CanonicalVote
+	if last.Height != height || protoio.UnmarshalDelimited(last.SignBytes, &signed) != nil || !types.IsVoteTypeValid(signed.Type) {
+		return nil
+	}
+	vote := &types.Vote{Type: signed.Type, Height: last.Height, Round: last.Round, Timestamp: signed.Timestamp, Signature: last.Signature}
+	if id := signed.BlockID; id != nil {
+		vote.BlockID = types.BlockID{Hash: id.Hash, PartSetHeader: types.PartSetHeader{Total: id.PartSetHeader.Total, Hash: id.PartSetHeader.Hash}}
+	}
+	return vote
 }
 
 func (s *signer) post(vote *types.Vote) {

@@ -64,8 +64,12 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := newLife(t, key, disk).meet("b", "c", "d").vote(cmtproto.PrevoteType, 0, 2); err == nil {
+	kept := newLife(t, key, disk).meet("b", "c", "d")
+	if _, err := kept.vote(cmtproto.PrevoteType, 0, 2); err == nil {
 		t.Error("with its disk, it voted for a second block")
+	}
+	if cast := kept.release(); len(cast) != 1 || !bytes.Equal(cast[0].Signature, earlier.Signature) || cast[0].Verify("chain", key.PubKey()) != nil {
+		t.Errorf("with its disk, it cast %v, not the earlier vote that no peer has", cast)
 	}
 
 	l := newLife(t, key, t.TempDir()).meet("b", "c")

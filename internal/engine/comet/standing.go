@@ -110,8 +110,8 @@ func (s *standing) judge() {
 	s.lagging = 3*s.count(func(p *heard) bool { return p.connected && p.latest > s.height+lag }) > size
 }
 
-// forgetful reports whether this node lacks a block that it once held: the one that attested its last published block.
-func (s *standing) forgetful() bool { return s.attested > 0 && s.height <= s.attested }
+// forgetful reports whether this node lacks a block that it once published.
+func (s *standing) forgetful() bool { return s.height < s.attested }
 
 func (s *standing) self() int {
 	if slices.ContainsFunc(s.own, func(a address) bool { return slices.Contains(s.validators, a) }) {
@@ -147,7 +147,9 @@ func (s *standing) maySign(height int64, stalled bool) bool {
 func (s *standing) mayAnswer() bool {
 	size := len(s.validators)
 	unreachable := size - s.self() - s.count(func(p *heard) bool { return p.connected })
-	return s.cleared && !s.lagging && 3*unreachable <= 2*size
+	// What it has published is one block behind what it has executed, and never goes back.
+	// Nothing is published before block 1, which holds the registry.
+	return s.cleared && !s.lagging && 3*unreachable <= 2*size && s.height > max(s.attested, 1)
 }
 
 func (s *standing) connected() (peers int) {

@@ -28,6 +28,7 @@ func TestStanding(t *testing.T) {
 		{"three empty disks, and the fourth is away", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false)}, 0},
 		{"genesis", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false), "d": from("d", 0, false)}, 1},
 		{"all data rewound, watermarks kept", 9, 5, reports{"b": from("b", 5, false), "c": from("c", 5, false), "d": from("d", 5, false)}, 0},
+		{"it alone saw the last decision, and lost it", 9, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true)}, 12},
 		{"one peer claims every key", 0, 9, reports{"b": {Height: 9, Witness: true, Keys: [][]byte{{'b'}, {'c'}, {'d'}}}}, 0},
 		{"spares are no witnesses", 0, 9, reports{"b": from("b", 9, true), "x": from("x", 9, true), "y": from("y", 9, true)}, 0},
 	} {
@@ -41,7 +42,7 @@ func TestStanding(t *testing.T) {
 				t.Errorf("%s: may sign at %d: %v", c.name, height, got)
 			}
 		}
-		if want := c.first > 0; s.maySign(c.height+1, true) != want || s.mayAnswer() != want {
+		if want := c.first > 0; s.maySign(c.height+1, true) != want || s.mayAnswer() != (want && c.height > c.attested) {
 			t.Errorf("%s: signs when needed %v, answers %v", c.name, s.maySign(c.height+1, true), s.mayAnswer())
 		}
 	}
