@@ -210,6 +210,7 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	for _, driver := range p.drivers {
 		workers.Go(func() { driver.Start(start) })
 	}
+	p.logf("offering the load for %g s", p.plan.LoadS)
 	p.setStart(start)
 	var samples []testbed.Sample
 	work(func() error { return p.injector.Run(working, start) })

@@ -125,8 +125,20 @@ func (s *source) stall(number uint32) (span, bool) {
 	return stall, stall.start < stall.end
 }
 
-// excuseFault finds the calls that a fault held: those that it met and that missed their floor. If
-// it faulted one of their ledgers, it excuses their route until they are all heard.
+// waited reports whether a call missed a block and was waiting for another during a stretch of time.
+func (s *source) waited(number uint32, stretch span) bool {
+	call := s.calls.Call(number)
+	for _, leg := range legs(call.ScheduledUs, s.trails[number], &s.clocks[s.number], &s.clocks[s.destination(call)]) {
+		if leg.actualUs > leg.firstUs && leg.readyUs <= stretch.end && leg.actualUs >= stretch.start {
+			return true
+		}
+	}
+	return false
+}
+
+// excuseFault excuses the routes of a faulted ledger until the calls that waited through the fault
+// are heard. Which late calls a fault caused cannot be known, so both figures lean against the system:
+// the catch-up time takes in every call that met the fault and missed its floor.
 func (s *source) excuseFault(event fault.Event) {
 	stretch := span{event.StartUs, event.EndUs}
 	concerns := func(ledgers []int) []bool {
@@ -148,7 +160,9 @@ func (s *source) excuseFault(event fault.Event) {
 		if s.floors[number].made || heldByAnother || event.Touched != nil && !touched[to] || !s.during(number, stretch) {
 			continue
 		}
-		drainedUs[to] = max(drainedUs[to], call.HeardUs)
+		if s.waited(number, stretch) {
+			drainedUs[to] = max(drainedUs[to], call.HeardUs)
+		}
 		if s.caughtUp(event.Name, event.EndUs, call.HeardUs); !call.Resolved() {
 			s.caughtUp(event.Name, event.EndUs, never)
 		}

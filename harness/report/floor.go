@@ -1,6 +1,7 @@
 package report
 
 import (
+	"iter"
 	"math"
 	"sort"
 	"time"
@@ -84,22 +85,30 @@ var slackEdgesUs = [...]int64{1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 10
 // hops counts, for each hop and bucket of slack, the calls and those that missed their block.
 type hops [3][len(slackEdgesUs)]struct{ calls, missed uint64 }
 
-// add judges each hop of a settled call from where the one before really left it, so one miss is
-// blamed on one hop. A hop's slack is the time from then until the next cut.
-func (h *hops) add(scheduledUs int64, trail record.Trail, from, to *clock) {
-	readyUs := scheduledUs
-	for hop, leg := range [3]struct {
-		*clock
-		height uint32
-	}{{from, trail.Saved}, {to, trail.Decided}, {from, trail.Settled}} {
-		first, actual := leg.next(readyUs), leg.cut(leg.height)
-		bucket := 0
-		for first-readyUs >= slackEdgesUs[bucket] {
-			bucket++
+// leg is one hop of a call: when it could start, the first cut after that, and the cut that it made.
+type leg struct{ readyUs, firstUs, actualUs int64 }
+
+// legs judges each hop from where the one before really left the call, so one miss is blamed on one
+// hop. It ends after a hop that was never made.
+func legs(scheduledUs int64, trail record.Trail, from, to *clock) iter.Seq2[int, leg] {
+	return func(yield func(int, leg) bool) {
+		readyUs, heights := scheduledUs, [3]uint32{trail.Saved, trail.Decided, trail.Settled}
+		for hop, c := range [3]*clock{from, to, from} {
+			actualUs := c.cut(heights[hop])
+			if !yield(hop, leg{readyUs, c.next(readyUs), actualUs}) || actualUs == never {
+				return
+			}
+			readyUs = c.final(actualUs)
 		}
-		if h[hop][bucket].calls++; actual > first {
-			h[hop][bucket].missed++
-		}
-		readyUs = leg.final(actual)
+	}
+}
+
+func (h *hops) add(hop int, l leg) {
+	bucket := 0
+	for l.firstUs-l.readyUs >= slackEdgesUs[bucket] {
+		bucket++
+	}
+	if h[hop][bucket].calls++; l.actualUs > l.firstUs {
+		h[hop][bucket].missed++
 	}
 }

@@ -228,3 +228,18 @@ func TestQuantileIsExactAcrossLists(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAMissAfterAFaultIsNotItsBacklog(t *testing.T) {
+	h := newHistory(t)
+	h.Events = []fault.Event{{Name: "rotate", StartUs: h.at(4.7), EndUs: h.at(4.8), Faulted: []int{1}}}
+	for block := uint32(1); block <= 9; block++ {
+		late := onTime(gate, block)
+		if block == 5 {
+			late.settled++
+		}
+		h.add(late)
+	}
+	if got, want := h.clearSeconds(gate), "cc...cccc"; got != want {
+		t.Errorf("clear are %s, want %s", got, want)
+	}
+}

@@ -91,8 +91,10 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		latency, excess = call.HeardUs-call.ScheduledUs, call.HeardUs-floor.endUs
 	}
 	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
-	if trail.Saved != 0 && trail.Decided != 0 && trail.Settled != 0 {
-		t.hops.add(call.ScheduledUs, trail, &s.clocks[s.number], &s.clocks[to])
+	for hop, leg := range legs(call.ScheduledUs, trail, &s.clocks[s.number], &s.clocks[to]) {
+		if leg.actualUs != never {
+			t.hops.add(hop, leg)
+		}
 	}
 }
 

@@ -132,7 +132,8 @@ func (c *checker) whole(path string, shares []*float64) {
 var groupName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,39}$`)
 
 func (c *checker) network() {
-	c.require("", "name", "load_s", "drain_s", "relays.count")
+	c.unique("name", c.Name, map[string]bool{})
+	c.require("", "load_s", "drain_s", "relays.count")
 	within(c, "load_s", c.LoadS, 0.001, longestRunS)
 	within(c, "drain_s", c.DrainS, 0, longestRunS)
 	within(c, "relays.count", c.Relays.Count, 0, mostRelays)

@@ -57,19 +57,33 @@ func Decode(name string, data []byte, target any) (*File, error) {
 }
 
 var (
-	goField = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type `)
-	oneByte = regexp.MustCompile(`U\+00[89A-F][0-9A-F]( '.')?`)
+	mismatch = regexp.MustCompile(`^cannot decode TOML (.+?) into (?:struct field .+ of type )?\*?(.+)$`)
+	oneByte  = regexp.MustCompile(`U\+00[89A-F][0-9A-F]( '.')?`)
 )
 
 // problem rewords the decoder's message, which names Go's fields, and only the first byte of a character.
 func problem(bad *toml.DecodeError, data []byte) string {
-	message := goField.ReplaceAllString(strings.TrimPrefix(bad.Error(), "toml: "), "has a value of type $1, want ")
+	message := reword(strings.TrimPrefix(bad.Error(), "toml: "))
 	line, column := bad.Position()
 	if lines := bytes.Split(data, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
 		character, _ := utf8.DecodeRune(lines[line-1][column-1:])
 		message = oneByte.ReplaceAllLiteralString(message, fmt.Sprintf("%U %q", character, character))
 	}
 	return message
+}
+
+// reword puts a mismatch of types in the file's terms.
+func reword(message string) string {
+	parts := mismatch.FindStringSubmatch(message)
+	if parts == nil {
+		return message
+	}
+	for _, want := range [][2]string{{"int", "a whole number"}, {"uint", "a whole number"}, {"float", "a number"}, {"string", "text in quotes"}, {"bool", "true or false"}, {"[]", "a list"}} {
+		if strings.HasPrefix(parts[2], want[0]) {
+			return fmt.Sprintf("want %s, not a TOML %s", want[1], parts[1])
+		}
+	}
+	return "cannot be a TOML " + parts[1]
 }
 
 // Errorf complains about a field. For one that is absent it gives the line of what should hold it.
