@@ -7,7 +7,7 @@
  * @typedef {{kind: string, subject: string, problem: string, next: string}} Finding
  * @typedef {{pair: Pair, at_source: boolean, callback: number, inbound: number, received: number, hold: string, held_ms?: number}} Held
  * @typedef {{network: string, ledgers: Ledger[], routes: Route[], relays: string[], findings: Finding[], problems: number, held: Held[]}} Overview
- * @typedef {{pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, saved?: string, settled?: string}} Call
+ * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, saved?: string, settled?: string}} Call
  * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string}[], waits_for?: string, next?: string}} Trace
  * @typedef {"rate" | "lag" | "open"} Measure
  */
@@ -152,7 +152,7 @@ function timeline({ service, call, steps = [], waits_for, next }) {
     const when = time ? new Date(time).toLocaleTimeString("en-GB") : state;
     return element("li", state, name, element("p", "quiet", ledger), element("p", "quiet", when));
   });
-  const made = element("div", "", element("p", "", element("strong", "", title), ` — ${verdict}`), element("ol", "steps", ...marks));
+  const made = element("div", "", element("p", "", element("strong", "", call.key), `: ${title} — ${verdict}`), element("ol", "steps", ...marks));
   if (waits_for) made.append(element("p", "", `Waits for ${waits_for}`), element("p", "quiet", `Next: ${next}`));
   return made;
 }

@@ -2,11 +2,18 @@
 //   node vectors.mjs > vectors.json
 import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
 
+/** @typedef {string | number[] | Buffer} Part */
+
+/** @type {(...parts: Part[]) => Buffer} */
 const cat = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+/** @type {(...parts: Part[]) => Buffer} */
 const sha = (...parts) => createHash("sha256").update(cat(...parts)).digest();
+/** @type {(n: number) => number[]} */
 const uint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...uint(Math.floor(n / 128))]);
+/** @type {(data: Part) => Buffer} */
 const bytes = (data) => cat(uint(Buffer.from(data).length), data);
 
+/** @type {(leaves: Buffer[]) => Buffer} */
 function tree(leaves) {
   if (leaves.length === 0) return sha();
   if (leaves.length === 1) return sha([0], leaves[0]);
@@ -14,6 +21,7 @@ function tree(leaves) {
   return sha([1], tree(leaves.slice(0, split)), tree(leaves.slice(split)));
 }
 
+/** @type {(previous: Buffer, number: number, messages: Buffer[]) => Buffer} */
 const link = (previous, number, messages) => sha("ferry/link/v1", previous, [0, 0, 0, 0, 0, 0, 0, number], tree(messages));
 
 const pair = cat(bytes("pay"), bytes("gate"), [7]);

@@ -1,0 +1,29 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/internal/cli/clitest"
+)
+
+// R14
+func TestAProofVerifiesOfflineAcrossARotation(t *testing.T) {
+	o := clitest.Running(t)
+	file := func(name, content string) string {
+		path := filepath.Join(o.TempDir(), name)
+		o.Must(os.WriteFile(path, []byte(content), 0o600))
+		return path
+	}
+	o.Expect("admin rotate port --replace 4", 0)
+	o.Expect("call port/echo customs/echo tea --key paid", 0, "executed")
+	o.Expect("proof port/echo never-sent", 1, "next: ")
+	proof := file("proof", "\ufeff"+o.OK("proof", "port/echo", "paid"))
+	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
+
+	o.Expect("verify "+proof+" --payload "+file("sent", "tea"), 0, "proven", "verdict executed", "payload matches")
+	o.Expect("verify "+proof+" --payload "+file("other", "rum"), 1, "NOT proven")
+	o.Expect("verify "+proof+" --validators "+o.Network().Ledger("customs").Validators[0].String(), 1, "NOT proven")
+	o.Expect("verify "+file("junk", "tea"), 1, "is not a proof")
+}
