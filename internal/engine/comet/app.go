@@ -7,7 +7,6 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/crypto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	attest "tidewater.example/ferry/internal/attest/comet"
@@ -27,6 +26,7 @@ const maxBlockTransactions = 8192
 type app struct {
 	abci.BaseApplication
 	cfg      *Config
+	log      logger
 	disk     *disk
 	executor executor
 	host     *host.Host
@@ -41,14 +41,18 @@ type app struct {
 	// last is the block that waits for its attestation, if any, and root the trust root after it.
 	last *executed
 	root route.TrustRoot
-	// keys were read for the set keysFor, and seated says that one of them is in it.
-	keys    map[address]crypto.PrivKey
-	keysFor route.TrustRoot
+	// signers decide the next block, and seated says that the keyring has one of them.
+	keyring keyring
+	signers route.TrustRoot
 	seated  bool
 }
 
 // open resumes from the last stored block.
 func (a *app) open() error {
+	a.keyring = keyring{dir: a.cfg.ValidatorKeys, read: map[string]bool{}}
+	if err := a.keyring.refresh(); err != nil {
+		return fmt.Errorf("read the validator keys: %w", err)
+	}
 	a.root = a.cfg.Genesis.Root
 	height := a.disk.store.Height()
 	if height == 0 {
@@ -56,7 +60,8 @@ func (a *app) open() error {
 		if err := a.executor.broker.Genesis(kv.Memory{}, a.cfg.Genesis); err != nil {
 			return err
 		}
-		return a.seat(0, a.root)
+		a.seat(0, a.root)
+		return nil
 	}
 	record, err := a.disk.store.Block(height)
 	if err != nil {
@@ -98,6 +103,10 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 		a.host.Fill(func(tx *txn.Tx) host.Fate {
 			if tx.Steps() > room || len(txs) == maxBlockTransactions {
 				return host.NoRoom
+			}
+			if err := a.checkRotations(tx); err != nil {
+				a.cfg.Logger.Warn("leaving a rotation out of this block", "reason", err)
+				return host.Failed
 			}
 			txs, room = append(txs, tx.Raw), room-tx.Steps()
 			return host.Taken
@@ -160,9 +169,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 
 	// An update returned by block h holds from block h+2. So the set before it signs header h+1,
 	// which attests the seals that announce the change (R14).
-	if err := a.seat(req.Height, a.root); err != nil {
-		return nil, err
-	}
+	a.seat(req.Height, a.root)
 	response := &abci.ResponseFinalizeBlock{AppHash: block.commitment[:], TxResults: make([]*abci.ExecTxResult, len(req.Txs))}
 	for i := range response.TxResults {
 		response.TxResults[i] = &abci.ExecTxResult{}
@@ -219,31 +226,6 @@ func (a *app) store(record *ledgerv1.Block) error {
 		return err
 	}
 	return a.disk.store.Attest(record)
-}
-
-// seat tells the signer who signs the block after this height. The keys are read again when the
-// set changes, and at every block while none of them is in it.
-func (a *app) seat(height int64, signers route.TrustRoot) error {
-	changed := !signers.Equal(a.keysFor)
-	if changed || !a.seated {
-		keys, err := loadKeys(a.cfg.ValidatorKeys)
-		if err != nil && a.keys == nil {
-			return fmt.Errorf("read the validator keys: %w", err)
-		} else if err != nil && changed {
-			a.cfg.Logger.Error("cannot read every validator key", "error", err)
-		}
-		a.keys, a.keysFor = keys, signers
-	}
-	var validators []address
-	for _, validator := range attest.Validators(signers.Data) {
-		validators = append(validators, address(validator.Address))
-	}
-	seated := a.signer.advance(height, validators, a.keys)
-	if changed || seated != a.seated {
-		a.cfg.Logger.Info("validator set", "from_height", height+1, "validators", len(validators), "member", seated)
-	}
-	a.seated = seated
-	return nil
 }
 
 // catchFailure turns the panic of an unreadable store into an error.

@@ -202,6 +202,26 @@ func TestRotation(t *testing.T) {
 	}
 }
 
+func TestRotationWaitsForItsKeys(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.save(0)
+	admin, key := c.dial(c.layout.AdminKey("bank"), 0), identity.NewKey()
+	rotated := make(chan error, 1)
+	go func() {
+		_, err := admin.Admin(c.ctx, registry.Change{Rotate: new(c.network.TrustRoot(c.ledger, []identity.PublicKey{identity.Public(key)}))})
+		rotated <- err
+	}()
+	c.until("the rotation is left out", func() bool { return strings.Contains(c.log.String(), "leaving a rotation out") })
+	if rotations := c.audit(0, c.save(0)); rotations != 0 {
+		t.Fatal("the ledger went to a key that nobody holds")
+	}
+	c.check(identity.WriteKey(c.layout.SigningKeys(c.ledger, 0)+"/new.key", key))
+	c.check(<-rotated)
+	if rotations := c.audit(0, c.save(0)); rotations != 1 {
+		t.Errorf("the history has %d rotations, want 1", rotations)
+	}
+}
+
 // Node 3 holds no validator key, so its transactions are in blocks only because it forwards them.
 func TestAnyNodeTakesTransactions(t *testing.T) {
 	c := newCluster(t, 4, nil)

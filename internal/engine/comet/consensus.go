@@ -47,7 +47,6 @@ type machine struct {
 	stopped chan struct{}
 	app     proxy.AppConns
 	events  *types.EventBus
-	log     logger
 }
 
 // consensusSettings has no TimeoutCommit: the pacer sets it for each block.
@@ -77,8 +76,8 @@ func genesisState(cfg *Config) (*types.GenesisDoc, state.State, error) {
 // newMachine brings the app level with CometBFT's blocks, by replaying those that it lacks.
 // After a success the caller owes a close.
 func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *machine, err error) {
-	log := newLogger(ctx, cfg.Logger)
-	m := &machine{log: log, work: app.work, running: make(chan struct{}), stopped: make(chan struct{}), events: types.NewEventBus()}
+	log := app.log
+	m := &machine{work: app.work, running: make(chan struct{}), stopped: make(chan struct{}), events: types.NewEventBus()}
 	m.markRunning = sync.OnceFunc(func() {
 		close(m.running)
 		go func() {
@@ -96,7 +95,7 @@ func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *mach
 		}
 	}()
 
-	last, err := m.replay(ctx, cfg, disk)
+	last, err := m.replay(ctx, cfg, disk, log)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +130,7 @@ func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *mach
 	return m, nil
 }
 
-func (m *machine) replay(ctx context.Context, cfg *Config, disk *disk) (state.State, error) {
+func (m *machine) replay(ctx context.Context, cfg *Config, disk *disk, log logger) (state.State, error) {
 	doc, first, err := genesisState(cfg)
 	if err != nil {
 		return state.State{}, fmt.Errorf("genesis: %w", err)
@@ -147,7 +146,7 @@ func (m *machine) replay(ctx context.Context, cfg *Config, disk *disk) (state.St
 			"block_ms, block_steps or block_mib: restore those in the network file", cfg.DataDir)
 	}
 	handshake := consensus.NewHandshaker(disk.states, last, disk.blocks, doc)
-	handshake.SetLogger(m.log)
+	handshake.SetLogger(log)
 	if err := handshake.HandshakeWithContext(ctx, m.app); err != nil {
 		return state.State{}, fmt.Errorf("replay CometBFT's blocks: %w", err)
 	}

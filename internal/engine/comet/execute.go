@@ -1,16 +1,10 @@
 package comet
 
 import (
-	"crypto/ed25519"
 	"errors"
-	"slices"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/registry"
@@ -106,20 +100,4 @@ func (e executor) writeGenesis(draft *store.Draft, txs [][]byte) error {
 		return err
 	}
 	return e.broker.Genesis(draft, *genesis)
-}
-
-// validatorUpdates is the difference between two sets.
-func validatorUpdates(from, to route.TrustRoot) []abci.ValidatorUpdate {
-	var updates []abci.ValidatorUpdate
-	onlyIn := func(set, other route.TrustRoot, power int64) {
-		others := quorum.Validators(other.Data)
-		for _, key := range quorum.Validators(set.Data) {
-			if !slices.ContainsFunc(others, func(k ed25519.PublicKey) bool { return key.Equal(k) }) {
-				updates = append(updates, abci.Ed25519ValidatorUpdate(key, power))
-			}
-		}
-	}
-	onlyIn(from, to, 0)
-	onlyIn(to, from, attest.Power)
-	return updates
 }

@@ -31,7 +31,7 @@ type node struct {
 func runNode(ctx context.Context, cfg *Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{changed: newSignal(), app: &app{
-		cfg: cfg, executor: newExecutor(cfg), metrics: newMetrics(cfg.Metrics), work: newSignal(), stopping: ctx,
+		cfg: cfg, log: newLogger(ctx, cfg.Logger), executor: newExecutor(cfg), metrics: newMetrics(cfg.Metrics), work: newSignal(), stopping: ctx,
 		pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase, settings: consensusSettings(cfg)},
 	}}
 	if n.disk, err = openDisk(cfg); err != nil {
@@ -52,7 +52,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	n.reporter = &reporter{signer: n.signer, replayed: n.machine.running, withVotes: n.machine.withVotes}
 	n.reporter.BaseReactor, n.reporter.sessions.ctx = *p2p.NewBaseReactor("reporter", n.reporter), ctx
 	n.machine.reactors["REPORTER"], n.machine.reactors["FORWARDER"] = n.reporter, n.forwarder
-	n.network = newNetwork(cfg, n.machine.log, n.machine.reactors)
+	n.network = newNetwork(cfg, n.log, n.machine.reactors)
 	if err := n.network.start(); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -16,8 +15,6 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"tidewater.example/ferry/internal/identity"
 )
 
 // errWithheld refuses a signature that might contradict one made before this process started.
@@ -72,25 +69,6 @@ func newSigner(chainID, statePath string, standing *standing, changed func()) (*
 		chainID: chainID, changed: changed, standing: standing, file: file,
 		recalled: map[slot]*types.Vote{}, proposed: map[int64]int32{},
 	}, nil
-}
-
-// loadKeys reads a node's validator keys. With an error it still returns those that it could read.
-func loadKeys(dir string) (map[address]crypto.PrivKey, error) {
-	entries, err := os.ReadDir(dir)
-	keys := map[address]crypto.PrivKey{}
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".key" {
-			continue
-		}
-		key, keyErr := identity.LoadKey(filepath.Join(dir, entry.Name()))
-		if keyErr != nil {
-			err = errors.Join(err, keyErr)
-			continue
-		}
-		private := cmted25519.PrivKey(key)
-		keys[address(private.PubKey().Address())] = private
-	}
-	return keys, err
 }
 
 // advance moves to the height after the given one, and reports whether keys has one of its validators.
@@ -149,6 +127,15 @@ func (s *signer) stall(height int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stalled = s.stalled || height == s.standing.height
+}
+
+// holders returns how many of a set's validators are this node or a connected one.
+func (s *signer) holders(set []address) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	under := *s.standing
+	under.validators = set
+	return under.reachable()
 }
 
 // status is a snapshot of a node's standing.

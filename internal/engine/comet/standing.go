@@ -137,6 +137,10 @@ func (s *standing) count(test func(*heard) bool) int {
 	return len(counted)
 }
 
+func (s *standing) reachable() int {
+	return s.self() + s.count(func(p *heard) bool { return p.connected })
+}
+
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 // It sits out the doubtful heights unless it is informed or the ledger has stalled without it.
 func (s *standing) maySign(height int64, stalled bool) bool {
@@ -146,7 +150,7 @@ func (s *standing) maySign(height int64, stalled bool) bool {
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.
 func (s *standing) mayAnswer() bool {
 	size := len(s.validators)
-	unreachable := size - s.self() - s.count(func(p *heard) bool { return p.connected })
+	unreachable := size - s.reachable()
 	// What it has published is one block behind what it has executed, and never goes back.
 	// Nothing is published before block 1, which holds the registry.
 	return s.cleared && !s.lagging && 3*unreachable <= 2*size && s.height > max(s.attested, 1)
