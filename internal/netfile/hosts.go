@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -52,18 +53,48 @@ func (h *hosts) next() string {
 func (h *hosts) address(host string) string {
 	for {
 		port := h.base + h.taken[host]
+		if span := lastPort - firstPort + 1; h.probe && h.taken[host] < span {
+			port = firstPort + (port-firstPort)%span
+		}
 		h.taken[host]++
 		if port < 1 || port > lastPort {
 			h.err = fmt.Errorf("ports from %d on do not fit between 1 and %d: choose another base port", h.base, lastPort)
 			return ""
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
-		if !h.probe {
-			return address
-		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			_ = listener.Close()
+		if !h.probe || unused(port) && claim(address) {
 			return address
 		}
 	}
+}
+
+// claim holds a loopback port for the minute or so that a closed connection lingers on it. A server
+// can listen there at once, but unused says no, so networks made at the same moment get different ports.
+func claim(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	server, err := listener.Accept()
+	// The end that closes first is the one that lingers.
+	return err == nil && server.Close() == nil
+}
+
+// unused reports whether a loopback port has neither a listener nor a lingering connection. It binds
+// the port as a client, because a listener would ignore the latter.
+func unused(port int) bool {
+	scratch, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback)})
+	if err != nil {
+		return false
+	}
+	defer scratch.Close()
+	conn, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback), Port: port}, scratch.Addr().(*net.TCPAddr))
+	// This connection is reset, so that it does not linger itself.
+	return err == nil && errors.Join(conn.SetLinger(0), conn.Close()) == nil
 }

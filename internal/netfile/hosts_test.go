@@ -1,0 +1,27 @@
+package netfile
+
+import (
+	"net"
+	"testing"
+)
+
+func TestNetworksThatAreNotRunningGetDifferentPorts(t *testing.T) {
+	next := func() string {
+		// Both start at the last port, so the second has to wrap round too.
+		h := hosts{base: lastPort, probe: true, taken: map[string]int{}}
+		address := h.address(loopback)
+		if h.err != nil {
+			t.Fatal(h.err)
+		}
+		return address
+	}
+	first, second := next(), next()
+	if first == second {
+		t.Errorf("both got %s", first)
+	}
+	listener, err := net.Listen("tcp", first)
+	if err != nil {
+		t.Fatalf("a server cannot use its port at once: %v", err)
+	}
+	_ = listener.Close()
+}
