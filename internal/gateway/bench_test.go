@@ -190,6 +190,18 @@ func BenchmarkLookup(b *testing.B) {
 	})
 }
 
+func BenchmarkConcurrentLookups(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		d.settle(16)
+		d.measure("port.gateway0", func() {
+			d.share(256, 1, func(i, _ int) error {
+				_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(i % 16)})
+				return err
+			})
+		})
+	})
+}
+
 // The stream reads the same history again and again.
 func BenchmarkOutcomes(b *testing.B) {
 	eachSize(b, func(d *bed) {

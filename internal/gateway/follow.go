@@ -57,7 +57,7 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// follow acts on each finalized block. A block whose handling fails is handled again from the start.
+// follow acts on each finalized block.
 func (g *gateway) follow(ctx context.Context) error {
 	req := &ledgerv1.FollowRequest{From: g.feed.height() + 1, Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
@@ -71,11 +71,13 @@ func (g *gateway) follow(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := g.submitter.settle(block.Height, block.Results); err != nil {
-			return err
-		}
+		// The height moves before any answer goes out, so no later read is older than that answer.
+		results := block.Results
 		block.Results = nil
 		g.feed.publish(block)
+		if err := g.submitter.settle(block.Height, results); err != nil {
+			return err
+		}
 		return g.waiters.wake(block)
 	})
 }

@@ -52,6 +52,8 @@ type Config struct {
 
 // gateway implements the API.
 type gateway struct {
+	// life ends when the gateway stops.
+	life    context.Context
 	name    string
 	ledger  *ledger.Client
 	log     *slog.Logger
@@ -65,6 +67,7 @@ type gateway struct {
 	submitter *submitter
 	feed      *feed
 	waiters   *waiters
+	lookups   *lookups
 }
 
 // Run serves until ctx ends, or the ledger refuses the gateway's key. It waits for a ledger that is down.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
-	g := &gateway{name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters()}
+	g := &gateway{name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
 	if g.ready == nil {
 		g.ready = func(bool) {}
 	}
@@ -91,6 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 
 	group, running := errgroup.WithContext(ctx)
+	g.life = running
 	group.Go(func() error {
 		return rpc.Serve(running, cfg.Listener, services, rpc.ServerConfig{
 			Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -69,6 +70,9 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 	var refusals []reply
 	q.mu.Lock()
 	waiting := len(q.ops)
+	if waiting == 0 {
+		q.tickets = slices.Grow(q.tickets, len(entries))
+	}
 	var full *ferryv1.Failure
 	for i := range entries {
 		e, position := &entries[i], first+uint64(i)

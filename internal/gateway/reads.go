@@ -13,17 +13,6 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
-	res, failure := read(ctx, g, minHeight, g.ledger.Lookup, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}})
-	if failure != nil {
-		return nil, 0, failure
-	}
-	if len(res.Calls) != 1 {
-		return nil, 0, unavailable("the ledger gave no record")
-	}
-	return res.Calls[0], res.Height, nil
-}
-
 // ends resolves a pair that has one end here to that service, and writes the pair in full.
 func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, service string, source bool, failure *ferryv1.Failure) {
 	full = &ferryv1.Pair{From: pair.GetFrom(), To: pair.GetTo(), Lane: pair.GetLane()}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -245,6 +246,7 @@ func (s *submitter) settle(height uint64, section []byte) error {
 		}
 		tickets := s.close(&results)
 		s.queue.release(tickets)
+		replies = slices.Grow(replies, len(tickets))
 		refused := 0
 		for i, t := range tickets {
 			r := replyOf(t.position, height, &results.Results[i])

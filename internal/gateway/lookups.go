@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+const (
+	// lookupReads is how many shared reads may be in flight. Look-ups that come meanwhile join the next.
+	lookupReads = 4
+	// lookupCalls keeps a read of the largest results within what a ledger answers.
+	lookupCalls = 60
+)
+
+// lookups lets concurrent look-ups by key share a request to the ledger, which costs far more than
+// the records in it. A look-up that comes alone waits for nothing.
+type lookups struct {
+	slots chan struct{}
+	mu    sync.Mutex
+	// next is the read that has not begun, if there is one with room.
+	next *sharedRead
+}
+
+type sharedRead struct {
+	req     ledgerv1.LookupRequest
+	done    chan struct{}
+	res     *ledgerv1.LookupResponse
+	failure *ferryv1.Failure
+}
+
+func newLookups() *lookups { return &lookups{slots: make(chan struct{}, lookupReads)} }
+
+// lookup returns a call's record, and the height that it was read at.
+func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
+	r, place := &sharedRead{}, 0
+	// What might fail or wait on its own account must not take others with it.
+	if ref.Pair != nil || minHeight > g.feed.height() {
+		r.req.Calls = append(r.req.Calls, ref)
+		r.res, r.failure = read(ctx, g, minHeight, g.ledger.Lookup, &r.req)
+	} else {
+		r, place = g.share(ref)
+	}
+	if r.failure != nil {
+		return nil, 0, r.failure
+	}
+	if len(r.res.Calls) != len(r.req.Calls) {
+		return nil, 0, unavailable("the ledger gave no record")
+	}
+	return r.res.Calls[place], r.res.Height, nil
+}
+
+// share returns a finished read that includes ref. The first to join a read makes it.
+func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
+	l := g.lookups
+	l.mu.Lock()
+	if l.next == nil || len(l.next.req.Calls) == lookupCalls {
+		l.next = &sharedRead{done: make(chan struct{})}
+	}
+	r, place = l.next, len(l.next.req.Calls)
+	r.req.Calls = append(r.req.Calls, ref)
+	l.mu.Unlock()
+	if place > 0 {
+		<-r.done
+		return r, place
+	}
+
+	// The others' answers must not depend on whether the first still wants its own.
+	ctx, cancel := context.WithTimeout(g.life, readWait)
+	defer cancel()
+	defer close(r.done)
+	select {
+	case l.slots <- struct{}{}:
+		defer func() { <-l.slots }()
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	if l.next == r {
+		l.next = nil
+	}
+	l.mu.Unlock()
+	r.res, r.failure = read(ctx, g, 0, g.ledger.Lookup, &r.req)
+	return r, 0
+}
