@@ -49,7 +49,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	}
 	p.logf("reading the ledgers")
 	if err := p.collect(ctx); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the calls cannot be checked without every ledger's history: %w", err)
 	}
 	p.team.dismiss()
 	p.logf("checking")

@@ -27,7 +27,8 @@ type sender struct {
 	next    uint32
 	resends queue
 	// heldUs is the time until which that call is held on purpose, or zero.
-	heldUs int64
+	heldUs       int64
+	longestWrite time.Duration
 
 	// The request and its parts are reused from batch to batch.
 	request  ferryv1.CallStreamRequest
@@ -93,10 +94,12 @@ func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceC
 	for hold := d.Plan.Clients.Hold == nil || *d.Plan.Clients.Hold; ; {
 		d.fill(inFlight, time.Now().UnixMicro(), openedUs)
 		if len(s.request.Calls) > 0 {
-			s.request.WantPlan = hold && inFlight.pace.Ask(time.Now())
+			began := time.Now()
+			s.request.WantPlan = hold && inFlight.pace.Ask(began)
 			if err := stream.Send(&s.request); err != nil {
 				return err
 			}
+			s.longestWrite = max(s.longestWrite, time.Since(began))
 		}
 		if s.full() {
 			continue

@@ -55,9 +55,10 @@ type Refusal struct {
 
 // Stats is what the load knows beyond its record.
 type Stats struct {
-	Lateness Lateness
-	Resent   int64
-	Refusals map[string]Refusal
+	Lateness     Lateness
+	LongestWrite time.Duration
+	Resent       int64
+	Refusals     map[string]Refusal
 }
 
 // Add adds other into s.
@@ -66,6 +67,7 @@ func (s *Stats) Add(other *Stats) {
 		s.Lateness.Counts[step] += count
 	}
 	s.Lateness.MaxUs = max(s.Lateness.MaxUs, other.Lateness.MaxUs)
+	s.LongestWrite = max(s.LongestWrite, other.LongestWrite)
 	s.Resent += other.Resent
 	for cause, refusal := range other.Refusals {
 		if s.Refusals == nil {
@@ -95,7 +97,7 @@ func (c *counts) refused(failure *ferryv1.Failure) {
 
 // Stats may be called once Run has returned.
 func (d *Driver) Stats() *Stats {
-	stats := &Stats{Lateness: d.lateness, Resent: d.counts.resent.Load(), Refusals: map[string]Refusal{}}
+	stats := &Stats{Lateness: d.lateness, LongestWrite: d.sender.longestWrite, Resent: d.counts.resent.Load(), Refusals: map[string]Refusal{}}
 	for cause, refusal := range d.counts.refusals {
 		stats.Refusals[strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))] = refusal
 	}

@@ -160,7 +160,9 @@ type Fault struct {
 // Load is how the generator itself did.
 type Load struct {
 	LateMS Quantiles `json:"late_ms"`
-	Resent int64     `json:"resent"`
+	// LongestWriteMS tells lateness that a gateway caused, by not reading, from the generator's own.
+	LongestWriteMS Number `json:"longest_write_ms"`
+	Resent         int64  `json:"resent"`
 }
 
 // Second is one second of the run. Offered and OffFloor go by the time that calls were scheduled for.
@@ -238,5 +240,5 @@ func (run *Run) faults() []Fault {
 
 func (run *Run) load() Load {
 	late := func(share float64) Number { return Number(run.Load.Lateness.Quantile(share).Seconds() * 1000) }
-	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1)}, run.Load.Resent}
+	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1)}, milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent}
 }

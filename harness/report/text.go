@@ -127,7 +127,7 @@ func (r *Report) writeNotes(out io.Writer) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.CatchUpS)) {
 		if took := r.CatchUpS[name]; math.IsInf(float64(took), 0) {
-			fmt.Fprintf(out, "%q: not caught up when the run ended\n", name)
+			fmt.Fprintf(out, "%q: not over, or not caught up, when the run ended\n", name)
 		} else {
 			fmt.Fprintf(out, "%q: caught up in %s s\n", name, took.text(1))
 		}
@@ -136,5 +136,6 @@ func (r *Report) writeNotes(out io.Writer) {
 		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause, r.Refusals[cause].Example)
 	}
 	late := r.Load.LateMS
-	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most, and resent %d calls\n", late.P50.text(1), late.P99.text(1), late.Max.text(1), r.Load.Resent)
+	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most\n", late.P50.text(1), late.P99.text(1), late.Max.text(1))
+	fmt.Fprintf(out, "its longest write to a gateway took %s ms, and it resent %d calls\n", r.Load.LongestWriteMS.text(1), r.Load.Resent)
 }

@@ -20,6 +20,7 @@ const (
 	mostRelays      = 5000
 	mostValidators  = 256
 	mostGateways    = 16
+	mostServices    = 256
 	mostFlows       = 200
 	mostPairs       = 20_000_000
 	mostCalls       = 500_000_000
@@ -204,6 +205,7 @@ func (c *checker) flows() {
 			c.fail(path+"routes", "there are only %d from %s to %s", most, class.From, class.To)
 		}
 		c.traffic(path, class.Traffic)
+		c.services(path, &class.Services)
 		shares, pairs = append(shares, &class.Share), pairs+class.Pairs
 	}
 	if shares != nil {
@@ -231,6 +233,7 @@ func (c *checker) hot(path string, hot *Hot) {
 	within(c, path+"rps_each", hot.RPSEach, 0, mostRate)
 	c.span(path+"window_s", hot.WindowS, math.Inf(1))
 	c.traffic(path, hot.Traffic)
+	c.services(path, &hot.Services)
 	hot.Pairs = cmp.Or(hot.Pairs, 1)
 	if hot.WindowS == nil {
 		hot.WindowS = Range{0, c.LoadS}
@@ -241,6 +244,12 @@ func (c *checker) hot(path string, hot *Hot) {
 		within(c, entry+"at_s", stall.AtS, 0, c.LoadS)
 		within(c, entry+"for_s", stall.ForS, 0.001, math.Inf(1))
 	}
+}
+
+// services defaults to enough that none fills its half of a route's window before the route is full (R8).
+func (c *checker) services(path string, count *int) {
+	within(c, path+"services", *count, 1, mostServices)
+	*count = cmp.Or(*count, 8)
 }
 
 // ends checks a flow's two selectors and returns how many routes there are between them.

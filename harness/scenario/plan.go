@@ -5,11 +5,7 @@ import (
 	"strconv"
 )
 
-const (
-	lanes = 256
-	// leastServices keeps one service from nearing its half of a route's window (R8).
-	leastServices = 8
-)
+const lanes = 256
 
 // Route is the calls from one ledger to another, by the ledgers' numbers.
 type Route struct{ From, To int }
@@ -57,7 +53,7 @@ func NewPlan(s *Scenario) *Plan {
 		routes := s.spread(class.From, class.To, class.Routes)
 		s.Random("routes", i).Shuffle(len(routes), func(a, b int) { routes[a], routes[b] = routes[b], routes[a] })
 		flow := Flow{Name: class.Name, Count: class.Pairs, Routes: routes, Traffic: class.inherit(s.Traffic)}
-		p.ClassFlows = append(p.ClassFlows, p.deal(flow, "c"+strconv.Itoa(i), leastServices))
+		p.ClassFlows = append(p.ClassFlows, p.deal(flow, "c"+strconv.Itoa(i), class.Services))
 		for rank := len(p.weights) + 1; rank <= class.Pairs; rank++ {
 			// Scaled by the first rank's weight, so that a steep curve cannot round every pair to zero.
 			p.weights = append(p.weights, math.Pow((1+s.Popularity.ZipfQ)/(float64(rank)+s.Popularity.ZipfQ), s.Popularity.ZipfS))
@@ -66,7 +62,7 @@ func NewPlan(s *Scenario) *Plan {
 	for i, hot := range s.Hot {
 		routes := s.spread(hot.From, hot.To, hot.Pairs)
 		flow := Flow{Name: hot.Name, Count: hot.Pairs, Routes: routes, Traffic: hot.inherit(s.Traffic)}
-		p.HotFlows = append(p.HotFlows, p.deal(flow, "h"+strconv.Itoa(i), 1))
+		p.HotFlows = append(p.HotFlows, p.deal(flow, "h"+strconv.Itoa(i), hot.Services))
 	}
 	return p
 }

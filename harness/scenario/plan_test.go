@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -105,4 +106,17 @@ func TestReshuffleMovesTheBusiestPairAndKeepsTheRate(t *testing.T) {
 	}
 	expect(t, "busiest", calls, 15_000/6.793, func(c Call) bool { return c.Pair == busiest && c.At >= 10*time.Second })
 	expect(t, "all", calls, 20_000, func(c Call) bool { return c.At >= 10*time.Second })
+}
+
+func TestPairsTakeServicesBeforeLanes(t *testing.T) {
+	plan := NewPlan(parse(t, small+`hot = [
+  { name = "spread", from = "port/0", to = "port/1", pairs = 3, rps_each = 1 },
+  { name = "lanes",  from = "port/0", to = "port/1", pairs = 3, rps_each = 1, services = 1 },
+]`))
+	for i, want := range []string{"h0-2 0", "h1-0 2"} {
+		last := plan.Pairs[plan.HotFlows[i].First+2]
+		if got := fmt.Sprint(plan.Services[last.FromService].Name, " ", last.Lane); got != want {
+			t.Errorf("the third pair of %s has service and lane %s, want %s", plan.HotFlows[i].Name, got, want)
+		}
+	}
 }

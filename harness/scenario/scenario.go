@@ -80,24 +80,26 @@ type Traffic struct {
 
 // Class is a share of the rate on a set of routes.
 type Class struct {
-	Name   string  `toml:"name"`
-	From   string  `toml:"from"`
-	To     string  `toml:"to"`
-	Routes int     `toml:"routes"`
-	Pairs  int     `toml:"pairs"`
-	Share  float64 `toml:"share"`
+	Name     string  `toml:"name"`
+	From     string  `toml:"from"`
+	To       string  `toml:"to"`
+	Routes   int     `toml:"routes"`
+	Pairs    int     `toml:"pairs"`
+	Share    float64 `toml:"share"`
+	Services int     `toml:"services"`
 	Traffic
 }
 
 // Hot is a number of extra pairs, each with a rate of its own.
 type Hot struct {
-	Name    string     `toml:"name"`
-	From    string     `toml:"from"`
-	To      string     `toml:"to"`
-	Pairs   int        `toml:"pairs"`
-	RPSEach float64    `toml:"rps_each"`
-	WindowS Range      `toml:"window_s"`
-	Stalls  []HotStall `toml:"stalls"`
+	Name     string     `toml:"name"`
+	From     string     `toml:"from"`
+	To       string     `toml:"to"`
+	Pairs    int        `toml:"pairs"`
+	Services int        `toml:"services"`
+	RPSEach  float64    `toml:"rps_each"`
+	WindowS  Range      `toml:"window_s"`
+	Stalls   []HotStall `toml:"stalls"`
 	Traffic
 }
 
