@@ -72,7 +72,8 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 }
 
 // Sender keeps the order of its calls on each pair, while many are in flight, through refusals and
-// failover. Once a call fails, the sender's later calls on that pair fail too.
+// failover. Each call is saved only after the key of the one before it, so once a call is refused and
+// its key has no call, the sender's later calls on that pair fail too.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.

@@ -67,14 +67,20 @@ func (l *pipeline) carry(ctx context.Context, a *attempt) (err error) {
 }
 
 func (c *carrier) send(ctx context.Context) {
-	for ctx.Err() == nil {
-		flights := c.take()
-		if len(flights) == 0 {
+	// What an earlier stream left unanswered goes at once.
+	for more := true; ctx.Err() == nil; {
+		if !more {
 			select {
 			case <-c.wake:
 			case <-ctx.Done():
+				return
 			}
-			c.hold(ctx)
+			if c.hold(ctx); ctx.Err() != nil {
+				return
+			}
+		}
+		var flights []flight
+		if flights, more = c.take(); len(flights) == 0 {
 			continue
 		}
 		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights)), WantPlan: c.pace.Ask(time.Now())}

@@ -118,8 +118,8 @@ func unsignal(c chan struct{}) {
 	}
 }
 
-// take returns the calls for the next request, and counts an attempt for each.
-func (l *pipeline) take() (flights []flight) {
+// take returns the calls for the next request, and counts an attempt for each. more says that others are ready.
+func (l *pipeline) take() (flights []flight, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	size := 0
@@ -141,7 +141,7 @@ func (l *pipeline) take() (flights []flight) {
 		unsignal(l.wake)
 		unsignal(l.full)
 	}
-	return flights
+	return flights, len(l.ready) > 0
 }
 
 // answer acts on the answer to one attempt. The caller holds the mutex.

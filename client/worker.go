@@ -23,7 +23,8 @@ type Worker struct {
 	Cursor *ferryv1.Cursor
 	// Vote returns one vote for each offer of the run, in order. It may reserve, but must do nothing
 	// irreversible: a call may yet be rolled back, or be offered again. When run.Restart is set, Commit
-	// has seen every earlier call of the pair, and the pair's reservations are to be dropped.
+	// has seen every earlier call of the pair, and the pair's reservations are to be dropped. A vote that
+	// reached the ledger before a crash stands, so the same state and offers must give the same votes.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash.

@@ -135,9 +135,10 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	case o := <-outcome:
 		fillOutcome(res.Outcome, &o.Outcome, encoding)
 		return res, nil
+	case <-g.feed.whenLost():
 	case <-ctx.Done():
-		return nil, unseen()
 	}
+	return nil, unseen()
 }
 
 // CallBatch implements the API.

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -144,6 +145,10 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 	n.Check(err)
 	_, err = stream.Receive()
 	n.Check(err)
+	outcomes, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
+	n.Check(err)
+	_, err = outcomes.Receive()
+	n.Check(err)
 	n.Process("port.node0").Kill()
 
 	// Calls are accepted at first. Once the outage is plain, new ones are refused and the rest stay open.
@@ -167,6 +172,22 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 	if a := <-refusals; a.Position == 0 || a.Fate != ferryv1.Fate_FATE_REFUSED || a.Failure.Cause != ferryv1.Cause_CAUSE_UNAVAILABLE {
 		t.Errorf("first answer: %v", a)
 	}
+	// A stream that can get no more blocks ends, so that its app tries another gateway.
+	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Retry_RETRY_SAME_KEY)
 	n.Check(n.Process("port.gateway0").Stop())
 	wantFailure(t, <-ended, connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Retry_RETRY_SAME_KEY)
+}
+
+func TestGatewayServesAgainWhenItsLedgerReturns(t *testing.T) {
+	n, port := start(t)
+	outcomes, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
+	n.Check(err)
+	_, err = outcomes.Receive()
+	n.Check(err)
+	n.Check(n.Process("port.node0").Signal(syscall.SIGSTOP))
+	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Retry_RETRY_SAME_KEY)
+	n.Check(n.Process("port.node0").Signal(syscall.SIGCONT))
+	if status, err := n.Client("port").Call(n.Ctx, client.Call{From: "echo", To: "bank/echo"}); err != nil || status.Index != 1 {
+		t.Errorf("after the pause: %v, %v", status, err)
+	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -17,13 +18,48 @@ type feed struct {
 	bytes  int
 	// grown is closed and replaced at each block.
 	grown chan struct{}
+	// lost is closed while the ledger cannot be reached.
+	lost chan struct{}
 }
 
-func newFeed() *feed { return &feed{grown: make(chan struct{})} }
+func newFeed() *feed { return &feed{grown: make(chan struct{}), lost: make(chan struct{})} }
 
 func (f *feed) height() uint64 { return f.last.Load() }
 
 func (f *feed) start(height uint64) { f.last.Store(height) }
+
+var errLost = errors.New("the ledger cannot be reached")
+
+// whenLost returns a channel that is closed once no block can be expected.
+func (f *feed) whenLost() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lost
+}
+
+func (f *feed) isLost() bool {
+	select {
+	case <-f.whenLost():
+		return true
+	default:
+		return false
+	}
+}
+
+// setLost reports whether that is news. Only one goroutine calls it.
+func (f *feed) setLost(lost bool) bool {
+	if lost == f.isLost() {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if lost {
+		close(f.lost)
+	} else {
+		f.lost = make(chan struct{})
+	}
+	return true
+}
 
 func blockBytes(b *ledgerv1.Block) int { return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) }
 
@@ -45,7 +81,7 @@ func (f *feed) publish(block *ledgerv1.Block) {
 func (f *feed) await(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	for ctx.Err() == nil {
 		f.mu.Lock()
-		last, grown := f.height(), f.grown
+		last, grown, lost := f.height(), f.grown, f.lost
 		var block *ledgerv1.Block
 		if height <= last && last-height < uint64(len(f.blocks)) {
 			block = f.blocks[len(f.blocks)-1-int(last-height)]
@@ -56,6 +92,8 @@ func (f *feed) await(ctx context.Context, height uint64) (*ledgerv1.Block, error
 		}
 		select {
 		case <-grown:
+		case <-lost:
+			return nil, errLost
 		case <-ctx.Done():
 		}
 	}
@@ -82,11 +120,25 @@ func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.
 			err = step(block)
 		default:
 			// It stops at a block whose registry the gateway has seen.
-			req := &ledgerv1.FollowRequest{From: from, To: g.feed.height(), Sections: sections}
-			err = g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error { return step(res.Block) })
+			err = g.history(ctx, &ledgerv1.FollowRequest{From: from, To: g.feed.height(), Sections: sections}, step)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() {
+		select {
+		case <-g.feed.whenLost():
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error { return visit(res.Block) })
 }

@@ -57,14 +57,19 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// follow acts on each finalized block.
-func (g *gateway) follow(ctx context.Context) error {
+// follow acts on each finalized block, and puts off the quiet timer while blocks come.
+func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 	req := &ledgerv1.FollowRequest{From: g.feed.height() + 1, Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
 		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
 	}}
 	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		block := res.Block
+		if g.feed.isLost() {
+			quiet.Reset(0)
+		} else {
+			quiet.Reset(g.quietWait())
+		}
 		// The registry comes first, so that a token sees nothing of the block that revokes it.
 		if len(block.Notices) > 0 {
 			if err := g.loadRegistry(ctx, block.Height); err != nil {
@@ -90,20 +95,24 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 	minHeight = max(minHeight, g.feed.height())
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
-	problem := "the gateway cannot reach ledger " + g.name
+	failure = g.unreachable()
 	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		res, err := method(ctx, req)
 		switch {
 		case err == nil && res.GetHeight() >= minHeight:
 			return res, nil
 		case err == nil:
-			problem = fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name, res.GetHeight(), minHeight)
+			failure = unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name, res.GetHeight(), minHeight))
 		case ledger.Refusal(err):
 			return res, readRefusal(err)
 		}
 		sleep(ctx, pause)
 	}
-	return res, unavailable(problem)
+	return res, failure
+}
+
+func (g *gateway) unreachable() *ferryv1.Failure {
+	return unavailable("the gateway cannot reach ledger " + g.name)
 }
 
 func readRefusal(err error) *ferryv1.Failure {

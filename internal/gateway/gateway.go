@@ -88,7 +88,6 @@ func Run(ctx context.Context, cfg Config) error {
 	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
 	g.metrics = newMetrics(g.queue, g.feed, cfg.Metrics)
 	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key, g.metrics, log)
-	g.submitter.reachable = g.ready
 
 	services := connect.NewServer(g.admit)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
@@ -114,7 +113,11 @@ func Run(ctx context.Context, cfg Config) error {
 		g.ready(true)
 		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.height())
 		group.Go(func() error { g.submitter.run(running); return nil })
-		return persist(running, g.follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
+		quiet := time.NewTimer(g.quietWait())
+		defer quiet.Stop()
+		group.Go(func() error { g.watchContact(running, quiet); return nil })
+		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
+		return persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("gateway of %s: %w", cfg.Ledger, err)

@@ -67,8 +67,10 @@ const (
 	answerWait = 30 * time.Second
 	// readWait is how long a read tries to reach a node that is up to date.
 	readWait = 3 * time.Second
-	// outageGrace is how long calls are still accepted while submissions fail. It rides out a failover.
+	// outageGrace is how long a block may be overdue before the gateway doubts its ledger, and probeWait how
+	// long it then waits for an answer. Together they ride out a failover.
 	outageGrace = 3 * time.Second
+	probeWait   = 2 * time.Second
 	// stallWait is how long batches may go unanswered before another node of the ledger is tried.
 	stallWait  = 10 * time.Second
 	ledgerPing = 3 * time.Second

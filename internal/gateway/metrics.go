@@ -27,7 +27,7 @@ func newMetrics(q *queue, f *feed, registerer prometheus.Registerer) *metrics {
 	gauge("held_bytes", "Bytes of the held operations.", func() int { held, _ := q.state(); return held.bytes })
 	gauge("held_calls_limit", "The most operations that may be held.", func() int { return q.limits.Calls })
 	gauge("held_bytes_limit", "The most bytes that may be held.", func() int { return q.limits.Bytes })
-	gauge("ledger_unreachable", "1 while calls are refused because submissions fail.", func() int {
+	gauge("ledger_unreachable", "1 while calls are refused because the ledger cannot be reached.", func() int {
 		if _, outage := q.state(); outage {
 			return 1
 		}

@@ -68,6 +68,8 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			select {
 			case o := <-outcome:
 				res.Call, res.Height, failure = g.lookup(ctx, ref, o.height)
+			case <-g.feed.whenLost():
+				failure = g.unreachable()
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}

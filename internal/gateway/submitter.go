@@ -39,13 +39,10 @@ type submitter struct {
 	key     ed25519.PrivateKey
 	metrics *metrics
 	log     *slog.Logger
-	// reachable hears when an outage begins and ends.
-	reachable func(bool)
 
 	// Only run uses these. next is the sequence that the ledger last expected.
-	next   uint64
-	spare  []txn.Op
-	outage bool
+	next  uint64
+	spare []txn.Op
 
 	mu      sync.Mutex
 	session txn.Session
@@ -57,7 +54,7 @@ type submitter struct {
 }
 
 func newSubmitter(ledger mempool, q *queue, target txn.Target, key ed25519.PrivateKey, m *metrics, log *slog.Logger) *submitter {
-	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log, reachable: func(bool) {}}
+	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log}
 	s.newSession()
 	return s
 }
@@ -119,29 +116,21 @@ func (s *submitter) sign() bool {
 // flush returns when the ledger has every open batch.
 func (s *submitter) flush(ctx context.Context) {
 	var pause time.Duration
-	var failingSince time.Time
 	for ctx.Err() == nil {
 		req, end := s.request()
 		if req == nil {
-			s.setOutage(false)
 			return
 		}
 		sent := time.Now()
 		res, err := s.ledger.Submit(ctx, req)
 		if err != nil {
-			if failingSince.IsZero() && ctx.Err() == nil {
-				failingSince = sent
+			if pause == 0 && ctx.Err() == nil {
 				s.log.Warn("cannot submit to the ledger", "error", err)
-			}
-			if time.Since(failingSince) > outageGrace {
-				s.setOutage(true)
 			}
 		} else {
 			received := time.Now()
 			s.metrics.submitSeconds.Observe(received.Sub(sent).Seconds())
 			s.queue.reached(sent, received, res.CutsInUs)
-			failingSince = time.Time{}
-			s.setOutage(false)
 			if res.Admission == ledgerv1.Admission_ADMISSION_INVALID {
 				s.abandon(res.Detail)
 				return
@@ -161,20 +150,6 @@ func (s *submitter) flush(ctx context.Context) {
 		sleep(ctx, pause)
 		pause = min(max(2*pause, firstRetry), lastRetry)
 		s.sign()
-	}
-}
-
-// setOutage decides whether new operations are refused, so that apps turn to another gateway.
-func (s *submitter) setOutage(outage bool) {
-	if outage == s.outage {
-		return
-	}
-	s.outage = outage
-	s.reachable(!outage)
-	if outage {
-		s.queue.setOutage(unavailable("the gateway cannot reach ledger " + s.target.Ledger))
-	} else {
-		s.queue.setOutage(nil)
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -92,6 +93,9 @@ type offerStream struct {
 	floor uint64
 	// unlisted says that pairs may be waiting which no event will announce.
 	unlisted bool
+	// runs and size are the next response.
+	runs []*ferryv1.Run
+	size int
 }
 
 // Offers implements the API.
@@ -175,53 +179,71 @@ func (s *offerStream) offer(ctx context.Context) error {
 		turn = append(turn, from)
 	}
 	clear(s.due)
-	res, size := &ferryv1.OffersResponse{}, 0
 	for len(turn) > 0 {
-		runs, more := make([]*ferryv1.Run, min(len(turn), inboxReads)), [inboxReads]bool{}
-		var reads errgroup.Group
-		for i := range runs {
-			reads.Go(func() (err error) {
-				runs[i], more[i], err = s.readRun(ctx, turn[i])
+		reads := make([]inboxRead, min(len(turn), inboxReads))
+		var group errgroup.Group
+		for i := range reads {
+			r := &reads[i]
+			r.from = turn[i]
+			group.Go(func() (err error) {
+				r.run, r.more, err = s.readRun(ctx, r.from)
 				return err
 			})
 		}
-		if err := reads.Wait(); err != nil {
+		if err := group.Wait(); err != nil {
 			return err
 		}
-		for i, run := range runs {
-			s.floor = max(s.floor, run.Height)
-			if len(run.Offers) == 0 {
-				continue
+		// Workers rely on the heights of a stream's runs never falling.
+		slices.SortFunc(reads, func(a, b inboxRead) int { return cmp.Compare(a.run.Height, b.run.Height) })
+		turn = turn[len(reads):]
+		for _, r := range reads {
+			s.floor = r.run.Height
+			if r.more {
+				turn = append(turn, r.from)
 			}
-			s.pairs[turn[i]] = offered{run.Offers[len(run.Offers)-1].Index, run.Round, run.Height}
-			if more[i] {
-				turn = append(turn, turn[i])
+			if count := len(r.run.Offers); count > 0 {
+				s.pairs[r.from] = offered{r.run.Offers[count-1].Index, r.run.Round, r.run.Height}
 			}
-			var part *ferryv1.Run
-			for j, offer := range run.Offers {
-				if part == nil {
-					part = &ferryv1.Run{Pair: run.Pair, Round: run.Round, Restart: run.Restart && j == 0, Height: run.Height}
-					res.Runs = append(res.Runs, part)
-				}
-				part.Offers, size = append(part.Offers, offer), size+len(offer.Payload)+eventOverheadBytes
-				offer.Payload, offer.Text, offer.Json = render(offer.Payload, s.encoding)
-				if size >= responseBytes {
-					if err := s.send(ctx, res); err != nil {
-						return err
-					}
-					res, size, part = &ferryv1.OffersResponse{}, 0, nil
-				}
+			if err := s.add(ctx, r.run); err != nil {
+				return err
 			}
 		}
-		turn = turn[len(runs):]
 	}
-	return s.send(ctx, res)
+	return s.flush(ctx)
 }
 
-func (s *offerStream) send(ctx context.Context, res *ferryv1.OffersResponse) error {
-	if err := grantOf(ctx).ended(); err != nil || len(res.Runs) == 0 {
+type inboxRead struct {
+	from caller
+	run  *ferryv1.Run
+	more bool
+}
+
+// add puts a run into the next response, and cuts it where that is full.
+func (s *offerStream) add(ctx context.Context, run *ferryv1.Run) error {
+	var part *ferryv1.Run
+	for i, offer := range run.Offers {
+		if part == nil {
+			part = &ferryv1.Run{Pair: run.Pair, Round: run.Round, Restart: run.Restart && i == 0, Height: run.Height}
+			s.runs = append(s.runs, part)
+		}
+		part.Offers, s.size = append(part.Offers, offer), s.size+len(offer.Payload)+eventOverheadBytes
+		offer.Payload, offer.Text, offer.Json = render(offer.Payload, s.encoding)
+		if s.size >= responseBytes {
+			if err := s.flush(ctx); err != nil {
+				return err
+			}
+			part = nil
+		}
+	}
+	return nil
+}
+
+func (s *offerStream) flush(ctx context.Context) error {
+	if err := grantOf(ctx).ended(); err != nil || len(s.runs) == 0 {
 		return err
 	}
+	res := &ferryv1.OffersResponse{Runs: s.runs}
+	s.runs, s.size = nil, 0
 	return s.stream.Send(res)
 }
 

@@ -2239,7 +2239,7 @@ type Run struct {
 	// The run starts at the pair's first undecided call, and replaces all earlier offers on the pair:
 	// the stream is new, or the round has risen and the earlier votes are void.
 	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
-	// The finalized block that the run was read at.
+	// The finalized block that the run was read at. It never falls within a stream.
 	Height        uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Offers        []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
