@@ -9,7 +9,7 @@ import (
 
 const (
 	// responseBytes of deliveries end a response, so that a relay forwards one while the next travels.
-	responseBytes = 1 << 20
+	responseBytes = 128 << 10
 	// maxQueuedBytes is half a second of the largest route on a fast link. Streams share these bytes.
 	maxQueuedBytes = 32 << 20
 	// queuedNotices is where a queue of heads or cursors starts to keep only the latest for each route.
