@@ -53,18 +53,18 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		if cause != nil && !errors.Is(cause, errDone) {
 			return cause
 		}
-		response, shed := c.outbox.next()
-		if response == nil {
-			if cause != nil {
-				return nil
+		for response, shed := c.outbox.next(); response != nil; response, shed = c.outbox.next() {
+			s.counts.shed.Add(uint64(shed))
+			if err := link.Send(response); err != nil {
+				return err
 			}
-			continue
+			if cause == nil && stream.ctx.Err() != nil {
+				break
+			}
 		}
-		s.counts.shed.Add(uint64(shed))
-		if err := link.Send(response); err != nil {
-			return err
+		if cause != nil {
+			return nil
 		}
-		c.outbox.wake()
 	}
 }
 

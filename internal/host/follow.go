@@ -7,6 +7,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/ledger"
 )
 
 // Follow queues nothing: a slow follower falls behind and reads the history. One that asks for a height
@@ -46,6 +47,9 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 			return err
 		}
 		response := &ledgerv1.FollowResponse{Block: wanted.of(block)}
+		if err := sendAhead(link, response.Block); err != nil {
+			return err
+		}
 		if height == latest.block.GetHeight() {
 			response.CutsInUs = s.cutsInMicros()
 		}
@@ -53,6 +57,23 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 			return err
 		}
 		height++
+	}
+	return nil
+}
+
+// followBytes bounds one section in one response. A block's events can be many times what a message holds.
+const followBytes = 2 << 20
+
+// sendAhead sends the start of each large section in pieces, and leaves the rest in the block.
+func sendAhead(link ledgerv1connect.LedgerServiceFollowServerStream, block *ledgerv1.Block) error {
+	for i, section := range ledger.Sections(block) {
+		for ; len(*section) > followBytes; *section = (*section)[followBytes:] {
+			piece := new(ledgerv1.Block)
+			*ledger.Sections(piece)[i] = (*section)[:followBytes]
+			if err := link.Send(&ledgerv1.FollowResponse{Block: piece, More: true}); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -9,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/rpc"
 )
 
 func TestNothingShowsBeforePublish_R11(t *testing.T) {
@@ -103,6 +105,26 @@ func TestAPausedRelayHoldsUpNobody(t *testing.T) {
 			t.Fatalf("read %d brought %d bytes", reads, size)
 		}
 		f.peer.Block(response.GetDeliveries()...)
+	}
+}
+
+func TestABlockLargerThanAMessageCanBeFollowed(t *testing.T) {
+	f := newFixture(t)
+	f.Execute()
+	block, err := f.Block(1)
+	f.must(err)
+	block.Outcomes, block.Logs = make([]byte, rpc.DefaultMaxMessageBytes+1), make([]byte, 4<<20)
+	_, _ = rand.Read(block.Outcomes)
+	f.Step()
+	f.Step()
+	var got []*ledgerv1.Block
+	request := &ledgerv1.FollowRequest{From: 1, To: 2, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_LOGS}}
+	f.must(f.gateway.Follow(f.ctx, request, func(response *ledgerv1.FollowResponse) error {
+		got = append(got, response.GetBlock())
+		return nil
+	}))
+	if !bytes.Equal(got[0].GetOutcomes(), block.Outcomes) || len(got[0].GetLogs()) != 4<<20 || len(got[1].GetOutcomes()) != 0 {
+		t.Errorf("the blocks came with %d and %d bytes of outcomes", len(got[0].GetOutcomes()), len(got[1].GetOutcomes()))
 	}
 }
 

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -19,7 +18,7 @@ const (
 // An outbox is what waits to be written to one relay. Adding never blocks. If the relay does not read,
 // it loses bodies and superseded notices, but never a route's latest head or cursor, or an answer.
 type outbox struct {
-	// ready has a value when the writer should look, and drained when it has left no answer waiting.
+	// ready has a value when the writer should look, and drained when it has taken a response.
 	ready, drained chan struct{}
 
 	mu        sync.Mutex
@@ -119,16 +118,24 @@ func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	if len(b.heads) == 0 && len(b.cursors) == 0 && b.echo == 0 {
 		return nil, 0
 	}
-	count, size := 0, 0
-	for ; count < len(b.heads) && size < responseBytes; count++ {
-		size += len(b.heads[count].GetDelivery())
-	}
-	response, shed = &ledgerv1.CarryResponse{Heads: b.heads[:count], Cursors: b.cursors}, b.shed
-	b.heads, b.bodyBytes = slices.Clone(b.heads[count:]), b.bodyBytes-size
-	b.cursors, b.keptHeads, b.keptCursors, b.shed = nil, min(b.keptHeads, len(b.heads)), 0, 0
-	if len(b.heads) == 0 {
-		response.Echo, b.echo, b.heads = b.echo, 0, nil
+	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
+	var size int
+	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
+	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)
+	b.bodyBytes, b.keptHeads, b.keptCursors = b.bodyBytes-size, min(b.keptHeads, len(b.heads)), min(b.keptCursors, len(b.cursors))
+	if b.heads == nil && b.cursors == nil {
+		response.Echo, b.echo = b.echo, 0
 	}
 	raise(b.drained)
 	return response, shed
+}
+
+// split takes notices until their bulk makes a response. The rest is copied, so that it keeps no sent
+// body alive.
+func split[T any](notices []T, bulk func(T) []byte) (first, rest []T, size int) {
+	count := 0
+	for ; count < len(notices) && size < responseBytes; count++ {
+		size += len(bulk(notices[count]))
+	}
+	return notices[:count], append(rest, notices[count:]...), size
 }

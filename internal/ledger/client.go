@@ -82,7 +82,7 @@ func Dial(config Config) (*Client, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := &Client{config: config}
 	for _, n := range config.Nodes {
-		link, err := rpc.NewClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping})
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
 		}

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 const (
 	firstRetry = 5 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
+	// maxBlockBytes stops a node that sends pieces without end. No engine can store a record this large.
+	maxBlockBytes = 4 << 30
 )
 
 // A lease ties one stream to the node on which it was opened.
@@ -61,7 +65,7 @@ type Carry struct {
 	stream ledgerv1connect.LedgerServiceCarryClientStream
 }
 
-// Carry opens a relay's stream. A refusal, or a node that cannot be reached, shows at the first Receive.
+// Carry opens a relay's stream. A refusal shows at the first Receive.
 func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 	lease := c.lease(ctx)
 	stream, err := lease.service().Carry(lease.ctx)
@@ -137,11 +141,10 @@ func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handl
 	}
 	defer stream.Close()
 	for {
-		response, err := stream.Receive()
+		response, err := c.receiveBlock(stream)
 		if err != nil {
 			return false, lease.failed(err)
 		}
-		c.heard.Store(true)
 		height := response.GetBlock().GetHeight()
 		if height != rest.From {
 			return false, lease.failed(fmt.Errorf("got block %d in place of %d", height, rest.From))
@@ -151,4 +154,38 @@ func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handl
 		}
 		rest.From++
 	}
+}
+
+// receiveBlock joins the pieces of one block.
+func (c *Client) receiveBlock(stream ledgerv1connect.LedgerServiceFollowClientStream) (*ledgerv1.FollowResponse, error) {
+	var pieces [sectionCount][][]byte
+	for size := int64(0); size < maxBlockBytes; {
+		response, err := stream.Receive()
+		if err != nil {
+			return nil, err
+		}
+		if response.GetBlock() == nil {
+			break
+		}
+		c.heard.Store(true)
+		for i, section := range Sections(response.GetBlock()) {
+			switch {
+			case response.GetMore() && len(*section) > 0:
+				pieces[i], size = append(pieces[i], *section), size+int64(len(*section))
+			case !response.GetMore() && pieces[i] != nil:
+				*section = slices.Concat(append(pieces[i], *section)...)
+			}
+		}
+		if !response.GetMore() {
+			return response, nil
+		}
+	}
+	return nil, errors.New("the node sent something that is not a block")
+}
+
+const sectionCount = 6
+
+// Sections returns the fields of a block that hold its events.
+func Sections(block *ledgerv1.Block) [sectionCount]*[]byte {
+	return [...]*[]byte{&block.Results, &block.Outcomes, &block.Verdicts, &block.Offers, &block.Logs, &block.Notices}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/rpc/mux"
 )
 
 // ClientConfig describes a link to one server.
@@ -29,31 +32,59 @@ type ClientConfig struct {
 	Ping time.Duration
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
-	// Options follow the standard ones, and so override them.
-	Options      []connecthttp.Option
-	Interceptors []connect.ClientInterceptor
+	Interceptors    []connect.ClientInterceptor
+	// Options are for HTTP. They follow the standard ones, and so override them.
+	Options []connecthttp.Option
 }
 
 // Client is a link to one server, for the constructor of a generated service client. It connects
 // when first used, and again when used after a failure. It is safe for concurrent use.
 type Client struct {
 	*connect.Client
-
-	mu     sync.Mutex
-	conns  map[*clientConn]struct{}
-	closed bool
+	close func()
 }
 
-// NewClient returns a client. It does no I/O.
+// Close breaks the client's connections, which fails its calls in progress, and makes no more.
+func (c *Client) Close() { c.close() }
+
+// NewMuxClient returns a client of a ledger that speaks package mux's format. It does no I/O.
+func NewMuxClient(config ClientConfig) (*Client, error) {
+	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.NextProtos = []string{mux.Protocol}
+	dial := func(ctx context.Context) (net.Conn, error) {
+		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		secure := tls.Client(raw, tlsConfig)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			_ = raw.Close()
+			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)
+		}
+		return secure, nil
+	}
+	ping := cmp.Or(config.Ping, defaultPing)
+	transport := mux.NewTransport(dial, mux.Config{
+		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Ping: ping, PingTimeout: min(ping, cutTimeout),
+	})
+	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
+}
+
+// NewClient returns a client that speaks HTTP/2. It does no I/O.
 func NewClient(config ClientConfig) (*Client, error) {
 	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{conns: map[*clientConn]struct{}{}}
+	conns := &connections{open: map[*clientConn]struct{}{}}
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := &http.Transport{
-		DialContext:         client.dial,
+		DialContext:         conns.dial,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
@@ -70,23 +101,30 @@ func NewClient(config ClientConfig) (*Client, error) {
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
 	}, config.Options...)
-	client.Client = connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...), config.Interceptors...)
-	return client, nil
+	calls := connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...)
+	return &Client{connect.NewClient(calls, config.Interceptors...), conns.close}, nil
 }
 
-// Close breaks the client's connections, which fails its calls in progress, and makes no more.
-func (c *Client) Close() {
+var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: boundSilence}
+
+// connections tracks those of an HTTP client, because a transport can close only its idle ones.
+type connections struct {
+	mu     sync.Mutex
+	open   map[*clientConn]struct{}
+	closed bool
+}
+
+func (c *connections) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	for conn := range c.conns {
+	for conn := range c.open {
 		_ = conn.Conn.Close()
 	}
-	clear(c.conns)
+	clear(c.open)
 }
 
-func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: boundSilence}
+func (c *connections) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	raw, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -98,20 +136,19 @@ func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, net.ErrClosed
 	}
 	conn := &clientConn{raw, c}
-	c.conns[conn] = struct{}{}
+	c.open[conn] = struct{}{}
 	return conn, nil
 }
 
-// clientConn is tracked by its client, because a transport can close only its idle connections.
 type clientConn struct {
 	net.Conn
-	client *Client
+	owner *connections
 }
 
 func (c *clientConn) Close() error {
-	c.client.mu.Lock()
-	delete(c.client.conns, c)
-	c.client.mu.Unlock()
+	c.owner.mu.Lock()
+	delete(c.owner.open, c)
+	c.owner.mu.Unlock()
 	return c.Conn.Close()
 }
 

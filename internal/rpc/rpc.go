@@ -1,9 +1,9 @@
 // Package rpc makes every Connect server and client, so that all links share one set of guarantees:
-// HTTP/2 over TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that
-// outlives a silent peer.
+// TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that outlives a silent
+// peer. Apps reach gateways over HTTP. Ferry's own processes reach ledgers in package mux's format.
 //
 // Silence is found at two levels. The kernel probes idle connections and gives up on unacknowledged
-// data, which finds a cut network within seconds and wakes no process. HTTP/2 pings find a peer whose
+// data, which finds a cut network within seconds and wakes no process. Pings find a peer whose
 // kernel answers though its process does not; each wakes both ends, so they are rare unless a client
 // with few connections asks for more.
 package rpc
@@ -17,7 +17,7 @@ import (
 const DefaultMaxMessageBytes = 32 << 20
 
 const (
-	// Every open request stream keeps a buffer of one frame, and a relay has a stream to each ledger.
+	// Every open request stream keeps a buffer of one frame.
 	frameBytes = 64 << 10
 	// A stream's window holds a whole delivery, and one blocked stream cannot fill its connection's.
 	streamWindowBytes     = 4 << 20

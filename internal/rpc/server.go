@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/rpc/mux"
 )
 
 const (
@@ -30,7 +32,8 @@ type ServerConfig struct {
 	Key ed25519.PrivateKey
 	// Host is the name or IP by which others reach the server. It goes into the certificate.
 	Host string
-	// Anonymous is for gateways: the server asks for no client certificate, and also speaks HTTP/1.1.
+	// Anonymous is for gateways: the server asks for no client certificate, and speaks HTTP/1.1 beside
+	// HTTP/2. Other servers speak package mux's format beside HTTP/2.
 	Anonymous bool
 	// MaxMessageBytes bounds each request message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
@@ -56,12 +59,12 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	connecthttp.Mount(mux, services, append([]connecthttp.Option{
+	routes := http.NewServeMux()
+	connecthttp.Mount(routes, services, append([]connecthttp.Option{
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
 	}, config.Options...)...)
-	var handler http.Handler = mux
+	var handler http.Handler = routes
 	if config.Wrap != nil {
 		handler = config.Wrap(handler)
 	}
@@ -97,6 +100,22 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetHTTP1(config.Anonymous)
 
+	if !config.Anonymous {
+		framed := mux.Server{
+			Config:   mux.Config{MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Ping: serverPing, PingTimeout: cutTimeout},
+			Services: services, Logger: cmp.Or(config.Logger, slog.Default()),
+		}
+		tlsConfig.NextProtos = []string{mux.Protocol}
+		server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				if handlers.TryRLock() {
+					defer handlers.RUnlock()
+					framed.Serve(ctx, conn)
+				}
+			},
+		}
+	}
+
 	served := make(chan error, 1)
 	go func() {
 		served <- server.ServeTLS(listener, "", "")
@@ -117,6 +136,12 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 
 // Caller returns the key that the client of a handler's request proved it holds.
 func Caller(ctx context.Context) (identity.PublicKey, bool) {
+	if call, ok := connect.CallInfoForServerContext(ctx); ok {
+		if conn, framed := call.TransportInfo.(*tls.Conn); framed {
+			state := conn.ConnectionState()
+			return identity.PeerKey(&state)
+		}
+	}
 	info, ok := connecthttp.ServerInfoForContext(ctx)
 	if !ok {
 		return identity.PublicKey{}, false

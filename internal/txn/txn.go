@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/route"
 )
@@ -121,7 +123,7 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 	if r.Done() != nil || len(batch.Ops) == 0 {
 		return nil, fmt.Errorf("batch: %w", codec.ErrMalformed)
 	}
-	if !ed25519.Verify(batch.Session.Signer[:], target.signedBytes(raw[:len(raw)-len(signature)]), signature) {
+	if !voi.Verify(batch.Session.Signer[:], target.signedBytes(raw[:len(raw)-len(signature)]), signature) {
 		return nil, errors.New("batch: not signed for this ledger by its signer")
 	}
 	for i := range batch.Ops {

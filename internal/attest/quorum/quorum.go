@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"slices"
 
-	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/ferry/internal/codec"
@@ -91,8 +91,9 @@ func (Verifier) CheckRoot(root []byte) error {
 		if bytes.Compare(previous, key) >= 0 {
 			return fmt.Errorf("validator key %x is repeated or out of order", key)
 		}
-		point, err := new(edwards25519.Point).SetBytes(key)
-		if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		encoded := curve.CompressedEdwardsY(key)
+		point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
+		if err != nil || !encoded.IsCanonicalVartime() || point.IsSmallOrder() {
 			return fmt.Errorf("validator key %x is not a usable Ed25519 key", key)
 		}
 		previous = key

@@ -981,7 +981,9 @@ type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// As in SubmitResponse.
-	CutsInUs      []int64 `protobuf:"varint,2,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
+	CutsInUs []int64 `protobuf:"varint,2,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
+	// A large block comes in pieces. Each but the last has this set, and holds only the next bytes of one section.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *FollowResponse) GetCutsInUs() []int64 {
 		return x.CutsInUs
 	}
 	return nil
+}
+
+func (x *FollowResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Block is the record that a ledger keeps of a finalized block. Package event decodes the sections.
@@ -2185,11 +2194,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
-	"\bsections\x18\x03 \x03(\x0e2\x18.ferry.ledger.v1.SectionR\bsections\"\\\n" +
+	"\bsections\x18\x03 \x03(\x0e2\x18.ferry.ledger.v1.SectionR\bsections\"p\n" +
 	"\x0eFollowResponse\x12,\n" +
 	"\x05block\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x05block\x12\x1c\n" +
 	"\n" +
-	"cuts_in_us\x18\x02 \x03(\x03R\bcutsInUs\"\x9f\x03\n" +
+	"cuts_in_us\x18\x02 \x03(\x03R\bcutsInUs\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x9f\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -1,0 +1,251 @@
+package mux
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+// A conn is either end of a connection.
+type conn struct {
+	socket net.Conn
+	config Config
+	// accept starts a call. Only a server has it.
+	accept func(call uint32, procedure string) error
+	// ctx ends with the connection, and its cause says why.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	born time.Time
+	// heard is the age of the connection when bytes last arrived.
+	heard atomic.Int64
+	// queued has a value when the writer should look.
+	queued chan struct{}
+
+	// mu also guards the streams' own fields.
+	mu       sync.Mutex
+	streams  map[uint32]*stream
+	lastCall uint32
+	// out is the frames that wait for the socket, or nil. room is closed when the writer takes them.
+	out  *[]byte
+	room chan struct{}
+}
+
+// buffers are shared by all connections, and lent only while they hold frames.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
+	c := &conn{socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{}}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	return c
+}
+
+// run serves the connection until it fails or its context ends.
+func (c *conn) run() {
+	var halves sync.WaitGroup
+	halves.Go(func() { c.fail(c.read()) })
+	halves.Go(func() { c.fail(c.write()) })
+	c.fail(c.watch())
+	// Closing TLS politely would wait for a peer that may not be reading.
+	if secure, ok := c.socket.(interface{ NetConn() net.Conn }); ok {
+		_ = secure.NetConn().Close()
+	}
+	_ = c.socket.Close()
+	halves.Wait()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.streams {
+		s.finish(c.lost())
+	}
+}
+
+func (c *conn) lost() error {
+	return connect.Errorf(connect.CodeUnavailable, "connection to %s lost: %v", c.socket.RemoteAddr(), context.Cause(c.ctx))
+}
+
+// watch finds a peer whose kernel answers though its process does not.
+func (c *conn) watch() error {
+	timer := time.NewTimer(c.config.Ping)
+	defer timer.Stop()
+	for pinged := time.Duration(0); ; {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case <-timer.C:
+		}
+		now, heard := time.Since(c.born), time.Duration(c.heard.Load())
+		switch {
+		case heard < pinged:
+			return errors.New("no answer to a ping")
+		case now-heard < c.config.Ping:
+			timer.Reset(heard + c.config.Ping - now)
+		default:
+			pinged = now
+			c.send(0, kindPing, nil)
+			timer.Reset(c.config.PingTimeout)
+		}
+	}
+}
+
+// queue adds a frame, under the lock. It goes out at the next flush.
+func (c *conn) queue(call uint32, k kind, body []byte) {
+	out := c.buffer()
+	*out = append(header{uint32(len(body)), call, k}.append(*out), body...)
+}
+
+func (c *conn) buffer() *[]byte {
+	if c.out == nil {
+		c.out = buffers.Get().(*[]byte)
+	}
+	return c.out
+}
+
+func (c *conn) flush() { raise(c.queued) }
+
+func (c *conn) send(call uint32, k kind, body []byte) {
+	c.mu.Lock()
+	c.queue(call, k, body)
+	c.mu.Unlock()
+	c.flush()
+}
+
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// crowded returns, under the lock, nil if the queue has room, and otherwise what to wait for.
+func (c *conn) crowded() <-chan struct{} {
+	if c.out == nil || len(*c.out) < queueBytes {
+		return nil
+	}
+	if c.room == nil {
+		c.room = make(chan struct{})
+		c.flush()
+	}
+	return c.room
+}
+
+func (c *conn) write() error {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case <-c.queued:
+		}
+		c.mu.Lock()
+		out := c.out
+		if c.room != nil {
+			close(c.room)
+		}
+		c.out, c.room = nil, nil
+		c.mu.Unlock()
+		if out == nil {
+			continue
+		}
+		if _, err := c.socket.Write(*out); err != nil {
+			return err
+		}
+		*out = (*out)[:0]
+		buffers.Put(out)
+	}
+}
+
+// Read counts any bytes as a sign of life, since a large message may take longer than a ping may.
+func (c *conn) Read(into []byte) (int, error) {
+	n, err := c.socket.Read(into)
+	c.heard.Store(int64(time.Since(c.born)))
+	return n, err
+}
+
+func (c *conn) read() error {
+	var encoded [headerBytes]byte
+	for {
+		if _, err := io.ReadFull(c, encoded[:]); err != nil {
+			return err
+		}
+		var (
+			h    = decodeHeader(&encoded)
+			body []byte
+			err  error
+		)
+		switch {
+		case h.kind != kindMessage && h.length > maxTextBytes+1:
+			err = errProtocol
+		case int64(h.length) > int64(c.config.MaxMessageBytes) && h.kind == kindMessage:
+			_, err = io.CopyN(io.Discard, c, int64(h.length))
+		default:
+			body, err = readBody(c, int(h.length))
+		}
+		if err == nil {
+			err = c.dispatch(h, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) dispatch(h header, body []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	server := c.accept != nil
+	// A server takes no more work from a client that does not read. A client never waits here, or both might.
+	for room := c.crowded(); server && room != nil; room = c.crowded() {
+		if c.mu.Unlock(); !wait(c.ctx, room, nil) {
+			c.mu.Lock()
+			return nil
+		}
+		c.mu.Lock()
+	}
+	s := c.streams[h.call]
+	switch {
+	case h.kind == kindPing:
+		// With a crowded queue the peer is about to hear plenty.
+		if c.crowded() == nil {
+			c.queue(0, kindPong, nil)
+			c.flush()
+		}
+	case h.kind == kindPong:
+	case h.kind == kindOpen && server && s == nil:
+		return c.accept(h.call, string(body))
+	case h.kind == kindOpen, h.kind == 0, h.kind > kindPong:
+		return errProtocol
+	case s == nil: // This end has left the call.
+	case h.kind == kindMessage:
+		return s.arrive(parcel{body, int(h.length)})
+	case h.kind == kindCredit && len(body) == 4:
+		s.credit = min(windowBytes, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
+		raise(s.writable)
+	case h.kind == kindEnd && server:
+		s.endInput(io.EOF)
+	case h.kind == kindEnd && len(body) > 0:
+		s.finish(decodeStatus(body))
+	case h.kind == kindCancel && server:
+		s.cancel()
+	default:
+		return errProtocol
+	}
+	return nil
+}
+
+// wait reports whether either signal came before ctx ended.
+func wait(ctx context.Context, signal, other <-chan struct{}) bool {
+	select {
+	case <-signal:
+	case <-other:
+	case <-ctx.Done():
+		return false
+	}
+	return true
+}

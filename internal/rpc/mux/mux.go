@@ -1,0 +1,91 @@
+// Package mux carries Connect calls over one connection with no HTTP, for the links to a ledger.
+//
+// Those links are many and each is nearly idle, so a message costs what it wakes and not what it holds.
+// Here a message is one write and one read, and an idle link holds no buffer. docs/transport.md has
+// the format.
+//
+// Invariants:
+//   - A stream whose receiver stops holds up no other: a sender waits for credit, and the connection's
+//     reader never waits for a stream.
+//   - Every wait ends with its context, because only the connection's own goroutines touch the socket.
+//   - A peer that goes silent loses the connection, and every call on it fails as unavailable.
+//
+// Calls carry protobuf messages and end with a code and a text. There are no headers or error details.
+package mux
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"time"
+)
+
+// Protocol is the name by which TLS negotiates this format.
+const Protocol = "ferry/1"
+
+// Config is one end's limits.
+type Config struct {
+	// MaxMessageBytes bounds each message that this end receives.
+	MaxMessageBytes int
+	// Ping is the silence after which the peer is probed, and PingTimeout how long it then has.
+	Ping, PingTimeout time.Duration
+}
+
+const (
+	// windowBytes may be on their way to a stream's receiver, and then one more message of any size.
+	windowBytes = 4 << 20
+	// messageCharge is added to each message's size, so that the window bounds their number too.
+	messageCharge = 64
+	// queueBytes may wait for the socket before senders wait too.
+	queueBytes = 8 << 20
+	// maxCalls run at once on one connection.
+	maxCalls = 1024
+	// maxTextBytes bounds a procedure's name and an error's text.
+	maxTextBytes = 4 << 10
+)
+
+type kind uint8
+
+const (
+	// kindOpen starts a call. Its body is the procedure's name.
+	kindOpen kind = iota + 1
+	kindMessage
+	// kindEnd follows a side's last message. The server's has a byte of code, 0 for success, and a text.
+	kindEnd
+	// kindCancel tells the server that the client has left the call.
+	kindCancel
+	// kindCredit returns four bytes' count of the window.
+	kindCredit
+	kindPing
+	kindPong
+)
+
+const headerBytes = 9
+
+// A header is a body's length and a call's number, both big-endian, and a kind.
+type header struct {
+	length, call uint32
+	kind         kind
+}
+
+func (h header) append(out []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, h.length), h.call), byte(h.kind))
+}
+
+func decodeHeader(in *[headerBytes]byte) header {
+	return header{binary.BigEndian.Uint32(in[:]), binary.BigEndian.Uint32(in[4:]), kind(in[8])}
+}
+
+var errProtocol = errors.New("the peer broke the protocol")
+
+// readBody allocates in steps, so that a length alone cannot claim much memory.
+func readBody(from io.Reader, length int) (body []byte, err error) {
+	for len(body) < length && err == nil {
+		have := len(body)
+		step := min(length-have, max(have, 1<<20))
+		body = slices.Grow(body, step)[:have+step]
+		_, err = io.ReadFull(from, body[have:])
+	}
+	return body, err
+}

@@ -1,0 +1,176 @@
+package mux
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+// A stream is either end of one call. One goroutine may send while another receives.
+type stream struct {
+	conn   *conn
+	call   uint32
+	ctx    context.Context
+	cancel context.CancelFunc
+	// readable and writable have a value when a waiting Receive or Send should look again.
+	readable, writable chan struct{}
+
+	inbox []parcel
+	// ended is what Receive returns once the inbox is empty.
+	ended error
+	// owed is the window that the peer has used, and read the part of it that is ready to be returned.
+	owed, read int
+	credit     int
+	// finished means that the connection has forgotten the call.
+	finished bool
+}
+
+// A parcel is a message that has arrived. One that is too large has only its length.
+type parcel struct {
+	body   []byte
+	length int
+}
+
+// newStream is called under the lock, as are the methods up to Receive.
+func (c *conn) newStream(ctx context.Context, call uint32) *stream {
+	s := &stream{conn: c, call: call, credit: windowBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	c.streams[call] = s
+	return s
+}
+
+func (s *stream) arrive(p parcel) error {
+	if s.owed >= windowBytes || s.ended != nil {
+		return errProtocol
+	}
+	s.inbox, s.owed = append(s.inbox, p), s.owed+p.length+messageCharge
+	raise(s.readable)
+	return nil
+}
+
+func (s *stream) endInput(err error) {
+	if s.ended == nil {
+		s.ended = err
+	}
+	raise(s.readable)
+}
+
+func (s *stream) finish(err error) {
+	s.endInput(err)
+	s.finished = true
+	raise(s.writable)
+	delete(s.conn.streams, s.call)
+}
+
+// take returns credit in large amounts, so that a quiet stream sends next to none.
+func (s *stream) take() (p parcel) {
+	p, s.inbox[0] = s.inbox[0], parcel{}
+	if len(s.inbox) == 1 {
+		s.inbox = s.inbox[:0]
+	} else {
+		s.inbox = s.inbox[1:]
+	}
+	if s.read += p.length + messageCharge; s.read >= windowBytes/4 && s.ended == nil {
+		s.conn.queue(s.call, kindCredit, binary.BigEndian.AppendUint32(nil, uint32(s.read)))
+		s.conn.flush()
+		s.owed, s.read = s.owed-s.read, 0
+	}
+	return p
+}
+
+// Receive implements connect.ServerStream.
+func (s *stream) Receive(message any) error {
+	p, err := s.next()
+	if err != nil {
+		return err
+	}
+	if p.length != len(p.body) {
+		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length, s.conn.config.MaxMessageBytes)
+	}
+	if err := proto.Unmarshal(p.body, message.(proto.Message)); err != nil {
+		return connect.Errorf(connect.CodeInvalidArgument, "cannot decode the message: %v", err)
+	}
+	return nil
+}
+
+func (s *stream) next() (parcel, error) {
+	for ; s.ctx.Err() == nil; wait(s.ctx, s.readable, nil) {
+		s.conn.mu.Lock()
+		if len(s.inbox) > 0 {
+			defer s.conn.mu.Unlock()
+			return s.take(), nil
+		}
+		ended := s.ended
+		if s.conn.mu.Unlock(); ended != nil {
+			return parcel{}, ended
+		}
+	}
+	return parcel{}, contextError(s.ctx)
+}
+
+// queueMessage waits for credit and room, and leaves the flush to its caller. It returns io.EOF if
+// the call is over.
+func (s *stream) queueMessage(message any) error {
+	c := s.conn
+	for s.ctx.Err() == nil {
+		c.mu.Lock()
+		room := c.crowded()
+		if s.finished || (s.credit > 0 && room == nil) {
+			defer c.mu.Unlock()
+			return s.encode(message.(proto.Message))
+		}
+		c.mu.Unlock()
+		wait(s.ctx, s.writable, room)
+	}
+	return contextError(s.ctx)
+}
+
+// encode writes straight into the connection's queue, so a message is copied once before TLS has it.
+func (s *stream) encode(message proto.Message) error {
+	if s.finished {
+		return io.EOF
+	}
+	out := s.conn.buffer()
+	start := len(*out)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(header{}.append(*out), message)
+	if err != nil {
+		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
+	}
+	length := len(frame) - start - headerBytes
+	header{uint32(length), s.call, kindMessage}.append(frame[:start])
+	*out, s.credit = frame, s.credit-length-messageCharge
+	return nil
+}
+
+func contextError(ctx context.Context) error {
+	code := connect.CodeCanceled
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		code = connect.CodeDeadlineExceeded
+	}
+	return connect.NewError(code, ctx.Err().Error()).WithCause(ctx.Err())
+}
+
+// encodeStatus follows Connect's rule that only the handler's own *connect.Error is shown to the client.
+func encodeStatus(err error) []byte {
+	if err == nil {
+		return []byte{0}
+	}
+	own, ok := errors.AsType[*connect.Error](err)
+	if !ok || own.IsRemote() {
+		return []byte{byte(connect.CodeUnknown)}
+	}
+	text := own.Message()
+	return append([]byte{byte(own.Code())}, text[:min(len(text), maxTextBytes)]...)
+}
+
+func decodeStatus(body []byte) error {
+	if body[0] == 0 {
+		return io.EOF
+	}
+	return connect.NewError(connect.Code(body[0]), strings.ToValidUTF8(string(body[1:]), ""))
+}
