@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/testbed"
+	"tidewater.example/ferry/internal/ledger"
 )
 
 // collectPatience bounds the reading of the ledgers, so that one that hangs fails the run.
@@ -68,7 +69,7 @@ func (p *part) collect(ctx context.Context) error {
 	// A ledger that was dead until now may still be finding its feet.
 	for deadline := time.Now().Add(startPatience / 6); ; {
 		err := p.record.Collect(ctx, sources)
-		if err == nil || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
+		if err == nil || ledger.Refusal(err) || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
 			return err
 		}
 	}
