@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"time"
@@ -17,9 +18,8 @@ func runComet(ctx context.Context, p *process, allowFaults bool) error {
 	}
 	earlier := 0
 	for _, other := range p.Network.Ledgers {
-		if other.Name == l.Name {
-			break
-		} else if other.Engine == comet.Name {
+		// Members' files may list ledgers in different orders.
+		if other.Engine == comet.Name && cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
 			earlier++
 		}
 	}

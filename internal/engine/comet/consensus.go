@@ -58,7 +58,7 @@ func consensusSettings(cfg *Config) *config.ConsensusConfig {
 	settings.TimeoutPropose = min(max(cfg.Interval, 400*time.Millisecond), 3*time.Second)
 	settings.TimeoutPrevote, settings.TimeoutPrecommit = settings.TimeoutPropose/4, settings.TimeoutPropose/4
 	// Gossip polls. A block waits for it three times: for its parts, prevotes and precommits.
-	settings.PeerGossipSleepDuration = min(max(cfg.Interval/200, 5*time.Millisecond), 20*time.Millisecond)
+	settings.PeerGossipSleepDuration = min(max(cfg.Interval/100, 5*time.Millisecond), 20*time.Millisecond)
 	return settings
 }
 

@@ -106,8 +106,9 @@ func (s *standing) judge() {
 	}
 	s.informed = s.informed || everyone
 
-	// Over a third includes an honest validator.
-	s.lagging = 3*s.count(func(p *heard) bool { return p.connected && p.latest > s.height+lag }) > size
+	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
+	ahead := s.count(func(p *heard) bool { return p.connected && p.latest > s.height+lag })
+	s.lagging = 3*ahead > size || ahead > 0 && self+ahead == s.reachable()
 }
 
 // forgetful reports whether this node lacks a block that it once published.

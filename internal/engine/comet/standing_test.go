@@ -77,4 +77,6 @@ func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 	expect("the ledger has no quorum anywhere", true)
 	s.lose("d")
 	expect("the others may go on without it", false)
+	s.hear("d", from("d", 30, true))
+	expect("the first peer that it meets again is ahead", false)
 }
