@@ -23,6 +23,7 @@ type session struct {
 	*app
 	cmd     *cobra.Command
 	network *netfile.Network
+	draft   *netfile.Draft
 	result  adminResult
 }
 
@@ -79,13 +80,20 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 func (a *app) changeCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the change to be final")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
+		queued, cancel := context.WithTimeout(cmd.Context(), *wait)
+		defer cancel()
+		unlock, err := a.lock(queued, cmd)
 		if err != nil {
 			return err
 		}
+		defer unlock()
+		draft, err := netfile.Edit(a.layout().File)
+		if err != nil {
+			return a.unloaded(err)
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		s := &session{a, cmd, network, adminResult{Changes: []applied{}, Details: map[string]any{}}}
+		s := &session{a, cmd, draft.Network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
 		if err = run(ctx, s, args); err != nil {
 			if len(s.result.Changes) == 0 {
 				return err
@@ -186,8 +194,11 @@ func (s *session) chosen() (ledgers []*netfile.Ledger, err error) {
 
 // save writes the network file, which the command has changed.
 func (s *session) save() error {
+	if err := s.draft.Save(); err != nil {
+		return WithNext(err, "this command has not changed the network file: put the cause right and run it again")
+	}
 	s.result.Details["updated"] = s.layout().File
-	return WithNext(s.network.Rewrite(s.layout().File), "the network file is unchanged: put the cause right and run this again")
+	return nil
 }
 
 func (s *session) noAdminKey() error {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -50,9 +51,39 @@ The receiving ledger raises --accept first. A sender that raises --send before t
 		}
 		return s.on(args[0], "raise terms with "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.EditPeer(ctx, args[1], func(peer *registry.Peer) error {
-				return errors.Join(setTerms(&peer.Accept, *accept), setTerms(&peer.Send, *send))
+				if err := errors.Join(setTerms(&peer.Accept, *accept), setTerms(&peer.Send, *send)); err != nil {
+					return err
+				}
+				return s.checkAccepted(ctx, args[0], args[1], *send)
 			})
 		})
+	})
+}
+
+// checkAccepted refuses terms for sending that would get a ledger frozen (R15). It can tell only if the
+// peer's admin key is here too, since no other member can read the peer's registry.
+func (s *session) checkAccepted(ctx context.Context, sender, peer string, send map[string]int64) error {
+	l := s.network.Ledger(peer)
+	if len(send) == 0 || !slices.Contains(admin.Held(s.network, s.layout()), l) {
+		return nil
+	}
+	return s.withAdmin(s.network, l, func(client *admin.Admin) error {
+		theirs, err := client.Current(ctx)
+		if err != nil {
+			return err
+		}
+		var accepted map[string]int64
+		if at := slices.IndexFunc(theirs.Peers, func(p registry.Peer) bool { return p.Name == sender }); at >= 0 {
+			encoded, _ := json.Marshal(theirs.Peers[at].Accept) // a struct of numbers
+			_ = json.Unmarshal(encoded, &accepted)
+		}
+		for term, value := range send {
+			if value > accepted[term] {
+				return WithNext(fmt.Errorf("%s accepts only %s=%d from %s, and would freeze it for more", peer, term, accepted[term], sender),
+					"first run `ferry admin peer raise%s %s %s --accept %s=%d`", s.pathFlags(), peer, sender, term, value)
+			}
+		}
+		return nil
 	})
 }
 

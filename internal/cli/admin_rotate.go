@@ -39,7 +39,11 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 					return 0, err
 				}
 			}
-			return client.Rotate(ctx, validators)
+			height, err := client.Rotate(ctx, validators)
+			if err != nil && ctx.Err() != nil {
+				return 0, WithNext(err, "the rotation may still take effect, but the network file lacks it: rotate again before another member joins")
+			}
+			return height, err
 		}); err != nil {
 			return err
 		}

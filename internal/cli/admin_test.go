@@ -39,7 +39,9 @@ func TestServicesCallersAndTokens(t *testing.T) {
 
 	o.Expect("admin peer raise customs port --accept pair_calls=5", 1, "cannot be lowered")
 	o.Expect("admin peer raise customs port --accept pairs=300000", 2, "unknown field")
+	o.Expect("admin peer raise port customs --send pair_calls=300000", 1, "customs accepts only pair_calls=262144", "--accept pair_calls=300000")
 	o.Expect("admin peer raise customs port --accept pair_calls=300000", 0)
+	o.Expect("admin peer raise port customs --send pair_calls=300000", 0)
 	o.Expect("admin show customs", 0, "port quorum 262144/300000", "clerk desk")
 }
 

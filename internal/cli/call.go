@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
@@ -46,7 +47,7 @@ func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *cl
 		}
 		c, err := client.Open(a.layout().File, ledger.Name, token)
 		if err != nil {
-			return err
+			return WithNext(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
 		}
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
@@ -114,15 +115,20 @@ func (a *app) callCommand() *cobra.Command {
 	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
 	flags.StringVar(&payloadFile, "payload-file", "", "read the payload from this `file`, or from standard input if it is -")
 	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		if call.Payload, err = readPayload(cmd, args[2:], payloadFile); err != nil {
+	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := a.checkCall(args[0], args[1], call); err != nil {
 			return err
 		}
+		call.Payload, err = readPayload(cmd, args[2:], payloadFile)
+		return err
+	}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		call.From, call.To, call.Resent = args[0], args[1], call.Key != ""
 		call.Key = cmp.Or(call.Key, strings.ToLower(rand.Text()))
 		saved, err := c.Send(ctx, call)
 		if errors.Is(err, client.ErrUnknown) {
-			return WithNext(err, "send it again with --key %q, never under a new key", call.Key)
+			return WithNext(err, "send it again with --key %s, never under a new key", quote(call.Key))
 		} else if err != nil {
 			return WithNext(err, "put the cause right, and send it under a new key")
 		}
@@ -134,13 +140,41 @@ func (a *app) callCommand() *cobra.Command {
 		}
 		if err != nil {
 			return WithNext(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w", saved.Key, saved.Index, err),
-				"see what it waits for: `ferry trace%s %q`", a.pathFlags(), saved.Key)
+				"see what it waits for: `ferry trace%s %s`", a.pathFlags(), quote(saved.Key))
 		}
 		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach || status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
 			return err
 		}
 		return ErrReported
 	})
+}
+
+func (a *app) checkCall(from, to string, call client.Call) error {
+	network, err := a.network()
+	if err != nil {
+		return err
+	}
+	source, _, err := findService(network, from)
+	if err != nil {
+		return err
+	}
+	// The source may have a peer that this copy of the network file lacks.
+	switch destination, service, _ := strings.Cut(to, "/"); {
+	case netfile.CheckName(destination) != nil || netfile.CheckName(service) != nil:
+		return usageError{fmt.Errorf("%q is not a service: want LEDGER/SERVICE", to)}
+	case destination == source.Name:
+		return usageError{errors.New("a call goes to a service on another ledger")}
+	case call.Timeout < time.Millisecond || call.Timeout > txn.MaxTimeout:
+		return usageError{fmt.Errorf("--timeout must be from 1ms to %v", txn.MaxTimeout)}
+	}
+	return cmp.Or(checkKey(cmp.Or(call.Key, "random")), checkKey(cmp.Or(call.After, "none")))
+}
+
+func checkKey(key string) error {
+	if key == "" || len(key) > txn.MaxKeyBytes || !utf8.ValidString(key) {
+		return usageError{fmt.Errorf("%.40q is not a key: want 1 to %d bytes of UTF-8", key, txn.MaxKeyBytes)}
+	}
+	return nil
 }
 
 func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error) {
@@ -159,11 +193,26 @@ func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error)
 		defer file.Close()
 		input = file
 	}
-	payload, err := io.ReadAll(io.LimitReader(input, txn.MaxPayloadBytes+1))
+	// A read of a terminal cannot be interrupted, so Ctrl-C leaves it to end with the process.
+	var payload []byte
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		payload, err = io.ReadAll(io.LimitReader(input, txn.MaxPayloadBytes+1))
+		read <- err
+	}()
+	select {
+	case <-cmd.Context().Done():
+		return nil, fmt.Errorf("nothing was sent: %w", cmd.Context().Err())
+	case err := <-read:
+		if err != nil {
+			return nil, err
+		}
+	}
 	if len(payload) > txn.MaxPayloadBytes {
 		return nil, WithNext(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes), "send the document's hash in its place")
 	}
-	return payload, err
+	return payload, nil
 }
 
 func printCall(cmd *cobra.Command, status *ferryv1.CallStatus, duplicate bool) error {
@@ -195,7 +244,7 @@ func (a *app) queryCommand() *cobra.Command {
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		output, err := c.Query(ctx, args[0], []byte(strings.Join(args[1:], "")))
 		if err != nil {
-			return WithNext(err, "check the input against what the service's contract takes")
+			return WithNext(err, "check that the service's contract has a Query handler, and what input it takes")
 		}
 		return Print(cmd, map[string]any{"output": inspect.Data(output)}, func(w io.Writer) { fmt.Fprintln(w, inspect.Data(output).Printable()) })
 	})
@@ -211,10 +260,13 @@ func (a *app) withdrawCommand() *cobra.Command {
 
 func (a *app) keyCommand(verb, short string, do func(*client.Client, context.Context, string, string) (*ferryv1.CallStatus, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " FROM KEY", Short: short, Args: Arguments(2, 2)}
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[1]) }
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		status, err := do(c, ctx, args[0], args[1])
-		if err != nil {
-			return WithNext(err, "it is safe to run this again; `ferry trace%s %q` shows the call", a.pathFlags(), args[1])
+		if errors.As(err, new(*client.Refusal)) {
+			return WithNext(err, "see which service has that key with `ferry trace%s %s`", a.pathFlags(), quote(args[1]))
+		} else if err != nil {
+			return WithNext(err, "it is safe to run this again; `ferry trace%s %s` shows the call", a.pathFlags(), quote(args[1]))
 		}
 		return printCall(cmd, status, false)
 	})

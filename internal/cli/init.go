@@ -149,7 +149,7 @@ func expandLedgers(groups []string) (names []string, err error) {
 func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error) {
 	network, err := netfile.Generate(layout, plan)
 	if errors.Is(err, fs.ErrExist) {
-		return nil, WithNext(err, "keys are never overwritten: give another --dir")
+		return nil, WithNext(err, "keys and data are never overwritten: give another --dir, or delete the whole of the old one")
 	}
 	return network, WithNext(err, "correct the flags and run it again")
 }

@@ -2,6 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -11,11 +16,41 @@ import (
 func (a *app) ledgerCommand() *cobra.Command {
 	var allowFaults bool
 	cmd := a.processCommand(netfile.RoleLedger, "Run one node of a ledger", func(ctx context.Context, p *process) error {
-		if p.Ledger.Engine == netfile.Comet {
-			return runComet(ctx, p, allowFaults)
+		if err := keepName(p); err != nil {
+			return err
 		}
-		return runSim(ctx, p)
+		if p.Ledger.Engine == netfile.Comet {
+			return afterLedger(runComet(ctx, p, allowFaults))
+		}
+		return afterLedger(runSim(ctx, p))
 	})
 	cmd.Flags().BoolVar(&allowFaults, "allow-faults", false, "let the admin inject a scenario's faults into a CometBFT node; for tests")
 	return cmd
+}
+
+// keepName refuses a network file that names another network than the one that the node has served.
+// The name is in every seal, so a ledger that took a new one could never again prove an old segment.
+func keepName(p *process) error {
+	path := filepath.Join(p.Layout.ProcessKeys(p.Name), "network")
+	if served, _ := os.ReadFile(path); len(served) == 0 {
+		ready := p.Ready
+		p.Ready = func(is bool) {
+			if err := os.WriteFile(path, []byte(p.Network.Name), 0o600); err != nil {
+				p.Logger.Warn("cannot record the network's name", "error", err)
+			}
+			ready(is)
+		}
+	} else if string(served) != p.Network.Name {
+		return WithNext(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served, p.Layout.File, p.Network.Name),
+			"put the name back: a network that has started cannot be renamed")
+	}
+	return nil
+}
+
+// afterLedger adds the next step to the error that ended a node.
+func afterLedger(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		return WithNext(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
+	}
+	return WithNext(err, "check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes through each cause")
 }

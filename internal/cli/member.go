@@ -42,6 +42,9 @@ That file is public, and is all that the other members need. Edit its parameters
 			}
 			ledgers := args
 			if relaysOnly {
+				if flags.plan.Relays == 0 || len(flags.services) > 0 {
+					return usageError{errors.New("--relays-only takes at least one relay, and no --service")}
+				}
 				ledgers = nil
 			}
 			plan, err := a.buildPlan(&flags, ledgers, nil)
@@ -189,7 +192,9 @@ new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`
 				return err
 			}
 			var key identity.PublicKey
+			use := "the key of a relay or gateway named " + args[0]
 			if node, notNode := findProcess(network, netfile.RoleLedger, args[0]); notNode == nil {
+				use = "a new validator key of " + node.Name
 				key, err = a.layout().NewValidator(node.Ledger, node.Index)
 			} else {
 				key, err = a.processKey(args[0], key)
@@ -197,7 +202,10 @@ new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`
 			if err != nil {
 				return err
 			}
-			return Print(cmd, map[string]any{"key": key}, func(w io.Writer) { fmt.Fprintln(w, key) })
+			return Print(cmd, map[string]any{"key": key}, func(w io.Writer) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "This is %s.\n", use)
+				fmt.Fprintln(w, key)
+			})
 		},
 	}
 }

@@ -2,13 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 )
@@ -82,6 +87,9 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 		Error string `json:"error"`
 		Next  string `json:"next,omitempty"`
 	}{Error: err.Error()}, exitFailure
+	if errors.Is(err, context.Canceled) {
+		failure.Error = strings.ReplaceAll(failure.Error, context.Canceled.Error(), "interrupted")
+	}
 	if hinted, ok := errors.AsType[nextError](err); ok {
 		failure.Next = hinted.next
 	}
@@ -98,6 +106,20 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 		fmt.Fprintln(os.Stderr, "next:", failure.Next)
 	}
 	return code
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:@=+,-]+$`)
+
+// quote writes text as one word of a suggested command, so that pasting it runs nothing else.
+func quote(text string) string {
+	switch {
+	case plainWord.MatchString(text):
+		return text
+	case utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+	}
+	escaped := strconv.Quote(text)
+	return "$'" + strings.ReplaceAll(escaped[1:len(escaped)-1], "'", `\'`) + "'"
 }
 
 // some lists the first few names.

@@ -81,7 +81,7 @@ func (a *app) runProcess(ctx context.Context, role netfile.Role, name string, fl
 	}
 	if role != netfile.RoleRelay {
 		if p.Listener, err = rpc.Listen(ctx, cmp.Or(flags.listen, p.Address)); err != nil {
-			return WithNext(err, "stop what is using that address, change it in %s, or give --listen", p.Layout.File)
+			return WithNext(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
 		}
 		defer p.Listener.Close()
 	}

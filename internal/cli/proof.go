@@ -14,10 +14,11 @@ import (
 func (a *app) proofCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "proof FROM KEY", Short: "Export a settled call's outcome with its proof", Args: Arguments(2, 2)}
 	out := cmd.Flags().String("out", "", "write the proof to this `file` (default standard output)")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[1]) }
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		proof, err := c.Prove(ctx, args[0], args[1])
 		if err != nil {
-			return WithNext(err, "only a settled call has a proof; `ferry trace%s %q` shows where this one is", a.pathFlags(), args[1])
+			return WithNext(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is", a.pathFlags(), quote(args[1]))
 		}
 		if *out == "" {
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", proof)
@@ -27,7 +28,7 @@ func (a *app) proofCommand() *cobra.Command {
 			return err
 		}
 		return Print(cmd, map[string]string{"proof": *out}, func(w io.Writer) {
-			fmt.Fprintf(w, "Wrote %s. Check it with `ferry verify%s %s`.\n", *out, a.pathFlags(), *out)
+			fmt.Fprintf(w, "Wrote %s. Check it with `ferry verify%s %s`.\n", *out, a.pathFlags(), quote(*out))
 		})
 	})
 }

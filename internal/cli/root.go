@@ -62,6 +62,8 @@ func (a *app) root() *cobra.Command {
 		Short:         "Ordered, exactly-once calls between services on different ledgers",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: refuseEmpty,
 	}
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print the result, or a node's log, as JSON")
@@ -112,10 +114,33 @@ func (a *app) layout() netfile.Layout {
 // network loads the network file.
 func (a *app) network() (*netfile.Network, error) {
 	network, err := netfile.Load(a.layout().File)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, WithNext(fmt.Errorf("there is no network file at %s", a.layout().File), "make one with `ferry init`, or name its directory with --dir")
+	return network, a.unloaded(err)
+}
+
+// unloaded explains a failure to open the network file.
+func (a *app) unloaded(err error) error {
+	missing := fmt.Errorf("there is no network file at %s", a.layout().File)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return WithNext(missing, "make one with `ferry init`, or name its directory with --dir")
+	case errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR):
+		return WithNext(missing, "--dir takes the network's directory, and --network its file")
 	}
-	return network, err
+	return err
+}
+
+// refuseEmpty catches a shell variable that was not set. Taking it for the default would put secrets
+// in the wrong directory, or send a call under a random key that its sender thinks is fixed.
+func refuseEmpty(cmd *cobra.Command, _ []string) error {
+	for _, name := range []string{"dir", "network", "keys", "data", "key", "after", "token-file", "payload-file", "host"} {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == "" {
+			return usageError{fmt.Errorf("--%s is empty: give it a value, or leave it out", name)}
+		}
+	}
+	if wait, err := cmd.Flags().GetDuration("wait"); err == nil && wait <= 0 {
+		return usageError{errors.New("--wait must be more than 0")}
+	}
+	return nil
 }
 
 // findLedger finds a ledger that the command line names.
@@ -144,7 +169,7 @@ func findService(network *netfile.Network, address string) (*netfile.Ledger, str
 func (a *app) pathFlags() (flags string) {
 	for _, flag := range [][3]string{{"dir", a.paths.Dir, defaultDir()}, {"network", a.paths.File}, {"keys", a.paths.Keys}, {"data", a.paths.Data}} {
 		if name, value, usual := flag[0], flag[1], flag[2]; value != usual {
-			flags += fmt.Sprintf(" --%s %s", name, value)
+			flags += fmt.Sprintf(" --%s %s", name, quote(value))
 		}
 	}
 	return flags

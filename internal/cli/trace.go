@@ -15,6 +15,7 @@ import (
 func (a *app) traceCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "trace KEY", Short: "Show one call's path, and what it now waits for", Args: Arguments(1, 1)}
 	from := cmd.Flags().String("from", "", "look only on this `ledger` or ledger/service (default every ledger whose admin key is here)")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[0]) }
 	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ *netfile.Network, args []string) error {
 		traces, err := in.Trace(cmd.Context(), *from, args[0])
 		if len(traces) == 0 {

@@ -76,6 +76,7 @@ func TestTwoNetworksRunAndResume(t *testing.T) {
 	first.Expect("call port/echo customs/nobody", 1, "rolled back: unknown service")
 	first.Expect("withdraw port/echo barred", 0, "stage withdrawn")
 	first.Expect("call port/echo customs/echo --key barred", 1, "not saved")
+	first.Expect("cancel port/echo $(id)", 1, "no saved call", "ferry trace '$(id)'")
 	interrupt()
 }
 
@@ -149,6 +150,16 @@ func TestMistakesSayWhatToTry(t *testing.T) {
 	o.Expect("status port nowhere", 1, "choose from: port, customs")
 	o.Expect("relay nope", 1, "choose from: relay-0")
 	o.Expect("status --keys "+filepath.Join(o.Layout.Dir, "none"), 1, "no admin key", "--keys")
+	o.Expect("status --dir=", 2, "--dir is empty")
+	o.Expect("status --dir "+o.Layout.File, 1, "--dir takes the network's directory")
+	o.Expect("call port/echo customs/echo --key=", 2, "--key is empty")
+	o.Expect("call port/echo customs/echo --key "+strings.Repeat("k", 129), 2, "1 to 128 bytes")
+	o.Expect("call port/echo customs", 2, "want LEDGER/SERVICE")
+	o.Expect("call port/echo port/echo", 2, "another ledger")
+	o.Expect("call port/echo customs/echo --timeout 0", 2, "--timeout must be")
+	o.Expect("call port/echo customs/echo --wait 0", 2, "--wait must be")
+	o.Expect("trace \xff", 2, "is not a key")
+	o.Expect("member init fleet --relays-only --relays 0", 2, "at least one relay")
 	o.Expect("completion bash", 0, "__start_ferry")
 
 	var failure struct{ Error, Next string }

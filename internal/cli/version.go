@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
@@ -18,6 +19,12 @@ func (a *app) versionCommand() *cobra.Command {
 			version := "(devel)"
 			if info, ok := debug.ReadBuildInfo(); ok {
 				version = info.Main.Version
+				// In a binary built with package node, the main module is the user's.
+				for _, module := range info.Deps {
+					if module.Path == "tidewater.example/ferry" {
+						version = fmt.Sprintf("%s in %s %s", cmp.Or(module.Replace, module).Version, info.Main.Path, info.Main.Version)
+					}
+				}
 			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			return Print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {

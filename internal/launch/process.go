@@ -23,7 +23,9 @@ type Process struct {
 	ready     chan struct{}
 	done      chan struct{}
 	telemetry string
-	told      atomic.Bool
+	// logFrom is where this run's part of the log begins.
+	logFrom int64
+	told    atomic.Bool
 }
 
 func start(spec Spec, exited func(*Process)) (*Process, error) {
@@ -39,6 +41,10 @@ func start(spec Spec, exited func(*Process)) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
+	logFrom, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
 
 	cmd := exec.Command(cmp.Or(spec.Binary, self), spec.Args...)
 	cmd.Env = append(append(os.Environ(), spec.Env...), childVariable+"=1")
@@ -54,7 +60,7 @@ func start(spec Spec, exited func(*Process)) (*Process, error) {
 	if err := spawn(cmd); err != nil {
 		return nil, err
 	}
-	p := &Process{Spec: spec, cmd: cmd, ready: make(chan struct{}), done: make(chan struct{})}
+	p := &Process{Spec: spec, cmd: cmd, logFrom: logFrom, ready: make(chan struct{}), done: make(chan struct{})}
 	go func() {
 		p.listen(stdout)
 		_ = cmd.Wait() // the result is in ProcessState
@@ -154,7 +160,9 @@ func (p *Process) Failure() error {
 	var tail []byte
 	if log, err := os.Open(p.Log); err == nil {
 		defer log.Close()
-		_, _ = log.Seek(-tailBytes, io.SeekEnd) // a shorter file is read from its start
+		if at, _ := log.Seek(-tailBytes, io.SeekEnd); at < p.logFrom {
+			_, _ = log.Seek(p.logFrom, io.SeekStart)
+		}
 		tail, _ = io.ReadAll(log)
 	}
 	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")

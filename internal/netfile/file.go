@@ -18,6 +18,10 @@ func Load(path string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parse(path, text)
+}
+
+func parse(path string, text []byte) (*Network, error) {
 	network := new(Network)
 	file, err := tomlfile.Decode(path, text, network)
 	if err != nil {
@@ -59,7 +63,11 @@ func (n *Network) Write(path string) error {
 	return writePublic(path, append([]byte(header), text...))
 }
 
+// writePublic keeps the mode and owner of a file that it replaces, and any symbolic link to it.
 func writePublic(path string, content []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -68,26 +76,16 @@ func writePublic(path string, content []byte) error {
 		return err
 	}
 	defer os.Remove(file.Name())
+	mode := os.FileMode(0o644)
+	if old, err := os.Stat(path); err == nil {
+		mode = old.Mode().Perm()
+		keepOwner(file, old)
+	}
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
-}
-
-// Rewrite is Write for a file that exists. Comments do not survive it, so the old text is kept as PATH.old.
-func (n *Network) Rewrite(path string) error {
-	if err := n.Validate(); err != nil {
-		return err
-	}
-	old, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := writePublic(path+".old", old); err != nil {
-		return err
-	}
-	return n.Write(path)
 }
 
 // WriteCertificate writes the certificate of a gateway whose key is here.

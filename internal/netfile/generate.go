@@ -76,6 +76,11 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}
+	for _, p := range network.Processes() {
+		if entries, _ := os.ReadDir(layout.NodeData(p.Name)); len(entries) > 0 {
+			return nil, fmt.Errorf("%s holds the data of an earlier network: %w", layout.NodeData(p.Name), fs.ErrExist)
+		}
+	}
 	if err := s.write(network); err != nil {
 		return nil, err
 	}

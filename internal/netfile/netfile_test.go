@@ -147,11 +147,15 @@ func TestMistakesNameLineAndField(t *testing.T) {
 
 // A validator that comes back empty derives its genesis again, from whatever the file has become.
 func TestChangesLeaveEveryGenesisAlone(t *testing.T) {
-	network, layout := generate(t, plan("port", "bank"))
+	_, layout := generate(t, plan("port", "bank"))
+	network, err := netfile.Edit(layout.File)
+	if err != nil {
+		t.Fatal(err)
+	}
 	before := map[string]string{}
 	check := func(change string) {
 		t.Helper()
-		if err := network.Rewrite(layout.File); err != nil {
+		if err := network.Save(); err != nil {
 			t.Fatal(err)
 		}
 		loaded, err := netfile.Load(layout.File)
@@ -185,6 +189,15 @@ func TestChangesLeaveEveryGenesisAlone(t *testing.T) {
 		check("a new member")
 	}
 	slices.Reverse(network.Relays)
+	if network.Save() == nil {
+		t.Error("a change that no edition records was saved")
+	}
+	if err := network.Write(layout.File); err != nil {
+		t.Fatal(err)
+	}
+	if network, err = netfile.Edit(layout.File); err != nil {
+		t.Fatal(err)
+	}
 	check("reordering")
 
 	// R14: the newcomer starts from the keys that its peer has by then.
