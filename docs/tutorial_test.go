@@ -1,0 +1,154 @@
+// Package docs_test keeps the manual true: it runs the tutorial, and checks the other pages against the product.
+package docs_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// patience turns a step that hangs into one that fails. It allows for a build with an empty cache.
+const patience = 5 * time.Minute
+
+var (
+	fence = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
+	// These only read, and a person is slow enough to find the call where the page says that it is.
+	watches = regexp.MustCompile(`^\./ferry (trace|doctor)`)
+)
+
+// TestTutorial saves each of the page's files and types each of its commands, in an empty directory.
+func TestTutorial(t *testing.T) {
+	checkout, err := filepath.Abs("..")
+	must(t, err)
+	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(),
+		"FERRY="+checkout, "FERRY_DIR=", "FERRY_TOKEN=", "GOWORK=off", "GOPROXY=off", "GOSUMDB=off")}
+	for _, block := range fence.FindAllStringSubmatch(read(t, "tutorial.md"), -1) {
+		switch file, language, body := block[1], block[2], block[3]; {
+		case file != "":
+			must(t, os.WriteFile(filepath.Join(term.dir, file), []byte(body), 0o600))
+		case language == "console":
+			for _, step := range strings.Split("\n"+body, "\n$ ")[1:] {
+				command, want, _ := strings.Cut(step, "\n")
+				term.enter(command, want)
+			}
+		default:
+			t.Fatalf("this block is neither a file nor a session, so nothing tests it:\n%s", body)
+		}
+	}
+	if term.console == "" {
+		t.Fatal("the tutorial started no network")
+	}
+	response, err := http.Get(term.console)
+	must(t, err)
+	defer response.Body.Close()
+	if page, _ := io.ReadAll(response.Body); !strings.Contains(string(page), "Trace a call") {
+		t.Errorf("the console answered %s:\n%s", response.Status, page)
+	}
+}
+
+type terminal struct {
+	*testing.T
+	dir, console string
+	env          []string
+}
+
+func (term *terminal) shell(ctx context.Context, script string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "sh", "-c", script)
+	cmd.Dir, cmd.Env, cmd.WaitDelay = term.dir, term.env, time.Minute
+	return cmd
+}
+
+func (term *terminal) enter(command, want string) {
+	term.Log("$", command)
+	ctx, cancel := context.WithTimeout(term.Context(), patience)
+	defer cancel()
+	if command == "./ferry up" {
+		term.up(ctx, want)
+		return
+	}
+	wantCode := 0
+	if strings.HasSuffix(command, "# exits 1") {
+		wantCode = 1
+	}
+	for {
+		cmd := term.shell(ctx, command)
+		output, err := cmd.CombinedOutput()
+		if cmd.ProcessState.ExitCode() == wantCode && shows(string(output), want) {
+			break
+		}
+		if deadline, _ := ctx.Deadline(); !watches.MatchString(command) || time.Until(deadline) < patience*4/5 {
+			term.Fatalf("%v, with this output:\n%s\nThe page has:\n%s", err, output, want)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if _, dir, ok := strings.Cut(command, "&& cd "); ok {
+		term.dir = filepath.Join(term.dir, dir)
+	}
+}
+
+// up is the first terminal: it runs until the test ends, and must then stop cleanly on Ctrl-C.
+func (term *terminal) up(ctx context.Context, want string) {
+	screen, err := os.Create(filepath.Join(term.TempDir(), "screen"))
+	must(term.T, err)
+	defer screen.Close()
+	cmd := term.shell(context.Background(), "exec ./ferry up")
+	cmd.Stdout, cmd.Stderr = screen, screen
+	must(term.T, cmd.Start())
+	term.Cleanup(func() {
+		_ = cmd.Process.Signal(os.Interrupt) // Wait reports one that has ended
+		if err := cmd.Wait(); err != nil {
+			term.Errorf("ferry up: %v\n%s", err, read(term.T, screen.Name()))
+		}
+	})
+	for {
+		output := read(term.T, screen.Name())
+		if shows(output, want) {
+			term.console = regexp.MustCompile(`http://\S+`).FindString(output)
+			return
+		}
+		if ctx.Err() != nil || strings.Contains(output, "error:") || strings.HasSuffix(output, "everything.\n") {
+			term.Fatalf("ferry up printed:\n%s\nThe page has:\n%s", output, want)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// shows reports whether output has each wanted line, in order. Spacing does not count, and … matches anything.
+func shows(output, want string) bool {
+	squeeze := func(line string) string { return strings.Join(strings.Fields(line), "") }
+	rest := strings.Split(output, "\n")
+	for line := range strings.Lines(want) {
+		if line = squeeze(line); line == "…" {
+			continue
+		}
+		pattern := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(line), "…", ".*") + "$")
+		at := slices.IndexFunc(rest, func(got string) bool { return pattern.MatchString(squeeze(got)) })
+		if at < 0 {
+			return false
+		}
+		rest = rest[at+1:]
+	}
+	return true
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	must(t, err)
+	return string(text)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
