@@ -1,0 +1,237 @@
+// Package drive plays callers, workers and an admin against a network that is up, through its public
+// API and command line, and writes down all that they send and hear. It judges nothing.
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/harness/audit/escrow"
+	"tidewater.example/ferry/harness/audit/history"
+	"tidewater.example/ferry/harness/audit/network"
+)
+
+// Load is how hard to drive a network.
+type Load struct {
+	// Stories is how many callers begin on each ledger in a second.
+	Stories int
+	// Peaks names ledgers that in turn, each for PeakFor, also send HotRate calls a second on one
+	// pair and SpreadRate over others.
+	Peaks               []string
+	PeakFor             time.Duration
+	HotRate, SpreadRate int
+	// Settle bounds each of the set-up, the wait for the last outcome, and the last reading.
+	Settle time.Duration
+	// Progress gets a line every five seconds.
+	Progress io.Writer
+}
+
+type driver struct {
+	Load
+	network *network.Network
+	ledgers []*ledger
+	began   time.Time
+
+	mutex   sync.Mutex
+	history history.History
+	pairs   []escrow.Pair // every pair that an outcome has named
+	known   map[escrow.Pair]bool
+}
+
+type ledger struct {
+	*driver
+	network.Ledger
+	gateways []*gateway
+	record   *history.Ledger
+	// What the live readers have heard so far.
+	height, outcomes atomic.Uint64
+}
+
+// Run audits the network. It starts the load, calls during, and when that returns waits for every
+// call to settle and reads each ledger again. The network must be whole again by then.
+func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)) (*history.History, error) {
+	d := &driver{Load: load, network: n, began: time.Now(), known: map[escrow.Pair]bool{}}
+	if err := d.connect(); err != nil {
+		return nil, err
+	}
+	defer d.disconnect()
+	if err := d.prepare(ctx); err != nil {
+		return nil, err
+	}
+
+	var readers, callers sync.WaitGroup
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	calling, abandonCalls := context.WithCancel(ctx)
+	defer abandonCalls()
+	starting, stopStarting := context.WithCancel(ctx)
+	defer stopStarting()
+	readers.Go(func() { d.report(reading) })
+	for _, l := range d.ledgers {
+		l.watch(reading, &readers)
+		readers.Go(func() { l.work(reading) })
+		l.call(calling, starting, &callers)
+	}
+	during(&Watch{d})
+	stopStarting()
+
+	defer time.AfterFunc(load.Settle, abandonCalls).Stop()
+	callers.Wait()
+	d.unfinished("waiting for every outcome", d.settle(calling))
+	stopReading()
+	readers.Wait()
+
+	last, cancel := context.WithTimeout(ctx, load.Settle)
+	defer cancel()
+	for _, l := range d.ledgers {
+		readers.Go(func() { l.reread(last) })
+	}
+	readers.Wait()
+	for _, l := range d.ledgers {
+		readers.Go(func() { l.recheck(last) })
+		readers.Go(func() { l.unfinished("proving outcomes of "+l.Name, l.prove(last)) })
+		readers.Go(func() { l.unfinished("probing "+l.Name, l.probe(last)) })
+	}
+	readers.Wait()
+	return &d.history, ctx.Err()
+}
+
+func (d *driver) connect() error {
+	d.history.Ledgers = map[string]*history.Ledger{}
+	for _, entry := range d.network.Ledgers {
+		token, err := d.network.Token(entry.Name)
+		if err != nil {
+			return err
+		}
+		l := &ledger{driver: d, Ledger: entry,
+			record: &history.Ledger{PairCalls: entry.Terms.PairCalls, RouteCalls: entry.Terms.RouteCalls}}
+		for _, process := range entry.Gateways {
+			l.gateways = append(l.gateways, dial(process, token))
+		}
+		d.ledgers = append(d.ledgers, l)
+		d.history.Ledgers[l.Name] = l.record
+	}
+	for _, name := range d.Peaks {
+		if d.history.Ledgers[name] == nil {
+			return fmt.Errorf("the network has no ledger %q to take to its peak", name)
+		}
+	}
+	return nil
+}
+
+func (d *driver) disconnect() {
+	for _, l := range d.ledgers {
+		for _, g := range l.gateways {
+			g.transport.CloseIdleConnections()
+		}
+	}
+}
+
+// prepare waits for every ledger, and makes sure that it is unused.
+func (d *driver) prepare(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, d.Settle)
+	defer cancel()
+	errs := make([]error, len(d.ledgers))
+	var group sync.WaitGroup
+	for i, l := range d.ledgers {
+		group.Go(func() { errs[i] = l.prepare(ctx) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func (l *ledger) prepare(ctx context.Context) error {
+	var calls uint64
+	if err := insist(ctx, func() (err error) { calls, err = l.calls(ctx); return err }); err != nil {
+		return fmt.Errorf("%s does not answer: %w", l.Name, err)
+	}
+	if calls > 0 {
+		return fmt.Errorf("%s has carried calls before; plan and start a new network", l.Name)
+	}
+	return nil
+}
+
+// settle waits until every saved call's outcome has been heard. A handler's call may be on a ledger
+// that was counted before its parent's outcome came, so the totals must also stand still.
+func (d *driver) settle(ctx context.Context) error {
+	var before uint64
+	return insist(ctx, func() error {
+		var total uint64
+		for _, l := range d.ledgers {
+			heard := l.outcomes.Load()
+			saved, err := l.calls(ctx)
+			if err != nil {
+				return err
+			}
+			if saved != heard {
+				return fmt.Errorf("%s saved %d calls and reported %d outcomes", l.Name, saved, heard)
+			}
+			total += saved
+		}
+		if total != before {
+			before = total
+			pause(ctx, time.Second)
+			return errors.New("calls are still being made")
+		}
+		return nil
+	})
+}
+
+func (d *driver) report(ctx context.Context) {
+	before := make([]uint64, len(d.ledgers))
+	for pause(ctx, 5*time.Second) {
+		line := fmt.Sprintf("%s %4.0fs", time.Now().Format(time.TimeOnly), d.now().Seconds())
+		for i, l := range d.ledgers {
+			outcomes := l.outcomes.Load()
+			line += fmt.Sprintf("  %s #%d %d/s", l.Name, l.height.Load(), (outcomes-before[i])/5)
+			before[i] = outcomes
+		}
+		fmt.Fprintln(d.Progress, line)
+	}
+}
+
+// Watch lets the author of faults wait on what the audit hears.
+type Watch struct{ driver *driver }
+
+// Blocks waits until a ledger is heard to finalize count more blocks.
+func (w *Watch) Blocks(ctx context.Context, name string, count uint64) error {
+	l := w.driver.ledgers[slices.IndexFunc(w.driver.ledgers, func(l *ledger) bool { return l.Name == name })]
+	goal := l.height.Load() + count
+	return insist(ctx, func() error {
+		if height := l.height.Load(); height < goal {
+			return fmt.Errorf("%s stays at block %d", name, height)
+		}
+		return nil
+	})
+}
+
+func (d *driver) now() time.Duration { return time.Since(d.began) }
+
+func note[T any](d *driver, list *[]T, items ...T) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	*list = append(*list, items...)
+}
+
+func (d *driver) unfinished(what string, err error) {
+	if err != nil {
+		note(d, &d.history.Unfinished, what+": "+err.Error())
+	}
+}
+
+func (l *ledger) service(name string) string { return l.Name + "/" + name }
+
+func (l *ledger) peers() []*ledger {
+	return slices.DeleteFunc(slices.Clone(l.ledgers), func(other *ledger) bool { return other == l })
+}
+
+func endOf(verdict ferryv1.Verdict, reason ferryv1.Reason, result []byte) history.End {
+	return history.End{Verdict: verdict, Reason: reason, Result: string(result)}
+}

@@ -1,0 +1,256 @@
+// Package history is what the audit's callers and workers sent and heard.
+//
+// Durations count from the start of the audit on the one monotonic clock of the process that drove
+// it. Times in Unix milliseconds are a ledger's block times. The two are never compared.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/harness/audit/escrow"
+)
+
+// The services of each audited ledger.
+const (
+	Till    = "till"    // escrow; makes and takes every kind of call
+	Bulk    = "bulk"    // escrow; pipelines
+	Pulse   = "pulse"   // escrow; plain calls that nothing may hold up
+	Vault   = "vault"   // escrow; allows no caller
+	Desk    = "desk"    // a worker
+	Missing = "missing" // not registered
+)
+
+// Escrows are the services that keep a book.
+var Escrows = []string{Till, Bulk, Pulse, Vault}
+
+// Split takes ledger/service apart.
+func Split(address string) (ledger, service string) {
+	ledger, service, _ = strings.Cut(address, "/")
+	return ledger, service
+}
+
+// History is a whole audit, of a network that had carried no call before it.
+type History struct {
+	Ledgers  map[string]*Ledger
+	Attempts []Attempt
+	Readings []Reading
+	Counters []Counters
+	Queries  []Exchange
+	Offers   []Offer
+	Votes    []Vote
+	Waivers  []Waiver
+	Proofs   []Proof
+	Probes   []Probe
+	// Unfinished is work that the network had not let the audit complete when its time ran out.
+	Unfinished []string
+}
+
+// Ledger is what was read from one ledger, once while faults went on and once more at the end.
+type Ledger struct {
+	// PairCalls and RouteCalls are the windows that it gives its peers.
+	PairCalls, RouteCalls uint64
+	Live, Final           View
+}
+
+// View is one reading of a ledger from its first block.
+type View struct {
+	Outcomes, Verdicts Stream
+	Books              map[string]*Book
+}
+
+// Book is an escrow service's entries, and its account when the last was read.
+type Book struct {
+	Entries []escrow.Entry
+	Account escrow.Account
+}
+
+// Stream is what a reader heard over any number of connections, each resumed from its cursor.
+type Stream struct {
+	Events []Event
+	Blocks []Block
+	// Next is the reader's last cursor.
+	Next    Place
+	Resumes int
+}
+
+// Place is a position in a ledger's stream.
+type Place struct {
+	Height   uint64
+	Position uint32
+}
+
+// Before reports whether p comes before q.
+func (p Place) Before(q Place) bool {
+	return p.Height < q.Height || p.Height == q.Height && p.Position < q.Position
+}
+
+// Block is the heading of one response of a stream.
+type Block struct {
+	Height  uint64
+	Time    int64
+	Heard   time.Duration
+	Gateway string
+}
+
+// End is how a call ended.
+type End struct {
+	Verdict ferryv1.Verdict `json:",omitempty"`
+	Reason  ferryv1.Reason  `json:",omitempty"`
+	Result  string          `json:",omitempty"`
+}
+
+// Executed reports whether the call ran.
+func (e End) Executed() bool { return e.Verdict == ferryv1.Verdict_VERDICT_EXECUTED }
+
+// Event is an outcome, or a verdict on a call to a worker.
+type Event struct {
+	Place
+	End
+	Time  int64
+	Pair  escrow.Pair
+	Index uint64
+	// Outcomes only.
+	Key         string `json:",omitempty"`
+	SavedHeight uint64 `json:",omitempty"`
+	Waived      bool   `json:",omitempty"`
+	// Executed verdicts only.
+	Sum string `json:",omitempty"`
+}
+
+// Exchange is one request to a gateway.
+type Exchange struct {
+	Gateway      string
+	Began, Ended time.Duration
+	// Height is the finalized block that the answer came from, if it names one.
+	Height uint64 `json:",omitempty"`
+}
+
+// Attempt is one try at saving a call. Its fate is unknown if no answer came.
+type Attempt struct {
+	Exchange
+	Pair      escrow.Pair
+	Key       string
+	After     string `json:",omitempty"`
+	Order     escrow.Order
+	Sum       string
+	TimeoutMs uint32 `json:",omitempty"`
+
+	Fate         ferryv1.Fate
+	Index        uint64        `json:",omitempty"`
+	Duplicate    bool          `json:",omitempty"`
+	Cause        ferryv1.Cause `json:",omitempty"`
+	Retry        ferryv1.Retry `json:",omitempty"`
+	RetryAfterMs uint32        `json:",omitempty"`
+	Message      string        `json:",omitempty"`
+	// Outcome is set if the caller waited for it.
+	Outcome *End `json:",omitempty"`
+}
+
+// Method is a request that returns a call's status.
+type Method string
+
+// The methods of a Reading.
+const (
+	Lookup   Method = "lookup"
+	Withdraw Method = "withdraw"
+	Cancel   Method = "cancel"
+)
+
+// Reading is a request about the call under a key. Its stage is unspecified if no status came.
+type Reading struct {
+	Exchange
+	Method       Method
+	Service, Key string
+	MinHeight    uint64        `json:",omitempty"`
+	Cause        ferryv1.Cause `json:",omitempty"`
+
+	Stage                      ferryv1.Stage
+	Pair                       escrow.Pair
+	Index                      uint64
+	SavedHeight, SettledHeight uint64
+	SavedTime, Deadline        int64
+	CancelSent, Waived         bool
+	End
+}
+
+// Counters is one end of a pair at a height.
+type Counters struct {
+	Exchange
+	Pair                                  escrow.Pair
+	Source                                bool
+	Outbound, Callback, Inbound, Rollback uint64
+	// Final is set on those read after every call had settled.
+	Final bool `json:",omitempty"`
+}
+
+// Offer is a call that a worker was asked to vote on.
+type Offer struct {
+	Pair                 escrow.Pair
+	Index, Round, Height uint64
+	// Follows is the pair's previous offer on the same stream, or 0 if this one restarts the pair.
+	Follows  uint64
+	Restart  bool
+	Sum      string
+	Deadline int64
+}
+
+// Vote is a vote that a worker sent, whatever became of it. Its result is unique to its round.
+type Vote struct {
+	Pair         escrow.Pair
+	Index, Round uint64
+	Refuse       bool
+	Result       string
+}
+
+// Waiver is an admin's request to skip a handler.
+type Waiver struct {
+	Pair  escrow.Pair
+	Index uint64
+}
+
+// Proof is what an exported proof states, and whether it verified.
+type Proof struct {
+	Service, Key string
+	// Stated is the proof's record, as the audit decodes it.
+	Stated   Event
+	Verified bool
+	// Forgeries are the alterations that verified too.
+	Forgeries []string
+}
+
+// Probe is a request that must be turned away for a stated cause.
+type Probe struct {
+	Promise, Name string
+	Want, Got     string
+}
+
+// Write saves the history as compressed JSON.
+func (h *History) Write(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return errors.Join(json.NewEncoder(packed).Encode(h), packed.Close(), file.Close())
+}
+
+// Read loads what Write saved.
+func Read(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	packed, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	h := new(History)
+	return h, json.NewDecoder(packed).Decode(h)
+}

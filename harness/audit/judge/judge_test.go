@@ -1,0 +1,235 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/harness/audit/escrow"
+	"tidewater.example/ferry/harness/audit/history"
+)
+
+// sample is a history to break: that of `audit run -for 7s -stories 20 -keep`, with most reads left out.
+type sample struct {
+	*history.History
+	*testing.T
+}
+
+func load(t *testing.T) sample {
+	h, err := history.Read("testdata/sound.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sample{h, t}
+}
+
+func find[T any](s sample, list []T, match func(*T) bool) *T {
+	for i := range list {
+		if match(&list[i]) {
+			return &list[i]
+		}
+	}
+	s.Fatal("the sample has nothing of that kind")
+	return nil
+}
+
+func (s sample) ledger() *history.Ledger { return s.Ledgers["sim-0"] }
+
+func (s sample) book() *history.Book { return s.ledger().Final.Books[history.Till] }
+
+func (s sample) entry(step escrow.Step) *escrow.Entry {
+	return find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Step == step })
+}
+
+func (s sample) add(entry escrow.Entry) { s.book().Entries = append(s.book().Entries, entry) }
+
+func (s sample) outcome(reason ferryv1.Reason, service string) *history.Event {
+	return find(s, s.ledger().Final.Outcomes.Events, func(e *history.Event) bool {
+		return e.Reason == reason && strings.HasSuffix(e.Pair.To, service) && !e.Waived && e.Key[0] != '~'
+	})
+}
+
+func (s sample) saved() *history.Attempt {
+	return find(s, s.Attempts, func(a *history.Attempt) bool { return a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate })
+}
+
+func (s sample) refusal(cause ferryv1.Cause) *history.Attempt {
+	return find(s, s.Attempts, func(a *history.Attempt) bool { return a.Cause == cause })
+}
+
+// refuseLater adds a refusal of a call that was already saved.
+func (s sample) refuseLater(cause ferryv1.Cause) {
+	a := *s.saved()
+	a.Fate, a.Cause, a.Height = ferryv1.Fate_FATE_REFUSED, cause, a.Height+1
+	a.Retry, a.RetryAfterMs, a.Message = ferryv1.Retry_RETRY_SAME_KEY, 1, "full"
+	s.Attempts = append(s.Attempts, a)
+}
+
+func (s sample) lookup(stage ferryv1.Stage) *history.Reading {
+	return find(s, s.Readings, func(r *history.Reading) bool { return r.Method == history.Lookup && r.Stage == stage })
+}
+
+func (s sample) counters(source bool) *history.Counters {
+	return find(s, s.Counters, func(c *history.Counters) bool { return c.Source == source && c.Final })
+}
+
+const (
+	executed = ferryv1.Reason_REASON_UNSPECIFIED
+	refused  = ferryv1.Reason_REASON_REFUSED
+	settled  = ferryv1.Stage_STAGE_SETTLED
+)
+
+func TestASoundHistoryPasses(t *testing.T) {
+	if report := Judge(load(t).History); report.Err() != nil {
+		t.Fatal(report, report.Err())
+	}
+}
+
+func TestAnEmptyHistoryDoesNotPass(t *testing.T) {
+	if Judge(&history.History{}).Err() == nil {
+		t.Fatal("it passed")
+	}
+}
+
+// Each case must be caught by the check meant for it, which is known by a phrase of its report.
+func TestBrokenHistories(t *testing.T) {
+	for _, c := range []struct {
+		name, promise, phrase string
+		spoil                 func(sample)
+	}{
+		{"a saved call is lost", "P1", "is lost", func(s sample) { s.saved().Key = "lost" }},
+		{"a caller hears another index", "P1", "its caller heard", func(s sample) { s.saved().Index++ }},
+		{"a call seen by a look-up is lost", "P1", "seen saved", func(s sample) { s.lookup(settled).Key = "lost" }},
+		{"an index is skipped", "P2", "was saved after", func(s sample) { s.entry(escrow.Locked).Index++ }},
+		{"a call is executed twice", "P2", "execution of", func(s sample) { s.add(*s.entry(escrow.Executed)) }},
+		{"a callback runs twice", "P2", "handler of", func(s sample) { s.add(*s.entry(escrow.Paid)) }},
+		{"outcomes come in reverse", "P2", "outcome of", func(s sample) { slices.Reverse(s.ledger().Final.Outcomes.Events) }},
+		{"verdicts come in reverse", "P2", "verdict of", func(s sample) { slices.Reverse(s.ledger().Final.Verdicts.Events) }},
+		{"a call has no outcome", "P3", "has no outcome", func(s sample) {
+			events := &s.ledger().Final.Outcomes.Events
+			*events = (*events)[:len(*events)-1]
+		}},
+		{"an executed call is rolled back at its source", "P3", "destination's book", func(s sample) {
+			s.outcome(executed, history.Till).End = history.End{Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: refused}
+		}},
+		{"a paid call was never executed", "P3", "destination's book", func(s sample) { s.entry(escrow.Executed).Step = "" }},
+		{"an executed call is refunded", "P3", "its handler saw", func(s sample) { s.entry(escrow.Paid).Step = escrow.Refunded }},
+		{"a worker hears another verdict", "P3", "the worker heard", func(s sample) { s.ledger().Final.Verdicts.Events[0].Result = "other" }},
+		{"a waiting caller hears another outcome", "P3", "waited and heard", func(s sample) { s.saved().Outcome = &history.End{} }},
+		{"an unsaved call is executed", "P4", "never saved", func(s sample) { s.entry(escrow.Executed).Index = 1 << 40 }},
+		{"a payload is altered", "P4", "changed on its way", func(s sample) { s.entry(escrow.Executed).Sum = "other" }},
+		{"an offer is altered", "P4", "was offered", func(s sample) { s.Offers[0].Sum = "other" }},
+		{"a forged proof verifies", "P4", "verifies with", func(s sample) { s.Proofs[0].Forgeries = []string{"path"} }},
+		{"work is left over", "P5", "unfinished", func(s sample) { s.Unfinished = []string{"a call"} }},
+		{"a route stands still between working ledgers", "P5", "while both", func(s sample) {
+			for _, ledger := range s.Ledgers {
+				blocks := &ledger.Live.Outcomes.Blocks
+				for heard := time.Duration(0); heard > -time.Minute; heard -= time.Second {
+					*blocks = slices.Insert(*blocks, 0, history.Block{Heard: heard})
+				}
+			}
+			for i := range s.Attempts {
+				s.Attempts[i].Began -= maxWait
+			}
+		}},
+		{"a key is saved twice", "P6", "saved both", func(s sample) {
+			again := *s.entry(escrow.Locked)
+			again.Pair.Lane, again.Index = 222, 1
+			s.add(again)
+		}},
+		{"two attempts both save a call", "P6", "each told", func(s sample) { s.Attempts = append(s.Attempts, *s.saved()) }},
+		{"outbound is wrong", "R1", "counters", func(s sample) { s.counters(true).Outbound++ }},
+		{"callback falls", "R1", "counters", func(s sample) { s.counters(true).Callback-- }},
+		{"inbound falls", "R1", "counters", func(s sample) { s.counters(false).Inbound-- }},
+		{"rollback is wrong", "R1", "counters", func(s sample) { s.counters(false).Rollback++ }},
+		{"money appears", "R2", "the account", func(s sample) { s.book().Account.Refunded++ }},
+		{"a denied call is saved", "R2", "handler refused", func(s sample) { s.entry(escrow.Locked).Order.Act = escrow.Deny }},
+		{"a handler's call is missing", "R2", "made a call", func(s sample) {
+			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Step == escrow.Locked && e.Key[0] == '~' }).Order.ID = "x"
+		}},
+		{"a failed handler's call is kept", "R3", "did not succeed", func(s sample) {
+			child := *s.entry(escrow.Locked)
+			child.Pair.Lane, child.Index, child.Key = 222, 1, "~x"
+			child.Order = find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Order.Act == escrow.Refuse }).Order.Child()
+			s.add(child)
+		}},
+		{"a failed handler's write is kept", "R3", "kept the write", func(s sample) { s.add(escrow.Entry{Step: escrow.Doomed}) }},
+		{"a call runs past its deadline", "R3", "past its deadline", func(s sample) { e := s.entry(escrow.Executed); e.Time = e.Deadline + 1 }},
+		{"a deadline is wrong", "R3", "the deadline of", func(s sample) { s.entry(escrow.Locked).Deadline++ }},
+		{"a closed service runs", "R3", "no cause", func(s sample) {
+			s.outcome(ferryv1.Reason_REASON_NOT_ALLOWED, history.Vault).End = history.End{Verdict: ferryv1.Verdict_VERDICT_EXECUTED}
+		}},
+		{"a call expires early", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_EXPIRED }},
+		{"a call is cancelled by nobody", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_CANCELLED }},
+		{"a ready call stalls", "R5", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_STALLED }},
+		{"a handler is skipped", "R6", "never succeeded", func(s sample) { s.entry(escrow.Refunded).Step = "" }},
+		{"a handler is waived by nobody", "R6", "no admin", func(s sample) { s.Waivers = nil }},
+		{"other content passes for a duplicate", "R7", "other content", func(s sample) {
+			a := s.refusal(ferryv1.Cause_CAUSE_CONFLICT)
+			a.Fate, a.Duplicate = ferryv1.Fate_FATE_SAVED, true
+		}},
+		{"a resend is called a conflict", "R7", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_CONFLICT) }},
+		{"a call passes the one that it names", "R7", "to come after", func(s sample) {
+			for i := range s.Attempts {
+				s.Attempts[i].After = s.Attempts[i].Key
+			}
+		}},
+		{"a withdrawn key is saved", "R7", "barred", func(s sample) { s.lookup(settled).Stage = ferryv1.Stage_STAGE_WITHDRAWN }},
+		{"a pair's window is passed", "R8", "on a pair", func(s sample) { s.Ledgers["sim-1"].PairCalls-- }},
+		{"a service takes over half a route", "R8", "on a route", func(s sample) { s.Ledgers["sim-1"].RouteCalls = 40 }},
+		{"backpressure names no time", "R8", "without ground", func(s sample) { s.refusal(ferryv1.Cause_CAUSE_BACKPRESSURE).RetryAfterMs = 0 }},
+		{"a saved call meets backpressure", "R8", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_BACKPRESSURE) }},
+		{"a finalized write changes", "R11", "is gone", func(s sample) { s.ledger().Live.Books[history.Till].Entries[3].Height++ }},
+		{"a finalized block changes", "R11", "had time", func(s sample) { s.ledger().Live.Outcomes.Blocks[3].Time++ }},
+		{"an honest ledger is frozen", "R15", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_FROZEN) }},
+		{"a refused call is saved", "answers", "was refused or", func(s sample) {
+			for i := range s.Attempts {
+				s.Attempts[i].Fate, s.Attempts[i].Cause = ferryv1.Fate_FATE_REFUSED, ferryv1.Cause_CAUSE_UNAVAILABLE
+				s.Attempts[i].Retry = ferryv1.Retry_RETRY_SAME_KEY
+			}
+		}},
+		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) { s.lookup(settled).Stage = ferryv1.Stage_STAGE_NOT_FOUND }},
+		{"a look-up gives another result", "look-ups", "ended as", func(s sample) { s.lookup(settled).Result = "other" }},
+		{"a look-up ignores its least height", "look-ups", "older", func(s sample) { r := s.lookup(settled); r.MinHeight = r.Height + 1 }},
+		{"a stage goes back", "look-ups", "went back", func(s sample) {
+			later := *s.lookup(settled)
+			later.Stage, later.Height = ferryv1.Stage_STAGE_SAVED, later.Height+1
+			s.Readings = append(s.Readings, later)
+		}},
+		{"a gateway reads an older block", "fresh reads", "had spoken", func(s sample) { s.Queries[len(s.Queries)-1].Height = 1 }},
+		{"a resumed stream skips an event", "streams", "is now", func(s sample) {
+			s.ledger().Live.Outcomes.Events = slices.Delete(s.ledger().Live.Outcomes.Events, 5, 6)
+		}},
+		{"a resumed stream repeats its last event", "streams", "now have", func(s sample) {
+			events := &s.ledger().Live.Verdicts.Events
+			*events = append(*events, (*events)[len(*events)-1])
+		}},
+		{"block time falls", "block time", "falls", func(s sample) { s.ledger().Final.Outcomes.Blocks[5].Time = 0 }},
+		{"a verdict has no vote", "workers", "the votes were", func(s sample) { s.Votes = nil }},
+		{"a void vote decides", "workers", "the votes were", func(s sample) {
+			for i := range s.Votes {
+				s.Votes[i].Round = 0
+			}
+			s.Offers = nil
+		}},
+		{"an offer is repeated", "workers", "out of order", func(s sample) { s.Offers[0].Follows = s.Offers[0].Index }},
+		{"a decided call is offered", "workers", "was decided", func(s sample) { s.Offers[0].Height = 1 << 40 }},
+		{"a proof does not verify", "proofs", "the proof of", func(s sample) { s.Proofs[0].Verified = false }},
+		{"a proof is of another call", "proofs", "the proof of", func(s sample) { s.Proofs[0].Stated.Index++ }},
+		{"a token acts out of its scope", "tokens", "got accepted", func(s sample) {
+			find(s, s.Probes, func(p *history.Probe) bool { return p.Promise == "tokens" }).Got = "accepted"
+		}},
+	} {
+		t.Run(c.promise+" "+c.name, func(t *testing.T) {
+			t.Parallel()
+			s := load(t)
+			c.spoil(s)
+			report := Judge(s.History)
+			if report.Err() == nil || !strings.Contains(strings.Join(report.Examples[c.promise], "\n"), c.phrase) {
+				t.Errorf("no breach of %s says %q: %q", c.promise, c.phrase, report.Examples)
+			}
+		})
+	}
+}

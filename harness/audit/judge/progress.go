@@ -1,0 +1,68 @@
+package judge
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"tidewater.example/ferry/harness/audit/history"
+)
+
+const (
+	// A ledger counts as working between two blocks heard no further apart than this.
+	workingGap = 5 * time.Second
+	// maxWait is how long a plain call may take while both its ledgers work: about ten times its floor.
+	// It assumes that some relay reaches both.
+	maxWait = 20 * time.Second
+)
+
+type span struct{ from, to time.Duration }
+
+// checkProgress needs no list of the faults. It reads from each ledger's live stream when that ledger
+// was working, and wants calls between working ledgers to settle whatever else was down.
+func (j *court) checkProgress() {
+	for _, what := range j.Unfinished {
+		j.broken("P5", "unfinished: %s", what)
+	}
+	working := map[string][]span{}
+	for name, ledger := range j.Ledgers {
+		working[name] = spans(ledger.Live.Outcomes.Blocks)
+	}
+	for k, attempts := range j.attempts {
+		from, service := history.Split(k.service)
+		c := j.keys[k]
+		if service != history.Pulse || c == nil || c.outcome == nil {
+			continue
+		}
+		j.Seen["pulses"]++
+		blocks := j.Ledgers[from].Live.Outcomes.Blocks
+		n := sort.Search(len(blocks), func(i int) bool { return blocks[i].Height >= c.outcome.Height })
+		if n == len(blocks) {
+			continue
+		}
+		to, _ := history.Split(c.locked.Pair.To)
+		for _, a := range working[from] {
+			for _, b := range working[to] {
+				began := max(attempts[0].Began, a.from, b.from)
+				wait := min(blocks[n].Heard, a.to, b.to) - began
+				if wait > j.LongestWait {
+					j.LongestWait, j.WaitedOn = wait, fmt.Sprintf("%s to %s, from %v", from, to, began.Round(time.Second))
+				}
+				if wait > maxWait {
+					j.broken("P5", "%v waited for %v from %v, while both its ledgers made blocks", c, wait, began)
+				}
+			}
+		}
+	}
+}
+
+func spans(blocks []history.Block) (all []span) {
+	for _, b := range blocks {
+		if n := len(all) - 1; n >= 0 && b.Heard-all[n].to <= workingGap {
+			all[n].to = b.Heard
+		} else {
+			all = append(all, span{b.Heard, b.Heard})
+		}
+	}
+	return all
+}
