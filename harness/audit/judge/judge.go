@@ -31,6 +31,8 @@ type Report struct {
 	// LongestWait is the longest that a plain call waited while both its ledgers made blocks.
 	LongestWait time.Duration
 	WaitedOn    string
+	// Silences are the times when a ledger was not heard to make blocks, to compare with the faults.
+	Silences []string
 }
 
 // required is what a history must hold for a pass to mean something.
@@ -59,6 +61,9 @@ func (r *Report) String() string {
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(r.Seen)) {
 		fmt.Fprintf(&text, "%9d  %s\n", r.Seen[name], name)
+	}
+	for _, silence := range slices.Sorted(slices.Values(r.Silences)) {
+		fmt.Fprintln(&text, silence)
 	}
 	fmt.Fprintf(&text, "longest wait between two working ledgers: %v (%s)\n", r.LongestWait.Round(time.Millisecond), r.WaitedOn)
 	for _, promise := range slices.Sorted(maps.Keys(r.Violations)) {

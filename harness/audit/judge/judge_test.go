@@ -67,8 +67,8 @@ func (s sample) refuseLater(cause ferryv1.Cause) {
 	s.Attempts = append(s.Attempts, a)
 }
 
-func (s sample) lookup(stage ferryv1.Stage) *history.Reading {
-	return find(s, s.Readings, func(r *history.Reading) bool { return r.Method == history.Lookup && r.Stage == stage })
+func (s sample) lookup() *history.Reading {
+	return find(s, s.Readings, func(r *history.Reading) bool { return r.Method == history.Lookup && r.Stage == settled })
 }
 
 func (s sample) counters(source bool) *history.Counters {
@@ -101,7 +101,7 @@ func TestBrokenHistories(t *testing.T) {
 	}{
 		{"a saved call is lost", "P1", "is lost", func(s sample) { s.saved().Key = "lost" }},
 		{"a caller hears another index", "P1", "its caller heard", func(s sample) { s.saved().Index++ }},
-		{"a call seen by a look-up is lost", "P1", "seen saved", func(s sample) { s.lookup(settled).Key = "lost" }},
+		{"a call seen by a look-up is lost", "P1", "seen saved", func(s sample) { s.lookup().Key = "lost" }},
 		{"an index is skipped", "P2", "was saved after", func(s sample) { s.entry(escrow.Locked).Index++ }},
 		{"a call is executed twice", "P2", "execution of", func(s sample) { s.add(*s.entry(escrow.Executed)) }},
 		{"a callback runs twice", "P2", "handler of", func(s sample) { s.add(*s.entry(escrow.Paid)) }},
@@ -176,7 +176,7 @@ func TestBrokenHistories(t *testing.T) {
 				s.Attempts[i].After = s.Attempts[i].Key
 			}
 		}},
-		{"a withdrawn key is saved", "R7", "barred", func(s sample) { s.lookup(settled).Stage = ferryv1.Stage_STAGE_WITHDRAWN }},
+		{"a withdrawn key is saved", "R7", "barred", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_WITHDRAWN }},
 		{"a pair's window is passed", "R8", "on a pair", func(s sample) { s.Ledgers["sim-1"].PairCalls-- }},
 		{"a service takes over half a route", "R8", "on a route", func(s sample) { s.Ledgers["sim-1"].RouteCalls = 40 }},
 		{"backpressure names no time", "R8", "without ground", func(s sample) { s.refusal(ferryv1.Cause_CAUSE_BACKPRESSURE).RetryAfterMs = 0 }},
@@ -190,11 +190,11 @@ func TestBrokenHistories(t *testing.T) {
 				s.Attempts[i].Retry = ferryv1.Retry_RETRY_SAME_KEY
 			}
 		}},
-		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) { s.lookup(settled).Stage = ferryv1.Stage_STAGE_NOT_FOUND }},
-		{"a look-up gives another result", "look-ups", "ended as", func(s sample) { s.lookup(settled).Result = "other" }},
-		{"a look-up ignores its least height", "look-ups", "older", func(s sample) { r := s.lookup(settled); r.MinHeight = r.Height + 1 }},
+		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_NOT_FOUND }},
+		{"a look-up gives another result", "look-ups", "ended as", func(s sample) { s.lookup().Result = "other" }},
+		{"a look-up ignores its least height", "look-ups", "older", func(s sample) { r := s.lookup(); r.MinHeight = r.Height + 1 }},
 		{"a stage goes back", "look-ups", "went back", func(s sample) {
-			later := *s.lookup(settled)
+			later := *s.lookup()
 			later.Stage, later.Height = ferryv1.Stage_STAGE_SAVED, later.Height+1
 			s.Readings = append(s.Readings, later)
 		}},

@@ -27,6 +27,10 @@ func (j *court) checkProgress() {
 	working := map[string][]span{}
 	for name, ledger := range j.Ledgers {
 		working[name] = spans(ledger.Live.Outcomes.Blocks)
+		for i := 1; i < len(working[name]); i++ {
+			from, to := working[name][i-1].to, working[name][i].from
+			j.Silences = append(j.Silences, fmt.Sprintf("%s was silent from %4.0fs for %.1fs", name, from.Seconds(), (to-from).Seconds()))
+		}
 	}
 	for k, attempts := range j.attempts {
 		from, service := history.Split(k.service)
