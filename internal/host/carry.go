@@ -29,6 +29,7 @@ type carry struct {
 	outbox *outbox
 	// outgoing and incoming are the peers that it watches.
 	outgoing, incoming map[string]bool
+	previews           previews
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -38,7 +39,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		return err
 	}
 	defer s.closeStream(stream)
-	c := &carry{s.Host, stream, newOutbox(), map[string]bool{}, map[string]bool{}}
+	c := &carry{Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{}}
 	s.readers.Go(func() {
 		defer c.unwatch()
 		stream.end(c.receive(link))
@@ -100,7 +101,7 @@ func refusalOf(err error) error {
 }
 
 func (c *carry) handle(request *ledgerv1.CarryRequest) error {
-	if err := checkCount("deliveries", len(request.GetDeliveries()), maxRequestTransactions); err != nil {
+	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+len(request.GetAttestations()), maxRequestTransactions); err != nil {
 		return err
 	}
 	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {
@@ -110,6 +111,12 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 		return err
 	}
 	from := origin{client: true, carrier: c.chain.latest.Load().roles.relays[c.stream.key], submitter: c.outbox}
+	for _, raw := range request.GetPreviews() {
+		c.keepPreview(raw)
+	}
+	for _, attestation := range request.GetAttestations() {
+		c.counts.deliveries[c.completePreview(attestation, from).Admission].Add(1)
+	}
 	for _, raw := range request.GetDeliveries() {
 		if c.stream.ctx.Err() != nil {
 			break
@@ -126,7 +133,7 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	return nil
 }
 
-func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set func(*outbox, string, ledgerv1.Interest)) error {
+func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set func(*outbox, *ledgerv1.Watch)) error {
 	if err := checkCount("watches", len(watches), maxWatches); err != nil {
 		return err
 	}
@@ -141,17 +148,17 @@ func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set fu
 		if err := checkCount("watched routes", len(watched), maxWatches); err != nil {
 			return err
 		}
-		set(c.outbox, peer, watch.GetInterest())
+		set(c.outbox, watch)
 	}
 	return nil
 }
 
 func (c *carry) unwatch() {
 	for peer := range c.outgoing {
-		c.feed.watch(c.outbox, peer, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+		c.feed.watch(c.outbox, &ledgerv1.Watch{Peer: peer})
 	}
 	for peer := range c.incoming {
-		c.intake.watch(c.outbox, peer, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+		c.intake.watch(c.outbox, &ledgerv1.Watch{Peer: peer})
 	}
 }
 

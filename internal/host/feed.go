@@ -13,12 +13,18 @@ type watchers map[string][]watcher
 type watcher struct {
 	outbox     *outbox
 	deliveries bool
+	previews   bool
 }
 
-func (w watchers) set(peer string, box *outbox, interest ledgerv1.Interest) {
+func watcherOf(box *outbox, watch *ledgerv1.Watch) watcher {
+	return watcher{box, watch.GetInterest() == ledgerv1.Interest_INTEREST_DELIVERIES, watch.GetPreviews()}
+}
+
+func (w watchers) set(box *outbox, watch *ledgerv1.Watch) {
+	peer := watch.GetPeer()
 	list := slices.DeleteFunc(w[peer], func(old watcher) bool { return old.outbox == box })
-	if interest != ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		list = append(list, watcher{box, interest == ledgerv1.Interest_INTEREST_DELIVERIES})
+	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		list = append(list, watcherOf(box, watch))
 	}
 	if w[peer] = list; len(list) == 0 {
 		delete(w, peer)
@@ -31,14 +37,38 @@ type feed struct {
 	mu       sync.Mutex
 	watchers watchers
 	heads    map[string]*ledgerv1.Head
+	// upcoming are the previews of the blocks that are prepared and not yet published, in order.
+	upcoming []push
 }
 
-func (f *feed) watch(box *outbox, peer string, interest ledgerv1.Interest) {
+func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.watchers.set(peer, box, interest); interest != ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		box.addHead(headOf(f.heads, peer))
+	peer, w := watch.GetPeer(), watcherOf(box, watch)
+	repeated := slices.Contains(f.watchers[peer], w)
+	if f.watchers.set(box, watch); watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		return
 	}
+	box.addHead(headOf(f.heads, peer))
+	for _, preview := range f.upcoming {
+		if w.previews && !repeated && preview.bare.GetPeer() == peer {
+			box.addHead(preview.to(w))
+		}
+	}
+}
+
+func (f *feed) preview(previews []push) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.upcoming = append(f.upcoming, previews...)
+	for _, preview := range previews {
+		for _, w := range f.watchers[preview.bare.GetPeer()] {
+			if w.previews {
+				w.outbox.addHead(preview.to(w))
+			}
+		}
+	}
+	f.wake(previews)
 }
 
 func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
@@ -46,15 +76,18 @@ func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
 	defer f.mu.Unlock()
 	f.heads = heads
 	for _, push := range pushes {
+		if push.attested != nil {
+			f.upcoming = slices.Delete(f.upcoming, 0, 1)
+		}
 		for _, w := range f.watchers[push.bare.GetPeer()] {
-			if w.deliveries {
-				w.outbox.addHead(push.full)
-			} else {
-				w.outbox.addHead(push.bare)
-			}
+			w.outbox.addHead(push.to(w))
 		}
 	}
-	// Waking comes last, so that a relay gets the whole block in one write, and carriers come first.
+	f.wake(pushes)
+}
+
+// wake comes last, so that a relay gets the whole block in one write, and carriers come first.
+func (f *feed) wake(pushes []push) {
 	for _, carriers := range []bool{true, false} {
 		for _, push := range pushes {
 			for _, w := range f.watchers[push.bare.GetPeer()] {

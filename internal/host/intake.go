@@ -146,9 +146,13 @@ type origin struct {
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
+	return h.admitScreened(raw, from, func(pool *mempool.Pool) *mempool.Candidate { return pool.Screen(raw) })
+}
+
+func (h *Host) admitScreened(raw []byte, from origin, screen func(*mempool.Pool) *mempool.Candidate) *mempool.Candidate {
 	in := &h.intake
 	c := &mempool.Candidate{Admission: mempool.Full}
-	if !in.with(func(pool *mempool.Pool) { c = pool.Screen(raw) }) {
+	if !in.with(func(pool *mempool.Pool) { c = screen(pool) }) {
 		return c
 	}
 	c.Verify()
@@ -230,9 +234,10 @@ func (in *intake) announceAll() {
 }
 
 // watch sets a relay's interest in an incoming route, and answers with the cursor.
-func (in *intake) watch(box *outbox, peer string, interest ledgerv1.Interest) {
+func (in *intake) watch(box *outbox, watch *ledgerv1.Watch) {
+	peer := watch.GetPeer()
 	in.with(func(pool *mempool.Pool) {
-		if in.watchers.set(peer, box, interest); interest == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		if in.watchers.set(box, watch); watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
 			return
 		}
 		now, registered := pool.Route(peer)
@@ -258,5 +263,6 @@ func copyCursor(c *ledgerv1.Cursor) *ledgerv1.Cursor {
 	return &ledgerv1.Cursor{
 		Peer: c.Peer, Pending: c.Pending, PendingLink: c.PendingLink, Included: c.Included, TrustRoot: c.TrustRoot,
 		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission, Detail: c.Detail,
+		Previewed: c.Previewed,
 	}
 }

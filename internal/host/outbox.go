@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -53,6 +54,7 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 		return
 	}
 	// Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if not.
+	b.heads = slices.DeleteFunc(b.heads, func(h *ledgerv1.Head) bool { return h.GetUpcoming() != 0 })
 	latest := lastOfEachPeer(b.heads)
 	var kept []*ledgerv1.Head
 	for i, h := range b.heads {

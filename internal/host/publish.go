@@ -50,7 +50,21 @@ type Publication struct {
 }
 
 // A push is one new segment, as relays that carry its route and relays that only watch get it.
-type push struct{ full, bare *ledgerv1.Head }
+type push struct {
+	full, bare *ledgerv1.Head
+	// attested is for those that were sent a preview, if it had one.
+	attested *ledgerv1.Head
+}
+
+func (p push) to(w watcher) *ledgerv1.Head {
+	switch {
+	case !w.deliveries:
+		return p.bare
+	case w.previews && p.attested != nil:
+		return p.attested
+	}
+	return p.full
+}
 
 func (h *Host) newPublication(final Final) *Publication {
 	p := &Publication{block: final.Block, state: final.State, superseded: make(chan struct{})}
@@ -64,7 +78,7 @@ func (h *Host) newPublication(final Final) *Publication {
 	return p
 }
 
-// Prepare does the work of publishing a block, and shows nobody anything. One goroutine at a time calls
+// Prepare does the work of publishing a block, and shows nobody its attestation. One goroutine at a time calls
 // it, for each height in turn; it may run several blocks ahead of Publish.
 func (h *Host) Prepare(final Final) (*Publication, error) {
 	last := h.chain.prepared
@@ -82,8 +96,9 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 			delivery := route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, final.Block.GetAttestation()))
 			bare := &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(delivery))}
 			full := &ledgerv1.Head{Peer: bare.Peer, Segment: bare.Segment, Link: bare.Link, Bytes: bare.Bytes, Delivery: delivery}
-			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full, bare})
+			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full: full, bare: bare})
 		}
+		h.feed.preview(previewsOf(p.pushes))
 	}
 	h.chain.prepared = p
 	return p, nil

@@ -10,18 +10,28 @@ import (
 
 // head passes the source's notice to the core.
 func (t *track) head(notice *ledgerv1.Head) {
+	if notice.GetUpcoming() != 0 {
+		t.step(func(now time.Duration) { t.upcoming(now, notice) })
+		return
+	}
 	head := decide.Head{Segment: notice.GetSegment(), Size: int(notice.GetBytes())}
 	copy(head.Link[:], notice.GetLink())
 	if len(notice.GetDelivery()) > 0 {
 		head.Delivery = notice.GetDelivery()
 	}
-	t.step(func(now time.Duration) { t.core.Head(now, head) })
+	t.step(func(now time.Duration) {
+		// Without its preview, an attestation is a bare head, and the core fetches the delivery.
+		if len(notice.GetAttestation()) > 0 && t.findPreview(head.Segment) != nil {
+			head.Delivery, head.Previewed = notice.GetAttestation(), true
+		}
+		t.core.Head(now, head)
+	})
 }
 
 // cursor passes the destination's notice to the core.
 func (t *track) cursor(notice *ledgerv1.Cursor) {
 	cursor := decide.Cursor{
-		Pending: notice.GetPending(), Blocked: blocked(notice),
+		Pending: notice.GetPending(), Blocked: blocked(notice), Previewed: notice.GetPreviewed(),
 		Carrier: t.carrier(notice.GetCarrier()), Offered: notice.GetOffered(), Answer: answerOf(notice.GetAdmission()),
 	}
 	copy(cursor.Link[:], notice.GetPendingLink())

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,10 +26,29 @@ const (
 	smallBytes     = 64 << 10
 	// requestBytes is where a request is cut, so that the ledger works on one
 	// while the next is on its way.
-	requestBytes = 256 << 10
+	requestBytes  = 256 << 10
+	requestOffers = 1024
 )
 
 var errSilent = errors.New("the ledger does not answer")
+
+// An offer is one thing for a destination.
+type offer struct {
+	kind  offerKind
+	bytes []byte
+	// An attestation names its preview by source and segment.
+	source  string
+	segment uint64
+}
+
+// The kinds are in the order in which a ledger takes them from a request.
+type offerKind uint8
+
+const (
+	previewOffer offerKind = iota
+	attestationOffer
+	deliveryOffer
+)
 
 // A stream is the sending half of one Carry stream. No method but write blocks.
 type stream struct {
@@ -43,7 +63,7 @@ type stream struct {
 	mu sync.Mutex
 	// Only the last interest in each peer matters, which bounds these.
 	outgoing, incoming map[string]ledgerv1.Interest
-	deliveries         [][]byte
+	offers             []offer
 	queuedBytes        int
 	probing            bool
 	// giveUpAt is zero unless a request awaits a response.
@@ -72,20 +92,20 @@ func (s *stream) watchIncoming(peer string, interest ledgerv1.Interest) {
 	s.queued(0)
 }
 
-// deliver queues a delivery, and reports whether there was room.
-func (s *stream) deliver(delivery []byte) bool {
+// offer queues an offer, and reports whether there was room.
+func (s *stream) offer(o offer) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	limit := maxQueuedBytes
-	if len(delivery) <= smallBytes {
+	if len(o.bytes) <= smallBytes {
 		limit *= 2
 	}
 	if s.queuedBytes >= limit {
 		return false
 	}
-	s.deliveries = append(s.deliveries, delivery)
-	s.queuedBytes += len(delivery)
-	s.queued(len(delivery))
+	s.offers = append(s.offers, o)
+	s.queuedBytes += len(o.bytes)
+	s.queued(len(o.bytes))
 	return true
 }
 
@@ -154,20 +174,25 @@ func (s *stream) write(carry *ledger.Carry) {
 func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.deliveries) == 0 {
+	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.offers) == 0 {
 		return nil
 	}
 	s.probing = false
-	count, bytes := 0, 0
-	for ; count < len(s.deliveries) && bytes < requestBytes; count++ {
-		bytes += len(s.deliveries[count])
+	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now())}
+	count, bytes, last := 0, 0, previewOffer
+	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes && s.offers[count].kind >= last; count++ {
+		o := s.offers[count]
+		bytes, last = bytes+len(o.bytes), o.kind
+		switch o.kind {
+		case previewOffer:
+			request.Previews = append(request.Previews, o.bytes)
+		case attestationOffer:
+			request.Attestations = append(request.Attestations, &ledgerv1.Attestation{Peer: o.source, Segment: o.segment, Attestation: o.bytes})
+		case deliveryOffer:
+			request.Deliveries = append(request.Deliveries, o.bytes)
+		}
 	}
-	request := &ledgerv1.CarryRequest{
-		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming),
-		Deliveries: s.deliveries[:count:count], Echo: uint64(s.now()),
-	}
-	// The rest is copied, so that the queue does not keep sent bytes alive.
-	s.deliveries = append([][]byte(nil), s.deliveries[count:]...)
+	s.offers = slices.Delete(s.offers, 0, count)
 	s.queuedBytes -= bytes
 	return request
 }
@@ -175,7 +200,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 func takeWatches(interests map[string]ledgerv1.Interest) []*ledgerv1.Watch {
 	var watches []*ledgerv1.Watch
 	for peer, interest := range interests {
-		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest})
+		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest, Previews: true})
 	}
 	clear(interests)
 	return watches

@@ -35,6 +35,8 @@ type track struct {
 	// fetching is the stream under which a read is running, if one is.
 	fetching *stream
 	carrying bool
+	// previews were passed on over the present streams, and await their attestations.
+	previews []preview
 	// vouch is owed to the siblings, once the lock is released.
 	vouch bool
 	// The timer rings at ringAt, or not at all if that is zero.
@@ -77,11 +79,11 @@ func (t *track) advance(event func(now time.Duration)) {
 		return
 	}
 	if s := t.source.stream.Load(); s != t.from {
-		t.from = s
+		t.from, t.previews = s, nil
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
-		t.to = s
+		t.to, t.previews = s, nil
 		t.core.DestinationConnected(s != nil)
 	}
 	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
@@ -134,12 +136,16 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 }
 
 func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
-	if err := t.verify(parcel); err != nil {
+	o, verify := offer{kind: deliveryOffer, bytes: parcel.Bytes}, t.verify
+	if parcel.Previewed > 0 {
+		o.kind, o.source, o.segment, verify = attestationOffer, t.source.name, parcel.Last, t.verifyAttestation
+	}
+	if err := verify(parcel); err != nil {
 		t.relay.metrics.unverified.Inc()
 		t.complain(now, "not carrying a delivery that fails verification", err.Error())
 		return false
 	}
-	if !t.to.deliver(parcel.Bytes) {
+	if !t.to.offer(o) {
 		t.relay.metrics.unqueued.Inc()
 		return false
 	}
@@ -158,16 +164,20 @@ func (t *track) verify(parcel decide.Parcel) error {
 	if delivery.Start.Segment != parcel.After || delivery.Seal.Head.Segment != parcel.Last {
 		return errors.New("delivery is not of the segment that the source announced")
 	}
-	intake, err := route.Receiver{
-		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name,
-		Cursor: delivery.Start, Root: t.root,
-	}.Check(t.relay.config.Verifiers, delivery)
+	intake, err := t.receiverAt(delivery.Start).Check(t.relay.config.Verifiers, delivery)
 	if err != nil {
 		return err
 	}
 	// What follows a rotation need not wait for the destination to announce it (R14).
 	t.root = intake.Next.Root
 	return nil
+}
+
+func (t *track) receiverAt(cursor route.Cursor) route.Receiver {
+	return route.Receiver{
+		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name,
+		Cursor: cursor, Root: t.root,
+	}
 }
 
 func (t *track) fetch(from *stream, after uint64) {

@@ -83,6 +83,13 @@ func (d *Delivery) ProofBytes() int {
 	return size
 }
 
+// CheckChain reports whether the segments hash to the seal, which nobody need have attested yet.
+// The bytes of Proof.Attestation play no part, so they may be filled in afterwards.
+func (d *Delivery) CheckChain() error {
+	_, err := d.hash()
+	return err
+}
+
 // hash walks the chain from Start to the seal. The answer depends on the bytes alone, so it is kept.
 func (d *Delivery) hash() ([]hashed, error) {
 	d.hashOnce.Do(func() {

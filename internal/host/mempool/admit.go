@@ -56,15 +56,22 @@ func (p *Pool) Screen(raw []byte) *Candidate {
 	c := &Candidate{config: &p.config, raw: raw}
 	var err error
 	if len(raw) > 0 && raw[0] == route.DeliveryTag {
-		if c.entry.tx, err = txn.Parse(p.config.Target, raw); err == nil {
-			seal := &c.entry.tx.Delivery.Seal
-			c.Peer, c.Offered = seal.Source, seal.Head.Segment
-			p.placeDelivery(c)
+		var tx *txn.Tx
+		if tx, err = txn.Parse(p.config.Target, raw); err == nil {
+			return p.ScreenDelivery(tx)
 		}
 	} else if c.Session, c.sequence, err = txn.Peek(raw); err == nil {
 		p.placeBatch(c)
 	}
 	c.refuse(err)
+	return c
+}
+
+// ScreenDelivery is Screen for a delivery that is parsed, and perhaps hashed, already.
+func (p *Pool) ScreenDelivery(tx *txn.Tx) *Candidate {
+	seal := &tx.Delivery.Seal
+	c := &Candidate{Peer: seal.Source, Offered: seal.Head.Segment, config: &p.config, raw: tx.Raw, entry: entry{tx: tx}}
+	p.placeDelivery(c)
 	return c
 }
 

@@ -84,8 +84,9 @@ func (p *pipe) send(now time.Duration, at int) Parcel {
 	if p.idle() {
 		p.heardAt = now
 	}
-	p.flights = append(p.flights, flight{last: parcel.Last, bytes: len(parcel.Bytes)})
-	p.flightBytes += len(parcel.Bytes)
+	bytes := len(parcel.Bytes) + parcel.Previewed
+	p.flights = append(p.flights, flight{last: parcel.Last, bytes: bytes})
+	p.flightBytes += bytes
 	return parcel
 }
 

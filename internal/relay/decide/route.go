@@ -22,6 +22,7 @@ type Route struct {
 	cursor Cursor
 	fork   fork
 	doze   doze
+	early  early
 
 	// behind means that the cursor has rested behind the head since behindAt.
 	behind   bool
@@ -77,6 +78,7 @@ func (r *Route) Next(now time.Duration) Effects {
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
 		r.dozeOrWake(now, &fx)
+		r.watchPreviews(now, &fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
@@ -235,6 +237,9 @@ func (r *Route) timeout(bytes int) time.Duration {
 
 // wait allows for the next delivery: the newest segment, or a piece of a backlog.
 func (r *Route) wait() time.Duration {
+	if r.early.previewed > r.cursor.Pending {
+		return Wait(r.roundTrips, 0)
+	}
 	older := min(r.head.Segment-r.cursor.Pending-1, maxDeliveryBytes/backlogSegmentBytes)
 	return Wait(r.roundTrips, min(r.head.Size+int(older)*backlogSegmentBytes, maxDeliveryBytes))
 }

@@ -210,9 +210,12 @@ func (Section) EnumDescriptor() ([]byte, []int) {
 
 // Watch sets a relay's interest in the route with one peer. The ledger answers with the present head or cursor.
 type Watch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Interest      Interest               `protobuf:"varint,2,opt,name=interest,proto3,enum=ferry.ledger.v1.Interest" json:"interest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Peer     string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Interest Interest               `protobuf:"varint,2,opt,name=interest,proto3,enum=ferry.ledger.v1.Interest" json:"interest,omitempty"`
+	// On an outgoing route: also announce large segments before they are final, and with
+	// INTEREST_DELIVERIES send their previews.
+	Previews      bool `protobuf:"varint,3,opt,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,13 @@ func (x *Watch) GetInterest() Interest {
 	return Interest_INTEREST_UNSPECIFIED
 }
 
+func (x *Watch) GetPreviews() bool {
+	if x != nil {
+		return x.Previews
+	}
+	return false
+}
+
 type CarryRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outgoing []*Watch               `protobuf:"bytes,1,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
@@ -268,7 +278,12 @@ type CarryRequest struct {
 	// Each is answered by a cursor that carries its admission.
 	Deliveries [][]byte `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// If not zero, it comes back with or after the answers to this request. Of several that wait, the last does.
-	Echo          uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	// Deliveries whose attestation is zeros. The ledger hashes them, and keeps a few for this stream.
+	Previews [][]byte `protobuf:"bytes,5,rep,name=previews,proto3" json:"previews,omitempty"`
+	// Each completes a preview, and is answered like a delivery: with a gap if that was not kept.
+	// A ledger takes a request's previews first, then these, then its deliveries.
+	Attestations  []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +346,81 @@ func (x *CarryRequest) GetEcho() uint64 {
 	return 0
 }
 
+func (x *CarryRequest) GetPreviews() [][]byte {
+	if x != nil {
+		return x.Previews
+	}
+	return nil
+}
+
+func (x *CarryRequest) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+// Attestation is what the preview of one segment lacks.
+type Attestation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Attestation   []byte                 `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Attestation) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Attestation) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *Attestation) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type CarryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Heads         []*Head                `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
@@ -342,7 +432,7 @@ type CarryResponse struct {
 
 func (x *CarryResponse) Reset() {
 	*x = CarryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +444,7 @@ func (x *CarryResponse) String() string {
 func (*CarryResponse) ProtoMessage() {}
 
 func (x *CarryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +457,7 @@ func (x *CarryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryResponse.ProtoReflect.Descriptor instead.
 func (*CarryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CarryResponse) GetHeads() []*Head {
@@ -400,14 +490,19 @@ type Head struct {
 	// The delivery of that one segment, if asked for and newly final.
 	Delivery []byte `protobuf:"bytes,4,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// The size of that delivery, on bare heads too; 0 if the node has not pushed it since it started.
-	Bytes         uint32 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint32 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If not zero, this is no head: it announces that segment, which is not final yet. `bytes` is
+	// its size, and `delivery` its preview.
+	Upcoming uint64 `protobuf:"varint,6,opt,name=upcoming,proto3" json:"upcoming,omitempty"`
+	// In place of `delivery`, if a preview was sent.
+	Attestation   []byte `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +514,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +527,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Head) GetPeer() string {
@@ -470,6 +565,20 @@ func (x *Head) GetBytes() uint32 {
 	return 0
 }
 
+func (x *Head) GetUpcoming() uint64 {
+	if x != nil {
+		return x.Upcoming
+	}
+	return 0
+}
+
+func (x *Head) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 // Cursor is the progress of an incoming route. It is sent whenever `pending` moves, in either
 // direction, when the root, `frozen` or `full` changes, and when a relay offers a duplicate.
 type Cursor struct {
@@ -492,14 +601,16 @@ type Cursor struct {
 	Offered uint64 `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
 	Detail  string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The route's share of the mempool had no room for the last delivery offered.
-	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	// The segment whose preview caused this notice.
+	Previewed     uint64 `protobuf:"varint,12,opt,name=previewed,proto3" json:"previewed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +622,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +635,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetPeer() string {
@@ -604,6 +715,13 @@ func (x *Cursor) GetFull() bool {
 	return false
 }
 
+func (x *Cursor) GetPreviewed() uint64 {
+	if x != nil {
+		return x.Previewed
+	}
+	return 0
+}
+
 type ReadRouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -615,7 +733,7 @@ type ReadRouteRequest struct {
 
 func (x *ReadRouteRequest) Reset() {
 	*x = ReadRouteRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +745,7 @@ func (x *ReadRouteRequest) String() string {
 func (*ReadRouteRequest) ProtoMessage() {}
 
 func (x *ReadRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +758,7 @@ func (x *ReadRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRouteRequest.ProtoReflect.Descriptor instead.
 func (*ReadRouteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRouteRequest) GetPeer() string {
@@ -668,7 +786,7 @@ type ReadRouteResponse struct {
 
 func (x *ReadRouteResponse) Reset() {
 	*x = ReadRouteResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +798,7 @@ func (x *ReadRouteResponse) String() string {
 func (*ReadRouteResponse) ProtoMessage() {}
 
 func (x *ReadRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +811,7 @@ func (x *ReadRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRouteResponse.ProtoReflect.Descriptor instead.
 func (*ReadRouteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRouteResponse) GetDeliveries() [][]byte {
@@ -718,7 +836,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +848,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +861,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type SurveyResponse struct {
@@ -757,7 +875,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +887,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +900,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurveyResponse) GetHeads() []*Head {
@@ -809,7 +927,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +939,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +952,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -859,7 +977,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +989,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1002,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitResponse) GetAdmission() Admission {
@@ -928,7 +1046,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1058,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1071,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FollowRequest) GetFrom() uint64 {
@@ -990,7 +1108,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1120,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1133,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FollowResponse) GetBlock() *Block {
@@ -1065,7 +1183,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1195,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1208,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1199,7 +1317,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1329,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1342,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 type InfoResponse struct {
@@ -1247,7 +1365,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1377,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1390,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -1359,7 +1477,7 @@ type CallRef struct {
 
 func (x *CallRef) Reset() {
 	*x = CallRef{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1489,7 @@ func (x *CallRef) String() string {
 func (*CallRef) ProtoMessage() {}
 
 func (x *CallRef) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1502,7 @@ func (x *CallRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRef.ProtoReflect.Descriptor instead.
 func (*CallRef) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CallRef) GetService() string {
@@ -1424,7 +1542,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1554,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1567,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRequest) GetCalls() []*CallRef {
@@ -1469,7 +1587,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1599,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1612,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1520,7 +1638,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1650,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1663,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PairsRequest) GetPairs() []*v1.Pair {
@@ -1565,7 +1683,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1695,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1708,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -1618,7 +1736,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1748,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1761,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -1672,7 +1790,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1802,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1815,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -1729,7 +1847,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1859,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1872,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 type RoutesResponse struct {
@@ -1768,7 +1886,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1898,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1911,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -1829,7 +1947,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1959,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1972,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InboxRequest) GetPair() *v1.Pair {
@@ -1889,7 +2007,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2019,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2032,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -1946,7 +2064,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2076,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2089,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type RegistryResponse struct {
@@ -1985,7 +2103,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2115,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2128,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2038,7 +2156,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2168,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2181,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2090,7 +2208,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2220,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2233,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2136,27 +2254,36 @@ var File_ferry_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"R\n" +
+	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"n\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
-	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\"\xaa\x01\n" +
+	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\x12\x1a\n" +
+	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\x88\x02\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x03 \x03(\fR\n" +
 	"deliveries\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\x04R\x04echo\"\x83\x01\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1a\n" +
+	"\bpreviews\x18\x05 \x03(\fR\bpreviews\x12@\n" +
+	"\fattestations\x18\x06 \x03(\v2\x1c.ferry.ledger.v1.AttestationR\fattestations\"]\n" +
+	"\vAttestation\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12 \n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\"\x83\x01\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\x04R\x04echo\"z\n" +
+	"\x04echo\x18\x03 \x01(\x04R\x04echo\"\xb8\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\fR\x04link\x12\x1a\n" +
 	"\bdelivery\x18\x04 \x01(\fR\bdelivery\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\rR\x05bytes\"\xc6\x02\n" +
+	"\x05bytes\x18\x05 \x01(\rR\x05bytes\x12\x1a\n" +
+	"\bupcoming\x18\x06 \x01(\x04R\bupcoming\x12 \n" +
+	"\vattestation\x18\a \x01(\fR\vattestation\"\xe4\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x04R\apending\x12!\n" +
@@ -2170,7 +2297,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aoffered\x18\t \x01(\x04R\aoffered\x12\x16\n" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
-	"\x04full\x18\v \x01(\bR\x04full\"<\n" +
+	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
+	"\tpreviewed\x18\f \x01(\x04R\tpreviewed\"<\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
@@ -2331,102 +2459,104 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
 	(Section)(0),              // 2: ferry.ledger.v1.Section
 	(*Watch)(nil),             // 3: ferry.ledger.v1.Watch
 	(*CarryRequest)(nil),      // 4: ferry.ledger.v1.CarryRequest
-	(*CarryResponse)(nil),     // 5: ferry.ledger.v1.CarryResponse
-	(*Head)(nil),              // 6: ferry.ledger.v1.Head
-	(*Cursor)(nil),            // 7: ferry.ledger.v1.Cursor
-	(*ReadRouteRequest)(nil),  // 8: ferry.ledger.v1.ReadRouteRequest
-	(*ReadRouteResponse)(nil), // 9: ferry.ledger.v1.ReadRouteResponse
-	(*SurveyRequest)(nil),     // 10: ferry.ledger.v1.SurveyRequest
-	(*SurveyResponse)(nil),    // 11: ferry.ledger.v1.SurveyResponse
-	(*SubmitRequest)(nil),     // 12: ferry.ledger.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 13: ferry.ledger.v1.SubmitResponse
-	(*FollowRequest)(nil),     // 14: ferry.ledger.v1.FollowRequest
-	(*FollowResponse)(nil),    // 15: ferry.ledger.v1.FollowResponse
-	(*Block)(nil),             // 16: ferry.ledger.v1.Block
-	(*InfoRequest)(nil),       // 17: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 18: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 19: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 20: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 21: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 22: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 23: ferry.ledger.v1.PairsResponse
-	(*HeldRequest)(nil),       // 24: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 25: ferry.ledger.v1.HeldResponse
-	(*RoutesRequest)(nil),     // 26: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 27: ferry.ledger.v1.RoutesResponse
-	(*InboxRequest)(nil),      // 28: ferry.ledger.v1.InboxRequest
-	(*InboxResponse)(nil),     // 29: ferry.ledger.v1.InboxResponse
-	(*RegistryRequest)(nil),   // 30: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 31: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 32: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 33: ferry.ledger.v1.QueryResponse
-	(*v1.Pair)(nil),           // 34: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 35: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 36: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 37: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 38: ferry.v1.WaitingCall
+	(*Attestation)(nil),       // 5: ferry.ledger.v1.Attestation
+	(*CarryResponse)(nil),     // 6: ferry.ledger.v1.CarryResponse
+	(*Head)(nil),              // 7: ferry.ledger.v1.Head
+	(*Cursor)(nil),            // 8: ferry.ledger.v1.Cursor
+	(*ReadRouteRequest)(nil),  // 9: ferry.ledger.v1.ReadRouteRequest
+	(*ReadRouteResponse)(nil), // 10: ferry.ledger.v1.ReadRouteResponse
+	(*SurveyRequest)(nil),     // 11: ferry.ledger.v1.SurveyRequest
+	(*SurveyResponse)(nil),    // 12: ferry.ledger.v1.SurveyResponse
+	(*SubmitRequest)(nil),     // 13: ferry.ledger.v1.SubmitRequest
+	(*SubmitResponse)(nil),    // 14: ferry.ledger.v1.SubmitResponse
+	(*FollowRequest)(nil),     // 15: ferry.ledger.v1.FollowRequest
+	(*FollowResponse)(nil),    // 16: ferry.ledger.v1.FollowResponse
+	(*Block)(nil),             // 17: ferry.ledger.v1.Block
+	(*InfoRequest)(nil),       // 18: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),      // 19: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),           // 20: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),     // 21: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),    // 22: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),      // 23: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),     // 24: ferry.ledger.v1.PairsResponse
+	(*HeldRequest)(nil),       // 25: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 26: ferry.ledger.v1.HeldResponse
+	(*RoutesRequest)(nil),     // 27: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 28: ferry.ledger.v1.RoutesResponse
+	(*InboxRequest)(nil),      // 29: ferry.ledger.v1.InboxRequest
+	(*InboxResponse)(nil),     // 30: ferry.ledger.v1.InboxResponse
+	(*RegistryRequest)(nil),   // 31: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 32: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 33: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 34: ferry.ledger.v1.QueryResponse
+	(*v1.Pair)(nil),           // 35: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 36: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 37: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 38: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 39: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
 	3,  // 1: ferry.ledger.v1.CarryRequest.outgoing:type_name -> ferry.ledger.v1.Watch
 	3,  // 2: ferry.ledger.v1.CarryRequest.incoming:type_name -> ferry.ledger.v1.Watch
-	6,  // 3: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
-	7,  // 4: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
-	1,  // 5: ferry.ledger.v1.Cursor.admission:type_name -> ferry.ledger.v1.Admission
-	6,  // 6: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
-	6,  // 7: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
-	7,  // 8: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
-	1,  // 9: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
-	2,  // 10: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
-	16, // 11: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	34, // 12: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
-	19, // 13: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	35, // 14: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	34, // 15: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	36, // 16: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	36, // 17: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	37, // 18: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	34, // 19: ferry.ledger.v1.InboxRequest.pair:type_name -> ferry.v1.Pair
-	36, // 20: ferry.ledger.v1.InboxResponse.pair:type_name -> ferry.v1.PairStatus
-	38, // 21: ferry.ledger.v1.InboxResponse.calls:type_name -> ferry.v1.WaitingCall
-	4,  // 22: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	8,  // 23: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	10, // 24: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	17, // 25: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	12, // 26: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	14, // 27: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 28: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	22, // 29: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	24, // 30: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	26, // 31: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	28, // 32: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	30, // 33: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	32, // 34: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	5,  // 35: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	9,  // 36: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	11, // 37: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	18, // 38: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	13, // 39: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	15, // 40: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 41: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	23, // 42: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	25, // 43: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	27, // 44: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	29, // 45: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	31, // 46: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	33, // 47: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 3: ferry.ledger.v1.CarryRequest.attestations:type_name -> ferry.ledger.v1.Attestation
+	7,  // 4: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
+	8,  // 5: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	1,  // 6: ferry.ledger.v1.Cursor.admission:type_name -> ferry.ledger.v1.Admission
+	7,  // 7: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
+	7,  // 8: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
+	8,  // 9: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
+	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
+	17, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
+	35, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	20, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
+	36, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	35, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	37, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	37, // 18: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	38, // 19: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	35, // 20: ferry.ledger.v1.InboxRequest.pair:type_name -> ferry.v1.Pair
+	37, // 21: ferry.ledger.v1.InboxResponse.pair:type_name -> ferry.v1.PairStatus
+	39, // 22: ferry.ledger.v1.InboxResponse.calls:type_name -> ferry.v1.WaitingCall
+	4,  // 23: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 24: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 25: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	18, // 26: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	13, // 27: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	15, // 28: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	21, // 29: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	23, // 30: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	25, // 31: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	27, // 32: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	29, // 33: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	31, // 34: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	33, // 35: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	6,  // 36: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 37: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 38: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	19, // 39: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	14, // 40: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	16, // 41: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	22, // 42: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	24, // 43: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	26, // 44: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	28, // 45: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	30, // 46: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	32, // 47: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	34, // 48: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -2440,7 +2570,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,121 @@
+package host
+
+import (
+	"bytes"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// A preview is a delivery with zeros for its attestation. It travels and is hashed between Prepare and
+// Publish, so that at finality a large segment costs no more time than a small one. It proves nothing,
+// and enters the mempool only once its attestation has passed the usual check (R11, R12).
+const (
+	// minPreviewBytes is where the time saved is worth a second exchange.
+	minPreviewBytes = 64 << 10
+	// maxRoutePreviewBytes of one block fit a relay's queue. The rest is pushed whole.
+	maxRoutePreviewBytes = 8 << 20
+	// maxKeptPreviews and maxKeptPreviewBytes bound one stream's. The oldest make room.
+	maxKeptPreviews     = 1024
+	maxKeptPreviewBytes = 32 << 20
+)
+
+// previewsOf makes the previews of a block's pushes, and gives those pushes their short form.
+func previewsOf(pushes []push) (previews []push) {
+	spent := map[string]int{}
+	for i, p := range pushes {
+		head, size := p.bare, len(p.full.GetDelivery())
+		if size < minPreviewBytes || spent[head.GetPeer()]+size > maxRoutePreviewBytes {
+			continue
+		}
+		spent[head.GetPeer()] += size
+		blank := bytes.Clone(p.full.GetDelivery())
+		delivery, err := route.DecodeDelivery(blank)
+		if err != nil {
+			panic("host: our own delivery does not decode: " + err.Error())
+		}
+		pushes[i].attested = &ledgerv1.Head{
+			Peer: head.Peer, Segment: head.Segment, Link: head.Link, Bytes: head.Bytes,
+			Attestation: bytes.Clone(delivery.Proof.Attestation),
+		}
+		clear(delivery.Proof.Attestation)
+		previews = append(previews, push{
+			full: &ledgerv1.Head{Peer: head.Peer, Upcoming: head.Segment, Bytes: head.Bytes, Delivery: blank},
+			bare: &ledgerv1.Head{Peer: head.Peer, Upcoming: head.Segment, Bytes: head.Bytes},
+		})
+	}
+	return previews
+}
+
+// previews are those that one stream sent, oldest first. No other stream can complete or displace them.
+type previews struct {
+	kept  []*txn.Tx
+	bytes int
+}
+
+func (p *previews) add(tx *txn.Tx) {
+	p.kept, p.bytes = append(p.kept, tx), p.bytes+len(tx.Raw)
+	for len(p.kept) > maxKeptPreviews || p.bytes > maxKeptPreviewBytes {
+		p.bytes -= len(p.kept[0].Raw)
+		p.kept = slices.Delete(p.kept, 0, 1)
+	}
+}
+
+// take removes a route's previews up to a segment, and returns that segment's, or nil.
+func (p *previews) take(peer string, segment uint64) (found *txn.Tx) {
+	p.kept = slices.DeleteFunc(p.kept, func(tx *txn.Tx) bool {
+		seal := &tx.Delivery.Seal
+		if seal.Source != peer || seal.Head.Segment > segment {
+			return false
+		}
+		if p.bytes -= len(tx.Raw); seal.Head.Segment == segment {
+			found = tx
+		}
+		return true
+	})
+	return found
+}
+
+// keepPreview hashes a preview and tells the route's watchers. One that is of no use is dropped unanswered.
+func (c *carry) keepPreview(raw []byte) {
+	delivery, err := route.DecodeDelivery(raw)
+	if err != nil {
+		return
+	}
+	peer, segment := delivery.Seal.Source, delivery.Seal.Head.Segment
+	var now mempool.Route
+	var registered bool
+	c.intake.with(func(pool *mempool.Pool) { now, registered = pool.Route(peer) })
+	c.previews.take(peer, now.Pending.Segment)
+	if !registered || now.Frozen || segment <= now.Pending.Segment || delivery.CheckChain() != nil {
+		return
+	}
+	c.previews.add(&txn.Tx{Raw: raw, Delivery: delivery})
+	c.intake.with(func(pool *mempool.Pool) {
+		if now, registered := pool.Route(peer); registered {
+			notice := cursorOf(now)
+			notice.Previewed = segment
+			c.intake.tell(notice, c.outbox)
+		}
+	})
+}
+
+// completePreview fills in an attestation, and admits the result like any delivery.
+func (c *carry) completePreview(a *ledgerv1.Attestation, from origin) *mempool.Candidate {
+	tx := c.previews.take(a.GetPeer(), a.GetSegment())
+	if tx != nil && len(tx.Delivery.Proof.Attestation) == len(a.GetAttestation()) {
+		// Until now nothing else has held these bytes. The decoded attestation is a part of Raw.
+		copy(tx.Delivery.Proof.Attestation, a.GetAttestation())
+		return c.admitScreened(tx.Raw, from, func(pool *mempool.Pool) *mempool.Candidate { return pool.ScreenDelivery(tx) })
+	}
+	return c.admitScreened(nil, from, func(pool *mempool.Pool) *mempool.Candidate {
+		missing := &mempool.Candidate{Admission: mempool.Gap, Peer: a.GetPeer(), Offered: a.GetSegment()}
+		if now, registered := pool.Route(missing.Peer); registered && missing.Offered <= now.Pending.Segment {
+			missing.Admission = mempool.Duplicate
+		}
+		return missing
+	})
+}
