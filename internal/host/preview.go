@@ -15,7 +15,7 @@ import (
 // and enters the mempool only once its attestation has passed the usual check (R11, R12).
 const (
 	// minPreviewBytes is where the time saved is worth a second exchange.
-	minPreviewBytes = 64 << 10
+	minPreviewBytes = 48 << 10
 	// maxRoutePreviewBytes of one block fit a relay's queue. The rest is pushed whole.
 	maxRoutePreviewBytes = 8 << 20
 	// maxKeptPreviews and maxKeptPreviewBytes bound one stream's. The oldest make room.

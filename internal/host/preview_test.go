@@ -27,7 +27,7 @@ func TestAPreviewAndItsAttestationMakeTheDelivery(t *testing.T) {
 	f := newFixture(t)
 	plain, standby := f.watch(f.relay), f.watch(f.relay)
 	f.watchPreviews(standby, ledgerv1.Interest_INTEREST_PROGRESS)
-	f.submit(65, 1<<10)
+	f.submit(50, 1<<10)
 	f.Execute()
 	publication, err := f.Prepare()
 	f.must(err)

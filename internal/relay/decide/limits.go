@@ -33,7 +33,7 @@ const (
 	// to vouch with, from dozing and waking by turns.
 	secondedToDoze = 3
 	// dozeBytes is the size of a delivery from which a route is busy.
-	dozeBytes = 64 << 10
+	dozeBytes = 48 << 10
 
 	// baseTimeout is how long a request may go unanswered, beyond round trips.
 	baseTimeout = 2 * time.Second
