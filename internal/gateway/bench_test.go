@@ -218,30 +218,36 @@ func BenchmarkOutcomes(b *testing.B) {
 	})
 }
 
-// One worker serves one pair. The time runs from the first send to the last commit.
-func BenchmarkWorker(b *testing.B) {
-	eachSize(b, func(d *bed) {
-		bank, errDone, left := d.Client("bank"), errors.New("done"), d.b.N
-		d.measure("bank.gateway0", func() {
-			stopped := make(chan error, 1)
-			go func() {
-				stopped <- bank.Work(d.Ctx, client.Worker{
-					Service: "clerk",
-					Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-						return make([]client.Vote, len(run.Offers)), nil
-					},
-					Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
-						if left -= len(decisions); left == 0 {
-							return errDone
-						}
-						return nil
-					},
-				})
-			}()
-			d.stream("bank/clerk", d.b.N)
-			if err := <-stopped; !errors.Is(err, errDone) {
-				d.Check(err)
-			}
-		})
+func BenchmarkWorker(b *testing.B) { eachSize(b, work) }
+
+// These are the peak's ledgers. A call takes two steps on each, so they allow 10,000 calls a second.
+func BenchmarkWorkerOnSlowBlocks(b *testing.B) {
+	n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS, l.FinalityMS, l.BlockSteps = 1000, 500, 20_000 })
+	work(&bed{n, b, port, make([]byte, 100)})
+}
+
+// work has one worker serve one pair. The time runs from the first send to the last commit.
+func work(d *bed) {
+	bank, errDone, left := d.Client("bank"), errors.New("done"), d.b.N
+	d.measure("bank.gateway0", func() {
+		stopped := make(chan error, 1)
+		go func() {
+			stopped <- bank.Work(d.Ctx, client.Worker{
+				Service: "clerk",
+				Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+					return make([]client.Vote, len(run.Offers)), nil
+				},
+				Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
+					if left -= len(decisions); left == 0 {
+						return errDone
+					}
+					return nil
+				},
+			})
+		}()
+		d.stream("bank/clerk", d.b.N)
+		if err := <-stopped; !errors.Is(err, errDone) {
+			d.Check(err)
+		}
 	})
 }
