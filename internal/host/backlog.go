@@ -25,8 +25,8 @@ const (
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
 // after the segment, or if the peer has acked the next one, which is then pruned.
-func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
-	return read(ctx, s, Relay, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
+func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+	return read(s, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
 		peers := p.Registry().Peers
 		at := slices.IndexFunc(peers, func(peer registry.Peer) bool { return peer.Name == request.GetPeer() })
 		if at < 0 {

@@ -14,6 +14,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -118,7 +119,19 @@ func New(config Config) (*Host, error) {
 
 // Register adds the LedgerService to a server, whose handlers must learn the caller's key by rpc.Caller.
 func (h *Host) Register(server *connect.Server) {
-	ledgerv1connect.RegisterLedgerServiceHandler(server, service{h})
+	handlers := connect.NewServer()
+	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
+	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.
+	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if err := h.Authorize(ctx, allowedRoles[spec.Procedure]); err != nil {
+			return err
+		}
+		info, _ := connect.CallInfoForServerContext(ctx)
+		return handlers.Call(ctx, spec.Procedure, info, stream)
+	}
+	for spec := range handlers.Specs() {
+		server.Register(connect.Method{Spec: spec, Handler: guarded})
+	}
 }
 
 // service keeps the handlers out of the API that engines see.

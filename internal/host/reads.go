@@ -32,10 +32,7 @@ func (h *Host) reading(p *Publication) reading {
 	return reading{p, h.config.Broker.View(p.state), p.block.GetHeight()}
 }
 
-func read[Response any](ctx context.Context, s service, allowed Role, answer func(reading) (*Response, error)) (*Response, error) {
-	if err := s.Authorize(ctx, allowed); err != nil {
-		return nil, err
-	}
+func read[Response any](s service, answer func(reading) (*Response, error)) (*Response, error) {
 	p := s.chain.hold(s.faults.Load().StaleShare)
 	if p == nil {
 		return nil, s.unavailable()
@@ -77,8 +74,8 @@ func listLimit(asked uint32) int {
 	return int(min(asked, maxReadItems))
 }
 
-func (s service) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	return read(ctx, s, Relay|Member, func(r reading) (*ledgerv1.SurveyResponse, error) {
+func (s service) Survey(_ context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
 		response := &ledgerv1.SurveyResponse{}
 		for _, peer := range r.Registry().Peers {
 			response.Heads = append(response.Heads, r.head(peer.Name))
@@ -95,8 +92,8 @@ func (s service) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledger
 }
 
 // Info is open to relays too, whose clients compare the nodes' heights.
-func (s service) Info(ctx context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
-	return read(ctx, s, Relay|Member, func(r reading) (*ledgerv1.InfoResponse, error) {
+func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.InfoResponse, error) {
 		response := &ledgerv1.InfoResponse{
 			Ledger: s.config.Ledger, Engine: s.config.Engine, Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(),
 			MaxBatchOps: uint64(s.limits.MaxBatchOps()), MaxTransactionBytes: uint64(s.limits.MaxBatchBytes()),
@@ -111,8 +108,8 @@ func (s service) Info(ctx context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.I
 	})
 }
 
-func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.LookupResponse, error) {
+func (s service) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.LookupResponse, error) {
 		calls, err := each("calls", request.GetCalls(), func(ref *ledgerv1.CallRef) (status *ferryv1.CallStatus, size int, err error) {
 			if ref.GetPair() != nil {
 				status, err = r.LookupIndex(ref.GetPair(), ref.GetIndex())
@@ -125,8 +122,8 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 	})
 }
 
-func (s service) Pairs(ctx context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.PairsResponse, error) {
+func (s service) Pairs(_ context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.PairsResponse, error) {
 		pairs, err := each("pairs", request.GetPairs(), func(pair *ferryv1.Pair) (*ferryv1.PairStatus, int, error) {
 			status, err := r.Pair(pair)
 			return status, len(status.GetHoldDetail()), err
@@ -135,21 +132,21 @@ func (s service) Pairs(ctx context.Context, request *ledgerv1.PairsRequest) (*le
 	})
 }
 
-func (s service) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.HeldResponse, error) {
+func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.HeldResponse, error) {
 		pairs, total := r.Held(request.GetService(), listLimit(request.GetLimit()))
 		return &ledgerv1.HeldResponse{Height: r.height, Pairs: pairs, Total: total}, nil
 	})
 }
 
-func (s service) Routes(ctx context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.RoutesResponse, error) {
+func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
 		return &ledgerv1.RoutesResponse{Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: r.Routes()}, nil
 	})
 }
 
-func (s service) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.InboxResponse, error) {
+func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.InboxResponse, error) {
 		pair, calls, err := r.Inbox(request.GetPair(), request.GetAfter(), listLimit(request.GetLimit()))
 		if err != nil {
 			return nil, refuseRead(err)
@@ -158,14 +155,14 @@ func (s service) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*le
 	})
 }
 
-func (s service) Registry(ctx context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.RegistryResponse, error) {
+func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.RegistryResponse, error) {
 		return &ledgerv1.RegistryResponse{Height: r.height, Registry: r.Registry().Encode()}, nil
 	})
 }
 
-func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
-	return read(ctx, s, Member, func(r reading) (*ledgerv1.QueryResponse, error) {
+func (s service) Query(_ context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.QueryResponse, error) {
 		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
 			output, err := r.QueryContract(request.GetService(), input)
 			return output, len(output), err

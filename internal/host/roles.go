@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/rpc"
 )
@@ -26,6 +27,23 @@ const (
 func (r Role) String() string {
 	return [...]string{"nobody", "a relay", "a gateway", "a relay or gateway", "the admin", "a relay or the admin",
 		"a gateway or the admin", "a relay, a gateway or the admin"}[r&(Relay|Member)]
+}
+
+// allowedRoles says who may call each method. One that is missing here is for nobody.
+var allowedRoles = map[string]Role{
+	ledgerv1connect.LedgerServiceCarryProcedure:     Relay,
+	ledgerv1connect.LedgerServiceReadRouteProcedure: Relay,
+	ledgerv1connect.LedgerServiceSurveyProcedure:    Relay | Member,
+	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member,
+	ledgerv1connect.LedgerServiceSubmitProcedure:    Member,
+	ledgerv1connect.LedgerServiceFollowProcedure:    Member,
+	ledgerv1connect.LedgerServiceLookupProcedure:    Member,
+	ledgerv1connect.LedgerServicePairsProcedure:     Member,
+	ledgerv1connect.LedgerServiceHeldProcedure:      Member,
+	ledgerv1connect.LedgerServiceRoutesProcedure:    Member,
+	ledgerv1connect.LedgerServiceInboxProcedure:     Member,
+	ledgerv1connect.LedgerServiceRegistryProcedure:  Member,
+	ledgerv1connect.LedgerServiceQueryProcedure:     Member,
 }
 
 // maxCarries bounds a relay's streams. It needs one; others are left from before a cut or a restart.

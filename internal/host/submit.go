@@ -11,10 +11,7 @@ import (
 )
 
 // Submit promises nothing durable: a batch has run only when a finalized block has its results.
-func (s service) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
-	if err := s.Authorize(ctx, Member); err != nil {
-		return nil, err
-	}
+func (s service) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
 	batches := request.GetTransactions()
 	session, err := sessionOf(batches)
 	if err != nil {

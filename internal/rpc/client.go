@@ -70,7 +70,8 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	}
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := mux.NewTransport(dial, mux.Config{
-		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Ping: ping, PingTimeout: min(ping, cutTimeout),
+		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: decodeBounded,
+		Ping: ping, PingTimeout: min(ping, cutTimeout),
 	})
 	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
 }

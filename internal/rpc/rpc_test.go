@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -25,7 +26,7 @@ var (
 	linger = connect.Spec{Procedure: "/test.Service/Linger", StreamType: connect.StreamTypeBidi}
 )
 
-const maxRequestBytes = 1 << 10
+const maxRequestBytes = 1 << 20
 
 type fixture struct {
 	t         *testing.T
@@ -129,6 +130,21 @@ func TestAServerWithAnotherKeyIsNotCalled(t *testing.T) {
 func TestAnOversizedRequestIsRefused(t *testing.T) {
 	overBoth(t, func(_ *testing.T, f *fixture) {
 		f.wantCode(f.dial(identity.NewKey()), maxRequestBytes, connect.CodeResourceExhausted)
+	})
+}
+
+func TestARequestOfTooManyItemsIsRefused(t *testing.T) {
+	overBoth(t, func(t *testing.T, f *fixture) {
+		client, item := f.dial(identity.NewKey()), []byte{2<<3 | 2, 0}
+		call := func(items int) error {
+			request := new(blob)
+			request.ProtoReflect().SetUnknown(bytes.Repeat(item, items))
+			return client.CallUnary(t.Context(), whoAmI, request, new(blob))
+		}
+		f.must(call(maxFields))
+		if err := call(maxFields + 1); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("got %v, want a refusal", err)
+		}
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
 
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/rpc/mux"
@@ -37,7 +38,7 @@ type ServerConfig struct {
 	Anonymous bool
 	// MaxMessageBytes bounds each request message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
-	// Options follow the standard ones, and so override them.
+	// Options are for HTTP. They follow the standard ones, which allow binary protobuf alone, and so override them.
 	Options []connecthttp.Option
 	// Wrap, if set, is HTTP middleware round every request.
 	Wrap   func(http.Handler) http.Handler
@@ -60,9 +61,11 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		return err
 	}
 	routes := http.NewServeMux()
+	maxBytes, logger := cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), cmp.Or(config.Logger, slog.Default())
 	connecthttp.Mount(routes, services, append([]connecthttp.Option{
 		connecthttp.WithCompressors(),
-		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
+		connecthttp.WithReadMaxBytes(maxBytes),
+		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec()}),
 	}, config.Options...)...)
 	var handler http.Handler = routes
 	if config.Wrap != nil {
@@ -87,7 +90,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(serverLog{cmp.Or(config.Logger, slog.Default()).Handler()}, slog.LevelError),
+		ErrorLog:          slog.NewLogLogger(serverLog{logger.Handler()}, slog.LevelError),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreams,
 			MaxReadFrameSize:              frameBytes,
@@ -102,8 +105,8 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 
 	if !config.Anonymous {
 		framed := mux.Server{
-			Config:   mux.Config{MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Ping: serverPing, PingTimeout: cutTimeout},
-			Services: services, Logger: cmp.Or(config.Logger, slog.Default()),
+			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeBounded, Ping: serverPing, PingTimeout: cutTimeout},
+			Services: services, Logger: logger,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}
 		server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){

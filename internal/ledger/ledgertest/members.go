@@ -101,12 +101,13 @@ func checkRevocation(s *session) {
 func checkLimits(s *session) {
 	huge := [][]byte{make([]byte, rpc.DefaultMaxMessageBytes+1)}
 	s.wantCode("an oversized Submit", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})), connect.CodeResourceExhausted)
+	s.wantCode("a relay's oversized Submit", errorOf(s.relay.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})), connect.CodePermissionDenied)
 	c := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
 	_ = c.stream.Send(&ledgerv1.CarryRequest{Deliveries: huge})
 	s.wantCode("an oversized Carry request", c.end(), connect.CodeResourceExhausted)
 
-	many := slices.Repeat([]*ledgerv1.CallRef{{}}, 1<<20)
-	s.wantCode("a million look-ups", errorOf(s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: many})), connect.CodeResourceExhausted)
+	many := slices.Repeat([]*ledgerv1.CallRef{{}}, 50_000)
+	s.wantCode("50,000 look-ups", errorOf(s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: many})), connect.CodeResourceExhausted)
 	s.wantCode("a batch of nonsense", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{[]byte("nonsense")}})), connect.CodeInvalidArgument)
 	s.wantCode("an unknown route", errorOf(s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: "nobody"})), connect.CodeNotFound)
 	s.wantCode("a pair with no names", errorOf(s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{})), connect.CodeInvalidArgument)

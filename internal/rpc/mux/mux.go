@@ -19,6 +19,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // Protocol is the name by which TLS negotiates this format.
@@ -28,6 +30,8 @@ const Protocol = "ferry/1"
 type Config struct {
 	// MaxMessageBytes bounds each message that this end receives.
 	MaxMessageBytes int
+	// Decode decodes each of them.
+	Decode func(encoded []byte, message proto.Message) error
 	// Ping is the silence after which the peer is probed, and PingTimeout how long it then has.
 	Ping, PingTimeout time.Duration
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
@@ -25,7 +26,7 @@ import (
 type blob = wrapperspb.BytesValue
 
 var (
-	config = Config{MaxMessageBytes: 6 << 20, Ping: 10 * time.Second, PingTimeout: 5 * time.Second}
+	config = Config{MaxMessageBytes: 6 << 20, Decode: proto.Unmarshal, Ping: 10 * time.Second, PingTimeout: 5 * time.Second}
 
 	echo  = connect.Spec{Procedure: "/echo", StreamType: connect.StreamTypeUnary}
 	chat  = connect.Spec{Procedure: "/chat", StreamType: connect.StreamTypeBidi}

@@ -92,7 +92,7 @@ func (s *stream) Receive(message any) error {
 	if p.length != len(p.body) {
 		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length, s.conn.config.MaxMessageBytes)
 	}
-	if err := proto.Unmarshal(p.body, message.(proto.Message)); err != nil {
+	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {
 		return connect.Errorf(connect.CodeInvalidArgument, "cannot decode the message: %v", err)
 	}
 	return nil
