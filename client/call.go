@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 	"unicode/utf8"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/txn"
 )
 
 // Call is a request to a service on another ledger.
@@ -133,7 +135,8 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	}
 }
 
-// newPending checks only what would break the stream that other calls share. The gateway checks the rest.
+// newPending checks only what would break the stream that other calls share, or leave a key that cannot
+// be withdrawn. The gateway checks the rest.
 func newPending(call Call) (*Pending, error) {
 	if call.Key == "" {
 		call.Key = rand.Text()
@@ -154,6 +157,8 @@ func newPending(call Call) (*Pending, error) {
 		problem = fmt.Sprintf("a call of %d bytes is too large", p.size())
 	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.Key) || !utf8.ValidString(call.After):
 		problem = "names and keys must be UTF-8"
+	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix):
+		problem = fmt.Sprintf("a key has at most %d bytes, and does not start with %q", txn.MaxKeyBytes, txn.BrokerKeyPrefix)
 	default:
 		return p, nil
 	}

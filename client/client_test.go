@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -193,6 +194,11 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	if again, err := port.Send(n.Ctx, call); err != nil || again.Index != first.Index || !again.Duplicate {
 		t.Errorf("resend: %+v, %v", again, err)
 	}
+
+	// No attempt can have saved a call under this key, so there is nothing in doubt.
+	call.Key = strings.Repeat("k", 129)
+	_, err = port.Send(n.Ctx, call)
+	wantRefusal(t, err, ferryv1.Cause_CAUSE_INVALID)
 }
 
 func TestGivingUpWithAnAttemptOutIsUnknown(t *testing.T) {
