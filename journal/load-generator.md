@@ -11,7 +11,8 @@ to 25 million calls.
 
 Each ledger's calls come from a seeded stream of their own and go into pointer-free arrays before the
 load starts. While it runs there is nothing to draw and nothing for the collector to walk. The same
-split lets each of several machines draw only its own ledgers' calls.
+split lets each of several machines draw only its own ledgers' calls. Drawing 25 million took
+about 8 s of CPU, and left 1.4 GiB resident.
 
 Offered 500,000 calls/s for 12 s on 60 ledgers, the generator cost 3.8 µs a call. That run was past the
 network's ceiling on a shared machine, and the generator's p99 lateness was 3.9 s. The report could not
@@ -59,3 +60,9 @@ put the harness in the path of the figures it reports, and 300 relays and 60 led
 So only the links that a fault concerns are proxied, by giving those processes a network file with other
 addresses. A proxy's kernel still acknowledges keep-alive probes, so a cut is harder to notice than a
 real one: only HTTP/2 pings find it.
+
+## Forgers have keys of their own
+
+`bad_input` first borrowed an honest relay's key. A ledger allows a key four streams, so the forgers and
+that relay closed each other's for the whole run, and two seeds of the storm had a p99 excess of 7 s
+that was the harness's doing.

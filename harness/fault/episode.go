@@ -19,6 +19,8 @@ type episode struct {
 	at, until time.Duration
 	// a is the target, and b the other side of a partition.
 	a, b side
+	// forgers are set on the leading machine, for bad_input.
+	forgers []*forger
 	// active is guarded by the injector's lock.
 	active bool
 }

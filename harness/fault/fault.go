@@ -152,6 +152,11 @@ func (in *Injector) prepare(ctx context.Context, e *episode, start time.Time) er
 			return err
 		}
 		return in.copyDisks(e)
+	case e.Kind == scenario.BadInput && in.leads:
+		if err := sleepUntil(ctx, start.Add(e.at-enlistLead)); err != nil {
+			return err
+		}
+		return in.enlist(ctx, e)
 	case e.onLinks() && (e.a.live() || e.b.live()):
 		if err := sleepUntil(ctx, start.Add(e.at-rewireLead)); err != nil {
 			return err

@@ -2,12 +2,12 @@ package fault
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +16,13 @@ import (
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 )
 
 const (
+	// enlistLead lets the registration of forgers become final before their fault starts.
+	enlistLead = 10 * time.Second
 	// savedTurns is how many turns a forger holds back for segments that are newly final. Those are the
 	// forgeries that count: the destination does not have the true segment yet.
 	savedTurns = 4
@@ -32,6 +35,8 @@ var errAccepted = errors.New("a ledger accepted a forged delivery")
 
 // forger is a dishonest relay's work against one ledger.
 type forger struct {
+	from, to            int
+	key                 ed25519.PrivateKey
 	source, destination *ledger.Client
 	// stray is a ledger other than the destination whose deliveries the source is asked for too.
 	stray  string
@@ -39,51 +44,60 @@ type forger struct {
 	// kept holds true deliveries to the destination, oldest first, and misaddressed the last to stray.
 	kept         [][]byte
 	misaddressed []byte
-	turn         int
-	sent         *atomic.Int64
+	turn, sent   int
 }
 
-// forge submits bad deliveries under the first relay's key. It goes to the ledgers directly, past any cut.
+// enlist registers a forger for each ledger of the target. Each is a relay of its own, off the roster,
+// because a ledger limits the streams of one key and would close an honest relay's.
+func (in *Injector) enlist(ctx context.Context, e *episode) error {
+	var registering errgroup.Group
+	for to, l := range in.bed.Network.Ledgers {
+		if nodesIn(&l, e.a.names()) == 0 {
+			continue
+		}
+		from := in.peerOf(to, -1)
+		f := &forger{from: from, to: to, key: identity.NewKey(), stray: in.bed.Admins[in.peerOf(from, to)].Name()}
+		f.random = in.bed.Plan.Random("forge "+l.Name, e.number)
+		e.forgers = append(e.forgers, f)
+		relay := &registry.Node{Name: fmt.Sprintf("forger-%d-%d", e.number, to), Key: registry.Key(identity.Public(f.key))}
+		for _, number := range []int{from, to} {
+			registering.Go(func() error { return in.admin(ctx, number, registry.Change{SetRelay: relay}) })
+		}
+	}
+	return registering.Wait()
+}
+
+// forge runs the episode's forgers. They go to the ledgers directly, past any cut.
 func (in *Injector) forge(ctx context.Context, e *episode, end time.Time) error {
-	if !in.leads || in.bed.Plan.Relays.Count == 0 {
+	if len(e.forgers) == 0 {
 		return sleepUntil(ctx, end)
-	}
-	key, err := identity.LoadKey(in.bed.Layout.ProcessKey(in.bed.Network.Relays[0].Name))
-	if err != nil {
-		return err
-	}
-	clients := make([]*ledger.Client, len(in.bed.Admins))
-	for number := range clients {
-		if clients[number], err = in.bed.Dial(number, key); err != nil {
-			return err
-		}
-		defer clients[number].Close()
-	}
-	var targets []int
-	for _, p := range e.a.members() {
-		if p.Ledger != nil && !slices.Contains(targets, in.numbers[p.Ledger.Name]) {
-			targets = append(targets, in.numbers[p.Ledger.Name])
-		}
 	}
 	bounded, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	group, bounded := errgroup.WithContext(bounded)
-	var sent atomic.Int64
-	for _, to := range targets {
-		from := in.peerOf(to, -1)
-		f := &forger{source: clients[from], destination: clients[to], stray: clients[in.peerOf(from, to)].Name(), sent: &sent}
-		f.random = in.bed.Plan.Random("forge "+f.destination.Name(), e.number)
-		group.Go(func() error {
+	for _, f := range e.forgers {
+		group.Go(func() (err error) {
+			if f.source, err = in.bed.Dial(f.from, f.key); err != nil {
+				return err
+			}
+			defer f.source.Close()
+			if f.destination, err = in.bed.Dial(f.to, f.key); err != nil {
+				return err
+			}
+			defer f.destination.Close()
 			for sleepUntil(bounded, time.Now().Add(retryAfter)) == nil {
-				if err := f.run(bounded, scenario.Seconds(float64(len(targets))/e.RPS)); errors.Is(err, errAccepted) {
+				if err := f.run(bounded, scenario.Seconds(float64(len(e.forgers))/e.RPS)); errors.Is(err, errAccepted) {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err = group.Wait()
-	in.note(e, "%d bad deliveries were submitted", sent.Load())
+	err, sent := group.Wait(), 0
+	for _, f := range e.forgers {
+		sent += f.sent
+	}
+	in.note(e, "%d bad deliveries were submitted", sent)
 	return errors.Join(err, ctx.Err())
 }
 
@@ -144,7 +158,7 @@ func (f *forger) run(ctx context.Context, every time.Duration) error {
 				stream, delivery = replays, f.kept[f.random.IntN(len(f.kept)+1)/2]
 			}
 			err = stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{delivery}})
-			f.sent.Add(1)
+			f.sent++
 		}
 	}
 	return err
