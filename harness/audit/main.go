@@ -68,7 +68,7 @@ func plan(ctx context.Context, flags *flag.FlagSet, args []string) error {
 func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	load := drive.Load{Progress: os.Stdout}
 	dir := flags.String("dir", "ferry-net", "the network, with its tokens and admin keys")
-	length := flags.Duration("for", time.Minute, "how long to start calls; every fault must be over by then")
+	length := flags.Duration("for", time.Minute, "how long to start calls, unless SIGUSR1 comes first; every fault must be over by then")
 	keep := flags.String("keep", "", "save the history in this `file`")
 	flags.IntVar(&load.Stories, "stories", 50, "callers that begin on each ledger in a second")
 	peaks := flags.String("peaks", "", "`ledgers` to take to their peak, one after another from the start")
@@ -87,9 +87,11 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	if err != nil {
 		return err
 	}
+	loading, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stop()
 	h, err := drive.Run(ctx, n, load, func(*drive.Watch) {
 		select {
-		case <-ctx.Done():
+		case <-loading.Done():
 		case <-time.After(*length):
 		}
 	})
