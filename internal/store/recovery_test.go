@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -31,9 +32,14 @@ func TestPowerCutAtEveryWrite(t *testing.T) {
 	var cuts []cut
 	var committed atomic.Uint64
 	disk := vfs.NewCrashableMem()
-	watched := disktest.Before(disk, func(string) error {
-		height := committed.Load()
-		cuts = append(cuts, cut{disktest.PowerCut(disk, random), height})
+	watched := disktest.Before(disk, func(path string) error {
+		height, draws := committed.Load(), 1
+		if strings.Contains(path, "marker") { // which of Pebble's new files survive matters here
+			draws = 20
+		}
+		for range draws {
+			cuts = append(cuts, cut{disktest.PowerCut(disk, random), height})
+		}
 		return nil
 	})
 	for _, height := range []uint64{35, 60} {
@@ -85,7 +91,13 @@ func TestFullDiskStopsTheStoreAndLosesNothing(t *testing.T) {
 
 const childDirectory = "FERRY_TEST_STORE"
 
-// TestKilledProcessLosesNothing runs itself as the process that it kills.
+// child runs the same test in another process, which finds a directory in its environment.
+func child(t *testing.T, dir string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), childDirectory+"="+dir)
+	return cmd
+}
+
 func TestKilledProcessLosesNothing(t *testing.T) {
 	if dir := os.Getenv(childDirectory); dir != "" {
 		s := mustOpen(t, dir, Options{GenerationBytes: tiny})
@@ -96,8 +108,7 @@ func TestKilledProcessLosesNothing(t *testing.T) {
 	}
 	dir := t.TempDir()
 	for round := range 12 {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childDirectory+"="+dir)
+		child := child(t, dir)
 		output, err := child.StdoutPipe()
 		must(t, err)
 		must(t, child.Start())
@@ -117,6 +128,31 @@ func TestKilledProcessLosesNothing(t *testing.T) {
 		checkScripted(t, s, committed)
 		must(t, s.Close())
 	}
+}
+
+// Pebble cannot go on without its manifest, so this is the one failed write that ends the process.
+func TestFullDiskAtTheManifestExitsAndLosesNothing(t *testing.T) {
+	if dir := os.Getenv(childDirectory); dir != "" {
+		var full atomic.Bool
+		disk := disktest.Before(vfs.Default, func(path string) error {
+			if full.Load() && strings.Contains(path, "MANIFEST") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s := mustOpen(t, dir, Options{FS: disk, GenerationBytes: tiny, Logger: slog.Default()})
+		for full.Store(true); ; fmt.Println(s.Height()) {
+			must(t, commitScripted(s))
+		}
+	}
+	dir := t.TempDir()
+	heights, err := child(t, dir).Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 || !strings.Contains(string(exit.Stderr), syscall.ENOSPC.Error()) {
+		t.Fatalf("the child ended with %v after %s", err, heights)
+	}
+	s := mustOpen(t, dir, Options{})
+	defer s.Close()
+	checkScripted(t, s, uint64(strings.Count(string(heights), "\n")))
 }
 
 // filled returns a closed directory of real files whose last log holds three blocks or more.
@@ -228,9 +264,12 @@ func TestDamagedTableIsNeverReadAsState(t *testing.T) {
 	}
 	d.Seal()
 	must(t, s.Commit(recordAt(1, "")))
-	fill(t, s, 9)
+	var paths []string
+	for len(paths) == 0 {
+		fill(t, s, s.Height()+1)
+		paths, _ = filepath.Glob(filepath.Join(dir, tablesName, "*.sst"))
+	}
 	must(t, s.Close())
-	paths, _ := filepath.Glob(filepath.Join(dir, tablesName, "*.sst"))
 	edit(t, paths[0], flip(50_000))
 
 	s = mustOpen(t, dir, Options{})

@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -44,7 +46,7 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 		return nil, err
 	}
 	options := &pebble.Options{
-		FS:                    dir.fs,
+		FS:                    manifestFirst{dir.fs},
 		FormatMajorVersion:    pebble.FormatVirtualSSTables,
 		Logger:                pebbleLogger{logger},
 		DisableWAL:            true,
@@ -74,6 +76,21 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 		return nil, classify(err)
 	}
 	return &tables{db: db, options: options, staging: staging}, nil
+}
+
+// manifestFirst syncs the directory after Pebble creates a manifest. Pebble itself syncs it only after
+// also creating the marker that names the manifest, so a power cut could keep the marker alone.
+type manifestFirst struct{ vfs.FS }
+
+func (m manifestFirst) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := m.FS.Create(path, category)
+	if err != nil || !strings.HasPrefix(m.PathBase(path), "MANIFEST-") {
+		return file, err
+	}
+	if err := (directory{m.FS, m.PathDir(path)}).sync(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func classify(err error) error {

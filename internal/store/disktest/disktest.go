@@ -14,8 +14,8 @@ import (
 // Before returns a disk that calls event before each operation that changes it, one at a time, and
 // fails the operation if event does.
 func Before(disk vfs.FS, event func(path string) error) vfs.FS {
-	var mu sync.Mutex
-	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	mu := new(sync.Mutex)
+	return errorfs.Wrap(exclusiveLinks{disk, mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 			return nil
 		}
@@ -23,6 +23,19 @@ func Before(disk vfs.FS, event func(path string) error) vfs.FS {
 		defer mu.Unlock()
 		return event(op.Path)
 	}))
+}
+
+// exclusiveLinks keeps Link apart from events. A MemFS's Link takes a read lock twice, and so
+// deadlocks with a PowerCut that comes in between.
+type exclusiveLinks struct {
+	vfs.FS
+	events *sync.Mutex
+}
+
+func (e exclusiveLinks) Link(oldName, newName string) error {
+	e.events.Lock()
+	defer e.events.Unlock()
+	return e.FS.Link(oldName, newName)
 }
 
 // PowerCut returns what a disk would hold if it lost power now: all that was synced, and a random
