@@ -41,6 +41,7 @@ func sendThrough(t *testing.T, n *testnet.Net, port *client.Link, faults ...func
 }
 
 func TestBatchesSurviveDropsReorgsAndRestarts(t *testing.T) {
+	t.Parallel()
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.FinalityMS = 200 })
 	control := n.Control("port")
 	var faults []func()
@@ -73,6 +74,7 @@ func reorgDrops(n *testnet.Net, port *client.Link, seed uint64) uint32 {
 }
 
 func TestBatchesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
+	t.Parallel()
 	plan := testnet.Ledger("port")
 	plan.Engine, plan.BlockMS = netfile.Comet, 100
 	n := testnet.Start(t, plan, testnet.Ledger("bank"))
@@ -89,6 +91,7 @@ func TestBatchesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
 }
 
 func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
+	t.Parallel()
 	n, port := start(t)
 	_, err := n.Control("port").StaleReads(n.Ctx, &simv1.StaleReadsRequest{Share: 0.6, Blocks: 5})
 	n.Check(err)
@@ -103,6 +106,7 @@ func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
 }
 
 func TestFloodLeavesRoomForOthersR8(t *testing.T) {
+	t.Parallel()
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 400, 200 })
 	control := n.Control("port")
 	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
@@ -140,6 +144,7 @@ func TestFloodLeavesRoomForOthersR8(t *testing.T) {
 }
 
 func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
+	t.Parallel()
 	n, port := start(t)
 	stream, err := port.CallStream(n.Ctx)
 	n.Check(err)
@@ -179,6 +184,7 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 }
 
 func TestGatewayServesAgainWhenItsLedgerReturns(t *testing.T) {
+	t.Parallel()
 	n, port := start(t)
 	outcomes, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
 	n.Check(err)

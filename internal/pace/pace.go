@@ -67,8 +67,10 @@ const (
 	appGuard = 20 * time.Millisecond
 	// askGap spaces the questions to a gateway that has no plan to tell.
 	askGap = 50 * time.Millisecond
+)
 
-	// FullCalls and FullBytes are a batch that has nothing to gain from waiting longer.
+// A batch of this size has nothing to gain from waiting longer.
+const (
 	FullCalls = 1024
 	FullBytes = 1 << 20
 )
