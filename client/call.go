@@ -149,20 +149,22 @@ func newPending(call Call) (*Pending, error) {
 	if call.Resent {
 		p.open = 1
 	}
+	// Unless the key itself is impossible, an earlier process may have saved a call under it.
+	unknown := call.Resent
 	var problem string
 	switch {
+	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix) || !utf8.ValidString(call.Key):
+		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and does not start with %q", txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
 	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size() > maxRequestBytes:
 		problem = fmt.Sprintf("a call of %d bytes is too large", p.size())
-	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.Key) || !utf8.ValidString(call.After):
+	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.After):
 		problem = "names and keys must be UTF-8"
-	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix):
-		problem = fmt.Sprintf("a key has at most %d bytes, and does not start with %q", txn.MaxKeyBytes, txn.BrokerKeyPrefix)
 	default:
 		return p, nil
 	}
-	return nil, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}}
+	return nil, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown}
 }
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.

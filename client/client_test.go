@@ -254,3 +254,16 @@ func TestWrongTokenOrKeySavesNothing(t *testing.T) {
 		t.Errorf("a gateway with another key gave %v", err)
 	}
 }
+
+// A restarted app that works out its timeout from a deadline which has passed must not hear "not saved".
+func TestLocalRefusalOfAResentCallIsUnknownR7(t *testing.T) {
+	n, port := start(t)
+	call := echo("fine")
+	call.Key = "earlier"
+	_, err := port.Send(n.Ctx, call)
+	n.Check(err)
+	call.Resent, call.Timeout = true, -time.Second
+	if _, err := port.Send(n.Ctx, call); !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("the resend of a saved call gave %v", err)
+	}
+}
