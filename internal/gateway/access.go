@@ -36,6 +36,8 @@ type grant struct {
 	open  atomic.Int32
 	life  context.Context
 	close context.CancelCauseFunc
+	// historyReads has a value for each request that is reading old blocks from the ledger.
+	historyReads chan struct{}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -47,7 +49,7 @@ func (g *gateway) replace(r *registry.Registry) {
 	for _, token := range r.Tokens {
 		t := next.grants[token.Hash]
 		if t == nil {
-			t = &grant{ledger: g.name, services: map[string]bool{}}
+			t = &grant{ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads)}
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Hash] = t
 		}

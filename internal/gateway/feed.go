@@ -5,8 +5,10 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
 // feed holds the latest finalized blocks, which all streams share and each reads at its own pace.
@@ -128,7 +130,25 @@ func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.
 	}
 }
 
+// beginHistoryRead waits for one of the token's turns to read old blocks. The caller must call done.
+func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error) {
+	reads := grantOf(ctx).historyReads
+	select {
+	case reads <- struct{}{}:
+		return func() { <-reads }, nil
+	case <-time.After(readWait):
+		return nil, fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, "too many of the token's requests are reading old blocks"))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
+	done, err := g.beginHistoryRead(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()

@@ -39,6 +39,9 @@ const (
 	maxJSONDepth = 30
 	// maxOpenRequests bounds one token's requests and streams in progress.
 	maxOpenRequests = 16_384
+	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
+	// link to the ledger carries, and megabytes of window, for as long as its app does not read.
+	maxHistoryReads = 32
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16
 	maxIdleShares    = 1 << 16

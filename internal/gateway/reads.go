@@ -32,7 +32,9 @@ func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, servic
 
 func (g *gateway) refOf(t *grant, req *ferryv1.LookupRequest) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
 	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= txn.MaxKeyBytes {
-		service, failure = t.service(req.Service)
+		if service, failure = t.service(req.Service); failure == nil && !route.ValidName(service) {
+			failure = invalid("service %.80q: a name is %s", service, route.NameRule)
+		}
 		return &ledgerv1.CallRef{Service: service, Key: req.Key}, service, failure
 	}
 	if req.Pair == nil || req.Index == 0 || req.Key != "" {
@@ -93,6 +95,11 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
 		return nil, failKey(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
 	}
+	done, err := g.beginHistoryRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	// The call is settled, so any failure from here on is that of a node which is down or behind.

@@ -57,15 +57,23 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 			entries = append(entries, e)
 		}
 	}
-	req.Ballots = nil // As in CallBatch.
 	res := &ferryv1.VoteResponse{}
-	for _, r := range g.submit(ctx, entries...) {
-		if r.code == event.TooLate || r.code == event.NotFound {
-			res.Void++
-		} else if r.failure != nil {
-			return nil, fail(r.failure)
+	// Votes that found no room follow those that did. A worker can only send the whole request again, and
+	// one that is larger than its share would then never end.
+	for len(entries) > 0 {
+		var left []entry
+		for i, r := range g.submit(ctx, entries...) {
+			switch {
+			case r.code == event.TooLate || r.code == event.NotFound:
+				res.Void++
+			case r.failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
+				left = append(left, entries[i])
+			case r.failure != nil:
+				return nil, fail(r.failure)
+			}
+			res.Height = max(res.Height, r.height)
 		}
-		res.Height = max(res.Height, r.height)
+		entries = left
 	}
 	return res, nil
 }

@@ -1,0 +1,63 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// Sent again whole, such a request would get the same first votes in and the same last ones refused, for ever.
+func TestVoteRequestLargerThanItsShareCompletesR8(t *testing.T) {
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps = 40 })
+	ballot := &ferryv1.Ballot{Pair: &ferryv1.Pair{From: "bank/echo", To: "port/clerk"}}
+	for index := range uint64(2000) {
+		ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: index + 1})
+	}
+	res, err := port.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{ballot}})
+	if err != nil || int(res.Void) != len(ballot.Votes) {
+		t.Errorf("got %v, %v; want every vote answered", res, err)
+	}
+}
+
+// Look-ups share requests to the ledger, so a few huge names would push one past its limit and fail the others in it.
+func TestImpossibleServiceIsNotLookedUp(t *testing.T) {
+	n, port := start(t)
+	_, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: strings.Repeat("a", 7<<20), Key: "k"})
+	wantFailure(t, err, connect.CodeInvalidArgument, ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER)
+}
+
+// Each holds one of the calls that the gateway's link to its ledger can carry, and submissions need those too.
+func TestOneTokensStalledHistoryReadersAreBounded(t *testing.T) {
+	n, port := start(t)
+	const count, readers = 32, 32
+	live, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
+	n.Check(err)
+	calls, payload := echoes("k", count), make([]byte, txn.MaxPayloadBytes)
+	for _, call := range calls {
+		call.Payload = payload
+		_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
+		n.Check(err)
+	}
+	take(n, live, count)
+	n.Revive("port.gateway0")
+	setToken(n, "other", "echo")
+
+	// firstOutcome leaves its stream unread from then on.
+	firstOutcome := func(token string) error {
+		stream, err := n.Link("port", token).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
+		for res := new(ferryv1.OutcomesResponse); err == nil && len(res.Outcomes) == 0; {
+			res, err = stream.Receive()
+		}
+		return err
+	}
+	for range readers {
+		n.Check(firstOutcome(n.Token("port")))
+	}
+	wantFailure(t, firstOutcome(n.Token("port")), connect.CodeResourceExhausted, ferryv1.Cause_CAUSE_GATEWAY_FULL, ferryv1.Retry_RETRY_SAME_KEY)
+	n.Check(firstOutcome("other"))
+}
