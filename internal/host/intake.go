@@ -8,6 +8,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -107,6 +108,10 @@ func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
 // Offer admits a transaction that another node passed on, and does not gossip it. The carrier, if any,
 // is the relay that brought it there.
 func (h *Host) Offer(raw []byte, carrier string) (admission ledgerv1.Admission, detail string) {
+	// The name is only that node's word, and goes into every watcher's notice.
+	if !route.ValidName(carrier) {
+		carrier = ""
+	}
 	c := h.admit(raw, origin{carrier: carrier})
 	return ledgerv1.Admission(c.Admission), c.Detail
 }

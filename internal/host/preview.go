@@ -82,7 +82,8 @@ func (p *previews) take(peer string, segment uint64) (found *txn.Tx) {
 // keepPreview hashes a preview and tells the route's watchers. One that is of no use is dropped unanswered.
 func (c *carry) keepPreview(raw []byte) {
 	delivery, err := route.DecodeDelivery(raw)
-	if err != nil {
+	// Many tiny segments would take far more to hold than the bytes that they are counted for.
+	if err != nil || len(delivery.Bodies) != 1 {
 		return
 	}
 	peer, segment := delivery.Seal.Source, delivery.Seal.Head.Segment
