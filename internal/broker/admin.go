@@ -47,6 +47,10 @@ func (b *Block) register(change registry.Change, field string) error {
 		if err := b.broker.checkPeer(peer); err != nil {
 			return err
 		}
+		// Terms are never lowered, so a delivery that no block holds would stop its route for good.
+		if old := b.settings.peers[peer.Name]; peer.Accept.DeliveryBytes > uint64(b.env.Bytes) && (old == nil || old.Accept.DeliveryBytes < peer.Accept.DeliveryBytes) {
+			return fmt.Errorf("delivery_bytes is %d, and a block holds %d", peer.Accept.DeliveryBytes, b.env.Bytes)
+		}
 		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
 		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
 			b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/attest/quorum"
@@ -153,4 +154,15 @@ func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
 	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route at segment 1")
 	f.a.Receive(f.b)
 	f.runs(f.a, "lock1")
+}
+
+// Terms are never lowered, so a delivery that no block holds would stop its route for good.
+func TestR10TermsCannotOutgrowABlock(t *testing.T) {
+	f := newFixture(t, registry.DefaultTerms(1000, 1<<20, time.Second))
+	f.a.Env.Bytes = 1 << 20
+	peer := f.a.View().Registry().Peers[0]
+	peer.Accept.DeliveryBytes = 1 << 20
+	f.admin(f.a, registry.Change{SetPeer: &peer})
+	peer.Accept.DeliveryBytes++
+	f.equal(f.a.Admin(registry.Change{SetPeer: &peer}).Code, event.Rejected)
 }
