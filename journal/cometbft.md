@@ -60,6 +60,10 @@ met because of this. It does nothing for routes to simulated ledgers, or for mor
 
 ## What I guessed wrong
 
+- I kept the last signature with the data, and let a wiped node sign once the ledger had stalled without it. A test showed
+  it contradicting a vote that only the absent validator saw. Never signing on a stall is safe, but three intact
+  validators of four could then not restart without the fourth. So the record moved beside the keys, at no extra write,
+  and only a node that lacks it waits.
 - I wired CometBFT's parts together without its `node` package partly to keep libp2p out of the binary. It comes in
   anyway: `consensus` imports `privval` for a test helper, and that imports it. The saving is 1 MB of 58. The other
   reasons stand: no RPC, our own redialling, and a peer filter.

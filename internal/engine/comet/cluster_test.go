@@ -120,6 +120,10 @@ func (c *cluster) watermark(node int) string {
 	return filepath.Join(c.layout.ProcessKeys(c.ledger.Nodes[node].Name), "watermark")
 }
 
+func (c *cluster) lastSigned(node int) string {
+	return filepath.Join(filepath.Dir(c.watermark(node)), "last-signed.json")
+}
+
 func (c *cluster) start(nodes ...int) {
 	c.t.Helper()
 	for _, node := range nodes {
@@ -181,6 +185,7 @@ func (c *cluster) tryStop(node int) error {
 func (c *cluster) wipe(node int) {
 	c.check(os.RemoveAll(c.data(node)))
 	c.check(os.Remove(c.watermark(node)))
+	c.check(os.Remove(c.lastSigned(node)))
 }
 
 // backUp copies a stopped node's data, and returns the function that puts the copy back.

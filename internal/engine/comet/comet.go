@@ -65,7 +65,7 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// ValidatorKeys is a directory of this node's validator keys. No other node may hold one of them.
 	ValidatorKeys string
-	// Watermark is a file beside the keys, outside DataDir.
+	// Watermark is a file beside the keys, outside DataDir. The last signature is kept in its directory too.
 	Watermark string
 	DataDir   string
 	// Listener is for the ledger interface. Run closes it.

@@ -65,7 +65,7 @@ func (c *cluster) awaitStuckVote(node int) {
 	var last string
 	var since time.Time
 	c.until("a node stops signing", func() bool {
-		text, _ := os.ReadFile(c.data(node) + "/last-signed.json")
+		text, _ := os.ReadFile(c.lastSigned(node))
 		if string(text) != last {
 			last, since = string(text), time.Now()
 		}
@@ -118,8 +118,23 @@ func TestThreeOfFourResumeWithoutTheFourth(t *testing.T) {
 
 	c.stop(2)
 	c.awaitStuckVote(0)
+	c.check(os.RemoveAll(c.data(2)))
+	c.start(2)
+	c.audit(2, c.save(2))
+
+	// With its last signature lost too, only the fourth can say what it signed.
+	c.stop(2)
+	c.awaitStuckVote(0)
+	halted := c.firstAnswer(0)
 	c.wipe(2)
 	c.start(2)
+	c.firstAnswer(2)
+	c.awaitStuckVote(0)
+	c.awaitStuckVote(1)
+	if height := c.firstAnswer(0); height != halted {
+		t.Fatalf("a validator that cannot know what it signed took the ledger from block %d to %d", halted, height)
+	}
+	c.start(3)
 	c.audit(2, c.save(2))
 }
 

@@ -56,24 +56,17 @@ func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]
 		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
 	})
 	skipped := len(txs)
-	apply := func(tx *txn.Tx) {
-		if block.Apply(tx) == nil {
-			skipped--
-		}
-	}
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
-	var batches []*txn.Tx
-	for _, raw := range txs {
-		switch tx, err := e.parse(raw); {
-		case err != nil:
-		case tx.Delivery != nil:
-			apply(tx)
-		default:
-			batches = append(batches, tx)
+	// Each is parsed only in its turn, because that can take a hundred times its bytes.
+	for _, tag := range []byte{route.DeliveryTag, txn.BatchTag} {
+		for _, raw := range txs {
+			if len(raw) == 0 || raw[0] != tag {
+				continue
+			}
+			if tx, err := e.parse(raw); err == nil && block.Apply(tx) == nil {
+				skipped--
+			}
 		}
-	}
-	for _, tx := range batches {
-		apply(tx)
 	}
 	out := block.End()
 

@@ -4,9 +4,11 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -115,5 +117,37 @@ func TestOversizedOrForeignProposalsAreRejected(t *testing.T) {
 		if err != nil || response.IsAccepted() != c.accept {
 			t.Errorf("%s: %v, %v", c.name, response, err)
 		}
+	}
+}
+
+// A parsed batch can be a hundred times its bytes, and anyone can sign one. Held all at once, a decided
+// block of them would exhaust every node's memory, at each replay too.
+func TestABlocksBatchesAreNotAllHeldAtOnce(t *testing.T) {
+	cfg := bankConfig(identity.NewKey())
+	s, err := store.Open(t.TempDir(), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	e := newExecutor(cfg)
+	var parsed []weak.Pointer[txn.Tx]
+	parse := e.parse
+	e.parse = func(raw []byte) (*txn.Tx, error) {
+		if runtime.GC(); len(parsed) > 1 && parsed[0].Value() != nil {
+			t.Error("the first batch is still held when the third is parsed")
+		}
+		tx, err := parse(raw)
+		parsed = append(parsed, weak.Make(tx))
+		return tx, err
+	}
+	for _, txs := range [][][]byte{{cfg.Genesis.Encode()}, slices.Repeat([][]byte{batchOf("bank", identity.NewKey(), 1, 1)}, 3)} {
+		draft := s.Begin()
+		if _, err := e.execute(draft, time.Now(), time.Now(), txs); err != nil {
+			t.Fatal(err)
+		}
+		draft.Seal()
+	}
+	if len(parsed) != 3 {
+		t.Errorf("%d batches were parsed", len(parsed))
 	}
 }

@@ -92,7 +92,7 @@ func (n *node) recover(ctx context.Context) (err error) {
 	defer catchFailure(&err)
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	standing := newStanding(int64(n.disk.watermark.Mark().Height), max(2, int64(time.Second/n.cfg.Interval)))
-	if n.signer, err = newSigner(n.cfg.chainID(), filepath.Join(n.cfg.DataDir, "last-signed.json"), standing, n.changed.raise); err != nil {
+	if n.signer, err = newSigner(n.cfg.chainID(), filepath.Join(filepath.Dir(n.cfg.Watermark), "last-signed.json"), standing, n.changed.raise); err != nil {
 		return err
 	}
 	if err := n.open(); err != nil {

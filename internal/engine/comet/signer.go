@@ -31,7 +31,7 @@ type slot struct {
 }
 
 // signer is the validator's key as CometBFT sees it. CometBFT's own file signer guards against
-// contradictions for as long as the disk lasts; signer adds what the peers remember.
+// contradictions with a record that is kept beside the keys; signer adds what the peers remember.
 type signer struct {
 	chainID string
 	// changed is called, without blocking, when status or release may have a new answer.
@@ -42,6 +42,8 @@ type signer struct {
 	keys     map[address]crypto.PrivKey
 	file     *privval.FilePV
 	stalled  bool
+	// recorded says that the file signer had its record at the start.
+	recorded bool
 	// recalled holds this node's earlier votes, and proposed the rounds of each height that are used up.
 	recalled map[slot]*types.Vote
 	proposed map[int64]int32
@@ -66,7 +68,7 @@ func newSigner(chainID, statePath string, standing *standing, changed func()) (*
 		return nil, fmt.Errorf("read %s: %w", statePath, err)
 	}
 	return &signer{
-		chainID: chainID, changed: changed, standing: standing, file: file,
+		chainID: chainID, changed: changed, standing: standing, file: file, recorded: err == nil,
 		recalled: map[slot]*types.Vote{}, proposed: map[int64]int32{},
 	}, nil
 }
@@ -122,11 +124,12 @@ func (s *signer) lose(peer string) {
 	s.standing.lose(peer)
 }
 
-// stall records that no block has followed the given one for a long time.
+// stall records that no block has followed the given one for a long time. A node that started without
+// its record does not help even then: it might contradict a vote that only an absent validator saw.
 func (s *signer) stall(height int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stalled = s.stalled || height == s.standing.height
+	s.stalled = s.stalled || s.recorded && height == s.standing.height
 }
 
 // holders returns how many of a set's validators are this node or a connected one.

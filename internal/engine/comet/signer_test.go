@@ -102,7 +102,11 @@ func TestForgedReportCannotSilenceASigner(t *testing.T) {
 }
 
 func TestWithheldVotesAreCastWhenTheLedgerStalls(t *testing.T) {
-	l := newLife(t, cmted25519.GenPrivKey(), t.TempDir()).meet("b", "c")
+	key, disk := cmted25519.GenPrivKey(), t.TempDir()
+	if err := newLife(t, key, disk).file.SignProposal("chain", &cmtproto.Proposal{Height: 9, PolRound: -1}); err != nil {
+		t.Fatal(err)
+	}
+	l := newLife(t, key, disk).meet("b", "c")
 	for _, kind := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
 		if _, err := l.vote(kind, 0, 1); !errors.Is(err, errWithheld) {
 			t.Fatal(err)
@@ -121,5 +125,26 @@ func TestWithheldVotesAreCastWhenTheLedgerStalls(t *testing.T) {
 		if err := errors.Join(vote.ValidateBasic(), vote.Verify("chain", l.key.PubKey())); err != nil || vote.ExtensionSignature != nil {
 			t.Errorf("%v: %v", vote, err)
 		}
+	}
+}
+
+// R11: only the absent validator d saw the earlier vote, and nothing on this machine recalls it.
+func TestSignerWithoutItsRecordWaitsForEveryoneThoughNeeded(t *testing.T) {
+	key := cmted25519.GenPrivKey()
+	earlier, err := newLife(t, key, t.TempDir()).meet("b", "c", "d").vote(cmtproto.PrevoteType, 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := newLife(t, key, t.TempDir()).meet("b", "c")
+	if _, err := l.vote(cmtproto.PrevoteType, 0, 2); !errors.Is(err, errWithheld) {
+		t.Fatal(err)
+	}
+	l.stall(9)
+	if cast := l.release(); len(cast) > 0 {
+		t.Fatalf("it contradicted itself with %v", cast)
+	}
+	l.hearOf(earlier)
+	if cast := l.release(); len(cast) != 1 || !bytes.Equal(cast[0].Signature, earlier.Signature) {
+		t.Errorf("it cast %v, not its earlier vote", cast)
 	}
 }
