@@ -35,7 +35,9 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 		}
 		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
 			if validators == nil {
-				if validators, err = client.Successors(ctx, *replace); err != nil {
+				if validators, err = client.Successors(ctx, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
+					return 0, WithNext(err, "run `ferry member key NODE` where each node runs, and give the whole new set with --validators")
+				} else if err != nil {
 					return 0, err
 				}
 			}

@@ -133,6 +133,10 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 				}
 				if at := slices.IndexFunc(r.Tokens, func(t registry.Token) bool { return t.Name == args[1] }); at >= 0 && hash == (identity.TokenHash{}) {
 					hash = identity.TokenHash(r.Tokens[at].Hash)
+					path := s.layout().Token(args[0], args[1])
+					if token, err := identity.LoadToken(path); err == nil && identity.HashToken(token) == hash {
+						s.result.Details["token_file"] = path
+					}
 				} else if hash == (identity.TokenHash{}) {
 					hash, err = s.newToken(s.layout().Token(args[0], args[1]))
 				}

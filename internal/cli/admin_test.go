@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/cli/clitest"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
 )
 
 func TestServicesCallersAndTokens(t *testing.T) {
@@ -26,6 +28,7 @@ func TestServicesCallersAndTokens(t *testing.T) {
 	as := " --token-file " + o.Layout.Token("customs", "clerk")
 	o.Expect("admin token create customs clerk --services dsek", 1, `no service "dsek"`)
 	o.Expect("admin token create customs clerk --services desk", 0, "token_file: ")
+	o.Expect("admin token create customs clerk --services desk", 0, "already so", "token_file: ")
 	o.Eventually("call customs/desk port/echo"+as, "verdict executed")
 	o.Expect("call customs/echo port/echo"+as, 1, "not saved")
 	revoked, err := os.ReadFile(o.Layout.Token("customs", "clerk"))
@@ -62,6 +65,12 @@ func TestReplaceRelayAndGateway(t *testing.T) {
 	o.Expect("status port customs", 0, "second")
 }
 
+func adminKeyOnly(o *clitest.Operator, ledger string) (keys string) {
+	elsewhere := netfile.In(o.TempDir())
+	o.Must(identity.WriteSecret(elsewhere.AdminKey(ledger), []byte(readFile(o, o.Layout.AdminKey(ledger)))))
+	return elsewhere.Keys
+}
+
 // R14: members found a network, one rotates, and a third joins. None ever sees another's keys.
 func TestMembersFoundAndJoin(t *testing.T) {
 	t.Parallel()
@@ -87,6 +96,7 @@ func TestMembersFoundAndJoin(t *testing.T) {
 	port.Expect("call port/echo bank/echo", 0, "executed")
 	port.Expect("admin show bank", 1, "the admin key of ledger bank")
 	port.Expect("status", 0, "answers; its admin key is not here")
+	port.Expect("admin rotate port --keys "+adminKeyOnly(port, "port"), 1, "`ferry member key NODE`")
 	port.Expect("admin rotate port", 0, "final at height")
 	key := strings.TrimSpace(bank.OK("member", "key", "bank.node0"))
 	port.Expect("call port/echo bank/echo", 0, "executed")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,13 +34,12 @@ func (a *app) ledgerCommand() *cobra.Command {
 func keepName(p *process) error {
 	path := filepath.Join(p.Layout.ProcessKeys(p.Name), "network")
 	if served, _ := os.ReadFile(path); len(served) == 0 {
-		ready := p.Ready
-		p.Ready = func(is bool) {
+		ready, record := p.Ready, sync.OnceFunc(func() {
 			if err := os.WriteFile(path, []byte(p.Network.Name), 0o600); err != nil {
 				p.Logger.Warn("cannot record the network's name", "error", err)
 			}
-			ready(is)
-		}
+		})
+		p.Ready = func(is bool) { record(); ready(is) }
 	} else if string(served) != p.Network.Name {
 		return WithNext(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served, p.Layout.File, p.Network.Name),
 			"put the name back: a network that has started cannot be renamed")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -83,10 +84,11 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	if errors.Is(err, ErrReported) {
 		return exitFailure
 	}
+	// Several gateways or nodes often fail in the same words.
 	failure, code := struct {
 		Error string `json:"error"`
 		Next  string `json:"next,omitempty"`
-	}{Error: err.Error()}, exitFailure
+	}{Error: strings.Join(slices.Compact(strings.Split(err.Error(), "\n")), "\n")}, exitFailure
 	if errors.Is(err, context.Canceled) {
 		failure.Error = strings.ReplaceAll(failure.Error, context.Canceled.Error(), "interrupted")
 	}

@@ -41,7 +41,11 @@ func (a *app) validateCommand() *cobra.Command {
 			return Print(cmd, map[string]any{"network": network.Name, "processes": entries}, func(w io.Writer) {
 				fmt.Fprintf(w, "The network %s is valid.\n\nLEDGER\tENGINE\tBLOCK\tFINALITY\tVALIDATORS\tSERVICES\n", network.Name)
 				for _, l := range network.Ledgers {
-					fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%d\t%d\n", l.Name, l.Engine, l.Interval(), l.Finality(), len(l.Validators), len(l.Services))
+					finality := l.Finality().String()
+					if l.Engine == netfile.Comet {
+						finality = "1 block"
+					}
+					fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%d\t%d\n", l.Name, l.Engine, l.Interval(), finality, len(l.Validators), len(l.Services))
 				}
 				fmt.Fprintln(w, "\nPROCESS\tROLE\tADDRESS\tKEY")
 				for _, e := range entries {

@@ -3,6 +3,7 @@ package inspect
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/ferry/internal/netfile"
@@ -66,6 +67,12 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 }
 
 func frozen(r *Route) Finding {
+	// A ledger that was put back in time takes its peer's honest ack for a lie.
+	if strings.Contains(r.Destination.Frozen, "that this ledger never made") {
+		return routeFinding(FrozenRoute, r,
+			fmt.Sprintf("%s and %s disagree on what %[2]s has sent, so %[2]s takes nothing from %[1]s and saves no new call to it: %[3]q", r.From, r.To, r.Destination.Frozen),
+			fmt.Sprintf("first find out whether %s itself was restored from a backup, and if so stop it and put back its latest data; otherwise ask the admin of %s, and then run `ferry admin thaw %[1]s %[2]s`", r.To, r.From))
+	}
 	return routeFinding(FrozenRoute, r,
 		fmt.Sprintf("%s contradicted itself, so %s takes nothing from it and saves no new call to it: %q", r.From, r.To, r.Destination.Frozen),
 		fmt.Sprintf("find out from the admin of %s whether it was restored or its keys were stolen; once it continues from segment %d of the true route, run `ferry admin thaw %s %s`",

@@ -1,12 +1,16 @@
 package netfile
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"tidewater.example/ferry/internal/identity"
 )
+
+// ErrKeyElsewhere says that a validator runs on another machine.
+var ErrKeyElsewhere = errors.New("it runs elsewhere")
 
 // SigningKeys is the directory of the validator keys with which a ledger's node signs. A simulated
 // ledger's one node holds them all. A CometBFT node holds only its own, past and present.
@@ -31,7 +35,7 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 			return l.NewValidator(ledger, node)
 		}
 	}
-	return identity.PublicKey{}, fmt.Errorf("no node of ledger %s keeps validator key %s in %s", ledger.Name, old, l.Keys)
+	return identity.PublicKey{}, fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
 }
 
 func keyFile(dir string, key identity.PublicKey) string {

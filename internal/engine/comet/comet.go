@@ -76,6 +76,8 @@ type Config struct {
 	AllowFaults bool
 	// Listening, if set, is called once both ports are open. The node may not answer until much later.
 	Listening func()
+	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
+	Answering func(bool)
 }
 
 func (c *Config) self() Node {

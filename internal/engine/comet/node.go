@@ -63,10 +63,10 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		n.forwarder.sessions.wait()
 	}()
 
-	n.spawn(ctx, group)
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
+	n.spawn(ctx, group)
 	return group.Wait()
 }
 
@@ -163,6 +163,9 @@ func (n *node) supervise(ctx context.Context) error {
 func (n *node) setAnswering(now status) {
 	n.host.SetServing(now.answers)
 	n.forwarder.setOpen(now.answers)
+	if n.cfg.Answering != nil {
+		n.cfg.Answering(now.answers)
+	}
 	if now.answers {
 		n.metrics.answering.Set(1)
 		n.cfg.Logger.Info("caught up, and answering", "height", now.height)
