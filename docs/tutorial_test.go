@@ -26,6 +26,7 @@ var (
 
 // TestTutorial saves each of the page's files and types each of its commands, in an empty directory.
 func TestTutorial(t *testing.T) {
+	t.Parallel()
 	checkout, err := filepath.Abs("..")
 	must(t, err)
 	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(),

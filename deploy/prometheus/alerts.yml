@@ -1,0 +1,91 @@
+# Rules for one member's processes, scraped by the job "ferry" with a "process" label. The times suit
+# blocks of a few seconds at most. `ferry doctor` names the cause of each; docs/runbook.md has the cure.
+groups:
+  - name: ferry
+    rules:
+      - alert: FerryProcessDown
+        expr: up{job="ferry"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} does not answer. Its log ends with the reason."
+
+      # With empty_blocks = false an idle ledger stands still too: drop this rule for such a ledger.
+      - alert: FerryLedgerHalted
+        expr: changes(ferry_ledger_height[1m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} has finalized no block for two minutes."
+
+      - alert: FerryNodeNotServing
+        expr: ferry_ledger_serving == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} is still catching up, or is cut off from its validators."
+
+      - alert: FerryPeerFrozen
+        expr: ferry_ledger_peer_frozen == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} has frozen {{ $labels.peer }}."
+
+      # Segments also stay unacked on a quiet route, so the age counts only while calls are open.
+      - alert: FerryRouteUnanswered
+        expr: ferry_ledger_oldest_unacked_seconds > 60 and ferry_ledger_unsettled_calls > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Calls from {{ $labels.process }} to {{ $labels.peer }} get no answer: lost relays, a partition or a stall."
+
+      # A worker's pair is held while it waits for a vote, so allow here for the workers that are always busy.
+      - alert: FerryPairsHeld
+        expr: ferry_ledger_held_pairs > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} has had stalled pairs or failing handlers for ten minutes."
+
+      # A service is refused at 524,288 calls under the default terms.
+      - alert: FerryRouteFilling
+        expr: ferry_ledger_unsettled_calls > 250000
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} has {{ $value }} unsettled calls to {{ $labels.peer }}."
+
+      - alert: FerryBlocksFull
+        expr: rate(ferry_ledger_steps_total[5m]) / deriv(ferry_ledger_height[5m]) > 0.8 * ferry_ledger_block_steps_limit
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The blocks of {{ $labels.process }} are over 80% full, so a backlog would clear slowly."
+
+      - alert: FerryGatewayCutOff
+        expr: ferry_gateway_ledger_unreachable == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} cannot reach its ledger, and refuses calls."
+
+      - alert: FerryGatewayFilling
+        expr: ferry_gateway_held_calls / ferry_gateway_held_calls_limit > 0.4 or ferry_gateway_held_bytes / ferry_gateway_held_bytes_limit > 0.4
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} takes calls faster than its ledger saves them."
+
+      - alert: FerryRelayCutOff
+        expr: ferry_relay_ledger_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} cannot reach ledger {{ $labels.ledger }}, or is not registered there."
+
+      - alert: FerryRelayCannotVerify
+        expr: increase(ferry_relay_deliveries_total{result=~"unverified|invalid"}[10m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} keeps getting deliveries that fail verification. Its log names the route."

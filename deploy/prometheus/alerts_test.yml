@@ -1,0 +1,42 @@
+# promtool test rules alerts_test.yml
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: an old segment alone is a quiet route, but with open calls it is an unanswered one
+    interval: 1m
+    input_series:
+      - { series: 'ferry_ledger_oldest_unacked_seconds{process="port.node0",peer="quiet"}', values: 0+60x5 }
+      - { series: 'ferry_ledger_unsettled_calls{process="port.node0",peer="quiet"}', values: 0 0 0 1 0 1 }
+      - { series: 'ferry_ledger_oldest_unacked_seconds{process="port.node0",peer="cut"}', values: 0+60x5 }
+      - { series: 'ferry_ledger_unsettled_calls{process="port.node0",peer="cut"}', values: 1+1x5 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FerryRouteUnanswered
+        exp_alerts:
+          - exp_labels: { severity: page, process: port.node0, peer: cut }
+            exp_annotations:
+              summary: "Calls from port.node0 to cut get no answer: lost relays, a partition or a stall."
+
+  - name: only the ledger whose height stands is halted, and only the one with full blocks is full
+    interval: 15s
+    input_series:
+      - { series: 'ferry_ledger_height{process="halted"}', values: 7+0x80 }
+      - { series: 'ferry_ledger_steps_total{process="halted"}', values: 9+0x80 }
+      - { series: 'ferry_ledger_block_steps_limit{process="halted"}', values: 100+0x80 }
+      - { series: 'ferry_ledger_height{process="busy"}', values: 0+15x80 }
+      - { series: 'ferry_ledger_steps_total{process="busy"}', values: 0+1400x80 }
+      - { series: 'ferry_ledger_block_steps_limit{process="busy"}', values: 100+0x80 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: FerryLedgerHalted
+        exp_alerts:
+          - exp_labels: { severity: page, process: halted }
+            exp_annotations:
+              summary: halted has finalized no block for two minutes.
+      - eval_time: 19m
+        alertname: FerryBlocksFull
+        exp_alerts:
+          - exp_labels: { severity: ticket, process: busy }
+            exp_annotations:
+              summary: The blocks of busy are over 80% full, so a backlog would clear slowly.
