@@ -177,7 +177,7 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 	info, _ := connect.CallInfoForServerContext(ctx)
 	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		g.metrics.badTokens.Inc()
+		// Not counted: this is how doctor and the console probe a gateway.
 		return nil, final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
 	}
 	t := access.grants[registry.Key(identity.HashToken(token))]

@@ -44,7 +44,7 @@ func newMetrics(q *queue, f *feed, registerer prometheus.Registerer) *metrics {
 		batches:          counter("batches_total", "Batches signed."),
 		rewinds:          counter("rewinds_total", "Times that the ledger had lost batches, which were then submitted again."),
 		events:           counter("streamed_events_total", "Outcomes and verdicts sent to apps."),
-		badTokens:        counter("bad_tokens_total", "Requests with a missing or unknown token."),
+		badTokens:        counter("bad_tokens_total", "Requests with a token that is not registered."),
 		requests:         auto.NewGauge(prometheus.GaugeOpts{Name: prefix + "open_requests", Help: "Requests and streams in progress."}),
 		submitSeconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "submit_seconds", Help: "Round trip of a submission to the ledger.",
