@@ -6,7 +6,8 @@
 // the mempool. [Host.Prepare] and [Host.Publish] give it once it is final, durable and attested.
 //
 // Invariants:
-//   - Nothing of a block is shown before its Publish (R11), but for cursors and sequences, which are hints.
+//   - Nothing of a block is shown before its Publish (R11), but for hints that prove nothing:
+//     cursors, sequences, and previews of large segments.
 //   - No client can make the engine or another client wait. Signatures are checked outside all locks,
 //     and each stream has a bounded queue of its own.
 //   - A caller's role is that of the last published registry, on open streams too.

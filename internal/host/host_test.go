@@ -177,9 +177,12 @@ func TestMetricsFollowTheLedger(t *testing.T) {
 	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{twin.Call("worker", "b")}})
 	f.Step()
 	f.submit(1, 10)
+	first, _ := f.Block(1)
+	last, _ := f.Block(2)
 	for name, want := range map[string]float64{
 		"height": 2, "steps_total": 3, "mempool_transactions": 1, "deliveries_total": 3, "streams": 1,
 		"unsettled_calls": 3, "unacked_segments": 1, "undecided_calls": 1, "held_pairs": 1, "peer_frozen": 1,
+		"failing_handlers": 0, "oldest_held_seconds": float64(last.GetTimeUnixMs()-first.GetTimeUnixMs()) / 1e3,
 	} {
 		if got := f.metric(name); got != want {
 			t.Errorf("%s is %v, want %v", name, got, want)

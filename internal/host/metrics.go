@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/host/mempool"
 )
 
@@ -77,8 +78,7 @@ func (c collector) collectState(p reading, emit emitter) {
 	emit("height", "The last finalized block.", float64(p.block.GetHeight()), nil)
 	emit("block_time_seconds", "The last finalized block's own time.", float64(p.block.GetTimeUnixMs())/1e3, nil)
 	emit("block_steps_limit", "The steps that one block holds.", float64(c.config.BlockSteps), nil)
-	_, held := p.Held("", 0)
-	emit("held_pairs", "Pairs whose head cannot move.", float64(held), nil)
+	collectHeld(p, emit)
 	for _, status := range p.Routes() {
 		peer := prometheus.Labels{"peer": status.GetPeer()}
 		oldest := 0.0
@@ -92,6 +92,24 @@ func (c collector) collectState(p reading, emit emitter) {
 		emit("oldest_unacked_seconds", "Age of the oldest such segment. Acks ride on traffic, so it also grows on a quiet route.", oldest, peer)
 		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
 	}
+}
+
+// collectHeld looks at a bounded number of pairs.
+func collectHeld(p reading, emit emitter) {
+	pairs, total := p.Held("", defaultListItems)
+	now := p.block.GetTimeUnixMs()
+	oldest, failing := now, 0
+	for _, pair := range pairs {
+		if since := pair.GetHeldSinceUnixMs(); since != 0 {
+			oldest = min(oldest, since)
+		}
+		if pair.GetHold() == ferryv1.Hold_HOLD_HANDLER {
+			failing++
+		}
+	}
+	emit("held_pairs", "Pairs whose head cannot move.", float64(total), nil)
+	emit("oldest_held_seconds", "The longest that one of the first 1,000 held pairs has been held.", float64(now-oldest)/1e3, nil)
+	emit("failing_handlers", "Those of the first 1,000 held pairs whose callback or rollback handler fails.", float64(failing), nil)
 }
 
 func oneIf(condition bool) float64 {

@@ -61,7 +61,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		secure := tls.Client(raw, tlsConfig)
+		secure := tls.Client(quieten(raw), tlsConfig)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)
@@ -136,7 +136,7 @@ func (c *connections) dial(ctx context.Context, network, address string) (net.Co
 		_ = raw.Close()
 		return nil, net.ErrClosed
 	}
-	conn := &clientConn{raw, c}
+	conn := &clientConn{quieten(raw), c}
 	c.open[conn] = struct{}{}
 	return conn, nil
 }

@@ -49,7 +49,21 @@ type ServerConfig struct {
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}
 	config.SetMultipathTCP(false) // its sockets do not take the user timeout
-	return config.Listen(ctx, "tcp", address)
+	listener, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return quietListener{listener}, nil
+}
+
+type quietListener struct{ net.Listener }
+
+func (l quietListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return quieten(conn), nil
 }
 
 // Serve answers requests for services on listener until ctx ends, which also ends every handler's

@@ -2,7 +2,13 @@
 
 package rpc
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // boundSilence has no socket option here; pings end a connection whose data goes unacknowledged.
 func boundSilence(_, _ string, _ syscall.RawConn) error { return nil }
+
+// quieten leaves the connection as it is: raw system calls are not a stable interface here.
+func quieten(conn net.Conn) net.Conn { return conn }
