@@ -21,14 +21,9 @@ func (s *Store) fullness() float64 {
 		weight/float64(heavyGenerationFactor*s.options.GenerationBytes))
 }
 
-// makeRoom runs before each commit. As the active generation fills, it first has the previous one
-// checkpointed in the background, and then lets the active one take its place.
-func (s *Store) makeRoom() error {
-	fullness := s.fullness()
-	if s.unsaved && fullness >= checkpointFullness {
-		s.startCheckpoint()
-	}
-	if fullness < 1 {
+// rotateIfFull lets the active generation take the place of the previous, once that is checkpointed.
+func (s *Store) rotateIfFull() error {
+	if s.fullness() < 1 {
 		return nil
 	}
 	full := s.epoch.active
@@ -68,7 +63,11 @@ func (s *Store) beginEpoch(active, previous *generation) error {
 	return nil
 }
 
-func (s *Store) startCheckpoint() {
+// checkpointIfDue starts the previous generation's checkpoint, always before the active one is full.
+func (s *Store) checkpointIfDue() {
+	if !s.unsaved || s.fullness() < checkpointFullness {
+		return
+	}
 	done, e := make(chan struct{}), s.epoch
 	s.checkpointing, s.unsaved = done, false
 	go func() {

@@ -112,7 +112,7 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	if len(pending) == 0 || record.GetHeight() != next {
 		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
 	}
-	if err := s.makeRoom(); err != nil {
+	if err := s.rotateIfFull(); err != nil {
 		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
 	}
 	logged, err := s.log.append(record, pending[0].writes)
@@ -120,6 +120,7 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 		return s.fail(fmt.Errorf("write block %d: %w", next, err))
 	}
 	s.epoch.active.add(pending[0], logged)
+	s.checkpointIfDue()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -15,6 +15,11 @@ const usualLead = 200 * time.Millisecond
 
 // finalizeBlocks makes each block durable and signs it ahead of time, and publishes it on time.
 func (c *chain) finalizeBlocks(ctx context.Context) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
 	// slowest is the longest recent preparation. It fades by a sixteenth with each block.
 	var slowest time.Duration
 	for {
@@ -34,9 +39,10 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		slowest = max(took, slowest-slowest/16)
 		c.metrics.prepared.Observe(took.Seconds())
 
-		if !sleepUntil(ctx, b.finalAt) {
+		// The block is irreversible, so even a ledger that is stopping publishes it.
+		if err := alarm.wait(b.finalAt); err != nil {
 			prepared.Discard()
-			return nil
+			return fmt.Errorf("wait for the finality of block %d: %w", b.record.GetHeight(), err)
 		}
 		c.host.Publish(prepared)
 		c.metrics.published.Observe(time.Since(b.finalAt).Seconds())
