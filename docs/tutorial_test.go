@@ -29,6 +29,10 @@ func TestTutorial(t *testing.T) {
 	t.Parallel()
 	checkout, err := filepath.Abs("..")
 	must(t, err)
+	// The page's commands run offline, and go get reads more of the module cache than a build fills.
+	if output, err := exec.CommandContext(t.Context(), "go", "mod", "download").CombinedOutput(); err != nil {
+		t.Fatalf("go mod download: %v\n%s", err, output)
+	}
 	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(),
 		"FERRY="+checkout, "FERRY_DIR=", "FERRY_TOKEN=", "GOWORK=off", "GOPROXY=off", "GOSUMDB=off")}
 	for _, block := range fence.FindAllStringSubmatch(read(t, "tutorial.md"), -1) {
