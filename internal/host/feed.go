@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
@@ -86,7 +87,8 @@ func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
 	f.wake(pushes)
 }
 
-// wake comes last, so that a relay gets the whole block in one write, and carriers come first.
+// wake comes last, so that a relay gets the whole block in one write. Carriers are served before
+// anyone else is woken: only their delay can cost a block.
 func (f *feed) wake(pushes []push) {
 	for _, carriers := range []bool{true, false} {
 		for _, push := range pushes {
@@ -95,6 +97,9 @@ func (f *feed) wake(pushes []push) {
 					w.outbox.wake()
 				}
 			}
+		}
+		if carriers && len(pushes) > 0 {
+			runtime.Gosched()
 		}
 	}
 }

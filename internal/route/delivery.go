@@ -43,6 +43,7 @@ type Delivery struct {
 
 	hashOnce sync.Once
 	chain    []hashed
+	messages int
 	hashErr  error
 }
 
@@ -90,6 +91,13 @@ func (d *Delivery) CheckChain() error {
 	return err
 }
 
+// Messages counts the messages of a delivery whose chain holds. They are counted while they are
+// hashed, when the bytes are in the processor's cache.
+func (d *Delivery) Messages() int {
+	_, _ = d.hash()
+	return d.messages
+}
+
 // hash walks the chain from Start to the seal. The answer depends on the bytes alone, so it is kept.
 func (d *Delivery) hash() ([]hashed, error) {
 	d.hashOnce.Do(func() {
@@ -101,6 +109,9 @@ func (d *Delivery) hash() ([]hashed, error) {
 			if err != nil {
 				d.hashErr = fmt.Errorf("%w: segment %d: %w", ErrProof, cursor.Segment+1, err)
 				return
+			}
+			for r := codec.NewReader(body); r.Len() > 0; r.Bytes() {
+				d.messages++
 			}
 			cursor = cursor.Next(root)
 			d.chain[i].cursor = cursor

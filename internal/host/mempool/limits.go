@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -30,10 +29,8 @@ func loadOf(tx *txn.Tx) load {
 			if len(body) == 0 {
 				l.steps++
 			}
-			for r := codec.NewReader(body); r.Len() > 0 && r.Err() == nil; r.Bytes() {
-				l.steps++
-			}
 		}
+		l.steps += tx.Delivery.Messages()
 	}
 	return l
 }

@@ -4,12 +4,11 @@ import "time"
 
 // fork is the suspicion that the source has gone back and sealed another
 // history, as one restored from a backup does. Only the destination can tell,
-// and freeze it (R15), so it is shown each suspect head once.
+// and freeze it (R15), so it is shown the head, again and again while the
+// doubt lasts: evidence may be lost like any transaction.
 type fork struct {
-	// dueAt is when a head that stays behind the cursor is shown; 0 if it is not behind.
+	// dueAt is when the head is next shown; 0 if there is no doubt.
 	dueAt time.Duration
-	// shown is the link of the last head that was suspected.
-	shown [32]byte
 	// fetching means that the open fetch is for evidence.
 	fetching bool
 	evidence []Parcel
@@ -23,19 +22,19 @@ func (r *Route) accuse(now time.Duration, fx *Effects) {
 	head, cursor := r.head, r.cursor
 	behind := head.Segment < cursor.Pending
 	differs := head.Segment == cursor.Pending && cursor.Link != unknown && cursor.Link != head.Link
-	if !behind && !differs || head.Segment == 0 || head.Link == unknown || head.Link == r.fork.shown || cursor.Blocked || !r.cursorKnown() {
+	if !behind && !differs || head.Segment == 0 || head.Link == unknown || cursor.Blocked || !r.cursorKnown() {
 		r.fork.dueAt = 0
 		return
 	}
 	if behind && r.fork.dueAt == 0 {
 		r.fork.dueAt = now + forkWait + r.roundTrips
 	}
-	if behind && now < r.fork.dueAt {
-		fx.wake(r.fork.dueAt)
-		return
-	}
-	if !r.fetch.open && now >= r.retryAt {
+	if now >= r.fork.dueAt && !r.fetch.open && now >= r.retryAt {
 		r.fetchFrom(now, head.Segment-1, fx)
-		r.fork = fork{shown: head.Link, fetching: true}
+		// The head is asked for again, in case it was only stale.
+		r.fork, r.source.wanted = fork{dueAt: now + forkWait + r.roundTrips, fetching: true}, true
+	}
+	if now < r.fork.dueAt {
+		fx.wake(r.fork.dueAt)
 	}
 }
