@@ -17,7 +17,7 @@ import (
 
 // groups is the number of groups into which destinations fall. Fewer groups
 // save messages and signatures; more spread a source over more relays.
-const groups = 8
+const groups = 4
 
 // A Unit stands for the routes that share one order of relays.
 type Unit uint64

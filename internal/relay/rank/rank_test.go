@@ -63,7 +63,7 @@ func TestJoiningMovesNobodyElse(t *testing.T) {
 }
 
 func TestBalance(t *testing.T) {
-	for _, c := range []struct{ relays, mostRoutes int }{{1, 3540}, {10, 500}, {300, 70}} {
+	for _, c := range []struct{ relays, mostRoutes int }{{1, 3540}, {10, 500}, {300, 90}} {
 		roster, owned := rank.NewRoster(names("relay-", c.relays)), map[string]int{}
 		for _, unit := range routes() {
 			owned[roster.Order(unit)[0]]++
