@@ -18,6 +18,9 @@ type intake struct {
 	number uint64
 	// window is the route's inbound usage as it would be.
 	window usage
+	// receipts and ackedCalls are the route's totals as they would be. A peer that answers a call has
+	// acked it, which keeps the segments that wait for an ack within the window.
+	receipts, ackedCalls uint64
 }
 
 // release is the room that one acked receipt gives back.
@@ -91,7 +94,8 @@ func (b *Block) deliver(tx *txn.Tx) error {
 
 // vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
-	b.intake, b.releases = intake{number: b.intake.number + 1, window: r.inbound}, emptied(b.releases)
+	b.intake = intake{number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls}
+	b.releases = emptied(b.releases)
 	if err := b.vetAck(r, ack); err != nil {
 		return err
 	}
@@ -111,7 +115,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 	made := r.acked
 	for made.Segment < min(ack.Segment, r.head.Segment) {
 		record := b.segmentRecord(r, made.Segment+1)
-		made = record.head
+		made, b.intake.ackedCalls = record.head, record.sealedCalls
 		for tally := codec.NewReader(record.tally); tally.Len() > 0; {
 			freed := release{b.pair(r, false, route.ReadPair(&tally)), tally.Uint(), tally.Uint()}
 			mustDecode("tally", tally.Err())
@@ -160,6 +164,8 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 		case message.Kind == route.Receipt:
 			if t.received++; t.received > p.outbound {
 				problem = "has a receipt, but was never sent"
+			} else if in.receipts++; in.receipts > in.ackedCalls {
+				problem = "has a receipt, but its segment is not acked"
 			}
 		default:
 			t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
@@ -193,7 +199,7 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
 		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
 	}
-	r.acked = ack
+	r.acked, r.ackedCalls = ack, b.intake.ackedCalls
 }
 
 // take puts a vetted message in its pair's inbox.

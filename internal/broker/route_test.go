@@ -135,6 +135,16 @@ func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
 	}
 }
 
+func TestR15APeerThatAnswersCallsCannotWithholdItsAck(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	toA := f.calls(0, "ok")[0]
+	toA.Peer.Ledger = "a"
+	f.b.Do(toA)
+	f.b.Step(f.lie(route.Cursor{}, route.Message{Kind: route.Receipt, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
+	f.equal(strings.HasSuffix(f.b.View().Routes()[0].Frozen, "its segment is not acked"), true)
+	f.runs(f.b, "lock1")
+}
+
 func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	backup := maps.Clone(f.a.State)

@@ -106,8 +106,10 @@ type segmentRecord struct {
 	previous route.Hash
 	// The seal is the statement at position in the block at height.
 	height, position uint64
-	cutMs            int64
-	rotation         bool
+	// sealedCalls is the route's count with this segment.
+	sealedCalls uint64
+	cutMs       int64
+	rotation    bool
 	// tally has the pair, call bytes and result bytes of each receipt, which the ack gives back.
 	tally []byte
 }
@@ -115,7 +117,7 @@ type segmentRecord struct {
 // segmentRecord returns the record of a segment from acked+1 to head.
 func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 	in := codec.NewReader(s.reader.Get(s.keys.numbered(tagSegment, r.id, number)))
-	record := segmentRecord{route.ReadCursor(&in), in.Hash(), in.Uint(), in.Uint(), in.Int(), in.Bool(), in.Rest()}
+	record := segmentRecord{route.ReadCursor(&in), in.Hash(), in.Uint(), in.Uint(), in.Uint(), in.Int(), in.Bool(), in.Rest()}
 	mustDecode("segment", in.Done())
 	return record
 }
@@ -123,7 +125,9 @@ func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output) {
 	body := make([]byte, 0, size)
 	for i := range messages {
-		body = messages[i].message.AppendTo(body)
+		if body = messages[i].message.AppendTo(body); messages[i].message.Kind == route.Call {
+			r.sealedCalls++
+		}
 	}
 	root, last, err := route.HashRecords(&b.hasher, body)
 	mustDecode("segment", err)
@@ -131,7 +135,7 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 	r.head, r.owedMessages, r.owedBytes, r.dirty = r.head.Next(root), 0, 0, true
 
 	record := append(r.head.Append(b.value[:0]), previous[:]...)
-	record = codec.AppendUints(record, b.env.Height, uint64(len(out.Statements)), uint64(b.nowMs))
+	record = codec.AppendUints(record, b.env.Height, uint64(len(out.Statements)), r.sealedCalls, uint64(b.nowMs))
 	record = codec.AppendBool(record, len(last) > 0 && route.Kind(last[0]) == route.Rotation)
 	for i := range messages {
 		if o := &messages[i]; o.message.Kind == route.Receipt {

@@ -38,8 +38,10 @@ type peerRoutes struct {
 	ready, held, unsealed               queue
 	unsealedMessages, undecided         uint64
 	saved, settled, decided, frozenFrom uint64
-	receivedMs                          int64
-	frozen                              string
+	// sealedCalls counts the calls in segments up to head, and ackedCalls those up to acked.
+	sealedCalls, ackedCalls uint64
+	receivedMs              int64
+	frozen                  string
 
 	// The rest lasts for one block.
 	dirty   bool
@@ -50,7 +52,7 @@ type peerRoutes struct {
 func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
-		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, uint64(r.receivedMs))
+		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls, uint64(r.receivedMs))
 	return codec.AppendBytes(out, r.frozen)
 }
 
@@ -63,7 +65,7 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	r.unsealed.read(in)
 	r.owedMessages, r.owedBytes, r.unsealedMessages, r.undecided = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.saved, r.settled, r.decided, r.frozenFrom = in.Uint(), in.Uint(), in.Uint(), in.Uint()
-	r.receivedMs, r.frozen = in.Int(), in.Text()
+	r.sealedCalls, r.ackedCalls, r.receivedMs, r.frozen = in.Uint(), in.Uint(), in.Int(), in.Text()
 }
 
 // routesWith returns nil if the peer is not registered.
