@@ -195,6 +195,11 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 		t.Errorf("resend: %+v, %v", again, err)
 	}
 
+	// The same refusal must not pass another call under that key off as this one.
+	call.Payload = []byte("other")
+	_, err = port.Send(n.Ctx, call)
+	wantRefusal(t, err, ferryv1.Cause_CAUSE_CONFLICT)
+
 	// No attempt can have saved a call under this key, so there is nothing in doubt.
 	call.Key = strings.Repeat("k", 129)
 	_, err = port.Send(n.Ctx, call)

@@ -1,17 +1,21 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/pace"
+	"tidewater.example/ferry/internal/txn"
 )
 
 const (
@@ -203,6 +207,9 @@ func (l *pipeline) withdraw(p *Pending, refused error) {
 		l.giveUp(p, fmt.Errorf("%w; withdrawing the key: %w", refused, err))
 	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
 		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refused})
+	case !sameContent(p.call, status):
+		conflict := &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY, Message: "the key belongs to a call with other content"}
+		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(conflict)})
 	default:
 		l.finish(p, Saved{Key: p.Key(), Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil)
 	}
@@ -284,4 +291,10 @@ func (l *pipeline) rewind(trouble error) {
 		c.next = 0
 		l.enqueue(c)
 	}
+}
+
+func sameContent(call *ferryv1.Call, saved *ferryv1.CallStatus) bool {
+	ledger, service, _ := strings.Cut(call.To, "/")
+	digest := txn.ContentDigest(contract.Address{Ledger: ledger, Service: service}, uint8(call.Lane), call.Payload)
+	return bytes.Equal(digest[:], saved.GetContentDigest())
 }

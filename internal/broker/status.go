@@ -72,6 +72,7 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
 		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,
 		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived, Result: record.result,
+		ContentDigest: record.digest[:],
 	}
 	switch {
 	case index > p.received:

@@ -346,7 +346,9 @@ type CallStatus struct {
 	SettledHeight uint64 `protobuf:"varint,12,opt,name=settled_height,json=settledHeight,proto3" json:"settled_height,omitempty"`
 	SettledUnixMs int64  `protobuf:"varint,13,opt,name=settled_unix_ms,json=settledUnixMs,proto3" json:"settled_unix_ms,omitempty"`
 	// An admin waived the handler.
-	Waived        bool `protobuf:"varint,14,opt,name=waived,proto3" json:"waived,omitempty"`
+	Waived bool `protobuf:"varint,14,opt,name=waived,proto3" json:"waived,omitempty"`
+	// The digest of the call's destination, lane and payload, which tells a resend from a reused key.
+	ContentDigest []byte `protobuf:"bytes,15,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *CallStatus) GetWaived() bool {
 		return x.Waived
 	}
 	return false
+}
+
+func (x *CallStatus) GetContentDigest() []byte {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return nil
 }
 
 // Window is the use of one backpressure limit.
@@ -942,7 +951,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xe7\x03\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x8e\x04\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -960,7 +969,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06result\x18\v \x01(\fR\x06result\x12%\n" +
 	"\x0esettled_height\x18\f \x01(\x04R\rsettledHeight\x12&\n" +
 	"\x0fsettled_unix_ms\x18\r \x01(\x03R\rsettledUnixMs\x12\x16\n" +
-	"\x06waived\x18\x0e \x01(\bR\x06waived\"n\n" +
+	"\x06waived\x18\x0e \x01(\bR\x06waived\x12%\n" +
+	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\"n\n" +
 	"\x06Window\x12\x14\n" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
