@@ -29,11 +29,15 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts []string, basePo
 	}
 	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: hosts, BasePort: basePort}
 	for number, l := range plan.Ledgers {
+		var phase *int
+		if l.Engine == netfile.Comet {
+			phase = new(plan.Random("phase", number).IntN(l.BlockMS))
+		}
 		wanted.Ledgers = append(wanted.Ledgers, netfile.LedgerPlan{
 			ValidatorCount: l.Validators, GatewayCount: l.Gateways,
 			Ledger: netfile.Ledger{
 				Name: l.Name, Engine: l.Engine, Seed: cmp.Or(plan.Random("schedule", number).Int64N(1<<53), 1),
-				BlockMS: l.BlockMS, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
+				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
 				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks,
 				Services: services, Terms: terms,
 			},

@@ -23,10 +23,14 @@ func runComet(ctx context.Context, p *process, allowFaults bool) error {
 			earlier++
 		}
 	}
+	phase := comet.Phase(earlier, l.Interval())
+	if l.PhaseMS != nil {
+		phase = time.Duration(*l.PhaseMS) * time.Millisecond
+	}
 	return comet.Run(ctx, comet.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
 		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
-		Interval: l.Interval(), Phase: comet.Phase(earlier, l.Interval()), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
+		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
 		AllowFaults: allowFaults, Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics,

@@ -97,12 +97,14 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 		response := &ledgerv1.InfoResponse{
 			Ledger: s.config.Ledger, Engine: s.config.Engine, Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(),
 			MaxBatchOps: uint64(s.limits.MaxBatchOps()), MaxTransactionBytes: uint64(s.limits.MaxBatchBytes()),
-			DuplicateDeliveries: s.counts.deliveries[mempool.Duplicate].Load(),
-			InvalidDeliveries:   s.counts.deliveries[mempool.Invalid].Load(),
-			StartedUnixMs:       s.started.UnixMilli(),
+			InvalidDeliveries: s.counts.deliveries[mempool.Invalid].Load(),
+			StartedUnixMs:     s.started.UnixMilli(),
 		}
 		for admission := range s.counts.deliveries {
-			response.Deliveries += s.counts.deliveries[admission].Load()
+			count := s.counts.deliveries[admission].Load()
+			if response.Deliveries += count; admission != int(mempool.Accepted) {
+				response.DuplicateDeliveries += count
+			}
 		}
 		return response, nil
 	})

@@ -43,6 +43,8 @@ type Ledger struct {
 	BlockSteps  int   `toml:"block_steps"`
 	BlockMiB    int   `toml:"block_mib"`
 	EmptyBlocks *bool `toml:"empty_blocks"`
+	// PhaseMS is how long after each multiple of the interval a CometBFT ledger cuts. If nil, such ledgers are spread evenly.
+	PhaseMS *int `toml:"phase_ms,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
 	Seed int64 `toml:"seed"`
 	// GenesisUnixMS is the block time of height 0.

@@ -102,9 +102,12 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	c.within(at+"joined", int64(l.Joined), 0, maxEdition)
 	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
 		c.within(at+"jitter_ms", int64(l.JitterMS), 0, int64(l.BlockMS))
+		if l.PhaseMS != nil {
+			c.within(at+"phase_ms", int64(*l.PhaseMS), 0, int64(l.BlockMS-1))
+		}
 	}
 	c.within(at+"finality_ms", int64(l.FinalityMS), 0, hourMS)
-	c.within(at+"block_steps", int64(l.BlockSteps), 1, 10_000_000)
+	c.within(at+"block_steps", int64(l.BlockSteps), 2, 10_000_000)
 	c.within(at+"block_mib", int64(l.BlockMiB), 1, 1024)
 	c.within(at+"genesis_unix_ms", l.GenesisUnixMS, 0, 1<<43)
 	return len(c.mistakes) == before
