@@ -39,13 +39,20 @@ groups:
         annotations:
           summary: "Calls from {{ $labels.process }} to {{ $labels.peer }} get no answer: lost relays, a partition or a stall."
 
-      # A worker's pair is held while it waits for a vote, so allow here for the workers that are always busy.
-      - alert: FerryPairsHeld
-        expr: ferry_ledger_held_pairs > 0
-        for: 10m
+      # The stall limit, 30 s by default, ends each hold. So holds that are often long count as well.
+      - alert: FerryPairStalled
+        expr: avg_over_time(ferry_ledger_oldest_held_seconds[2m]) > 10
+        for: 3m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.process }} has had stalled pairs or failing handlers for ten minutes."
+          summary: "Calls wait at the head of a pair on {{ $labels.process }}: a worker is down, or a contract is not ready."
+
+      - alert: FerryHandlerFailing
+        expr: ferry_ledger_failing_handlers > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A callback or rollback handler on {{ $labels.process }} keeps failing, and will not time out."
 
       # A service is refused at 524,288 calls under the default terms.
       - alert: FerryRouteFilling

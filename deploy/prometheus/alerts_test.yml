@@ -40,3 +40,16 @@ tests:
           - exp_labels: { severity: ticket, process: busy }
             exp_annotations:
               summary: The blocks of busy are over 80% full, so a backlog would clear slowly.
+
+  - name: a dead worker is a stall although the stall limit keeps ending it, and a busy worker is none
+    interval: 15s
+    input_series:
+      - { series: 'ferry_ledger_oldest_held_seconds{process="dead"}', values: 5 20 5 20 5 20 5 20 5 20 5 20 5 20 5 20 5 20 5 20 5 }
+      - { series: 'ferry_ledger_oldest_held_seconds{process="busy"}', values: 2+0x20 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FerryPairStalled
+        exp_alerts:
+          - exp_labels: { severity: ticket, process: dead }
+            exp_annotations:
+              summary: "Calls wait at the head of a pair on dead: a worker is down, or a contract is not ready."
