@@ -1,4 +1,4 @@
-//go:build unix
+//go:build linux
 
 // Command store compares the ledger's store with writing to Pebble at each block. README.md has the results.
 package main
