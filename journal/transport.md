@@ -44,7 +44,7 @@ measure it with HTTP/2 at this size.
 ## The choice
 
 Frames. They take a sixth off a ledger's CPU and a third off its memory, and they did nothing that I could measure for
-the share of calls on their floor. The cost is a format of our own, of about 700 lines. So it is used only between
+the share of calls on their floor. The cost is a format of our own, of about 800 lines. So it is used only between
 Ferry's own processes, apps keep standard HTTP, and a ledger still answers HTTP/2 on the same port.
 
 ## Where the time goes
