@@ -38,8 +38,9 @@ type queue struct {
 	due     time.Time
 	plan    pace.Plan
 	// held counts operations from admission until their block, and shares does so for each service.
-	held   usage
-	shares map[string]*usage
+	held     usage
+	shares   map[string]*usage
+	throttle throttle
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
 	// outage is the refusal to give while the ledger cannot be reached.
@@ -47,7 +48,7 @@ type queue struct {
 }
 
 func newQueue(limits Limits) *queue {
-	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}}
+	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}, throttle: throttle{calls: limits.Calls}}
 	q.alarm.Stop()
 	return q
 }
@@ -135,12 +136,16 @@ func (q *queue) room(share *usage, size int) bool {
 	if share != nil {
 		own = *share
 	}
-	return own.calls+1 <= q.limits.Calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
+	calls := q.throttle.calls
+	if own.calls < smallShare {
+		calls = q.limits.Calls
+	}
+	return own.calls+1 <= calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
 }
 
 func (q *queue) full() *ferryv1.Failure {
 	return retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, q.limits.RetryAfter, fmt.Sprintf(
-		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.limits.Calls, q.limits.Bytes))
+		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.throttle.calls, q.limits.Bytes))
 }
 
 func (q *queue) charge(share *usage, calls, bytes int) {
@@ -159,6 +164,13 @@ func (q *queue) release(tickets []ticket) {
 	if len(q.shares) > q.held.calls+maxIdleShares {
 		maps.DeleteFunc(q.shares, func(_ string, share *usage) bool { return share.calls == 0 })
 	}
+}
+
+// answered notes a block that answered so many operations, the newest of which had waited so long.
+func (q *queue) answered(operations int, waited time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.throttle.observe(q.limits, waited, q.held.calls+operations)
 }
 
 // take returns the waiting operations if they are due. The queue reuses spare for the next ones.

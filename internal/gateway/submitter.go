@@ -26,6 +26,7 @@ type mempool interface {
 type batch struct {
 	raw     []byte
 	tickets []ticket
+	signed  time.Time
 }
 
 // submitter signs what the queue holds, and offers it to the ledger until a finalized block has it.
@@ -98,7 +99,7 @@ func (s *submitter) sign() bool {
 		s.mu.Lock()
 		unsigned := txn.Batch{Session: s.session, Sequence: s.first + uint64(len(s.open)), Ops: ops[:count]}
 		s.mu.Unlock()
-		signed := batch{raw: unsigned.Sign(s.target, s.key), tickets: tickets[:count]}
+		signed := batch{raw: unsigned.Sign(s.target, s.key), tickets: tickets[:count], signed: time.Now()}
 		s.mu.Lock()
 		if len(s.open) == 0 {
 			s.progress = time.Now()
@@ -215,11 +216,17 @@ func (s *submitter) settle(height uint64, section []byte) error {
 		}
 	}()
 	var replies []reply
+	var newest time.Time
+	answered := 0
 	for results, err := range event.Results(section) {
 		if err != nil {
 			return fmt.Errorf("results of block %d: %w", height, err)
 		}
-		tickets := s.close(&results)
+		closed := s.close(&results)
+		tickets := closed.tickets
+		if len(tickets) > 0 {
+			newest, answered = closed.signed, answered+len(tickets)
+		}
 		s.queue.release(tickets)
 		replies = slices.Grow(replies, len(tickets))
 		refused := 0
@@ -236,20 +243,23 @@ func (s *submitter) settle(height uint64, section []byte) error {
 		s.metrics.done.Add(float64(len(tickets) - refused))
 		s.metrics.refusedByLedger.Add(float64(refused))
 	}
+	if answered > 0 {
+		s.queue.answered(answered, time.Since(newest))
+	}
 	return nil
 }
 
-// close returns the tickets that the results answer, which are none unless they are this session's next.
-func (s *submitter) close(results *event.BatchResult) []ticket {
+// close returns the batch that the results answer, which is empty unless they are this session's next.
+func (s *submitter) close(results *event.BatchResult) batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if results.Session != s.session || results.Sequence != s.first || len(s.open) == 0 || len(results.Results) != len(s.open[0].tickets) {
-		return nil
+		return batch{}
 	}
-	tickets := s.open[0].tickets
+	closed := s.open[0]
 	s.open[0] = batch{}
 	s.open, s.first, s.progress = s.open[1:], s.first+1, time.Now()
-	return tickets
+	return closed
 }
 
 func sleep(ctx context.Context, d time.Duration) {
