@@ -1,0 +1,246 @@
+#!/usr/bin/env python3
+"""Runs the audit on twelve imitated hosts. See README.md."""
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SIMS, VALIDATORS, GATEWAYS, TENTH, RELAYS, LOAD = [0, 1, 2], [3, 4, 5, 6], [7, 8], [9], [10, 11], 12
+HOSTS = range(LOAD)
+
+SHIFTER = """package main
+
+import ("os"; "strconv"; "time")
+
+func init() {
+	read := func() {
+		text, _ := os.ReadFile(os.Getenv("CLOCK_FILE"))
+		if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+			time.Shift = seconds
+		}
+	}
+	read()
+	go func() {
+		for range time.Tick(100 * time.Millisecond) {
+			read()
+		}
+	}()
+}
+"""
+
+processes = {host: [] for host in HOSTS}
+running = {host: [] for host in HOSTS}
+cuts = []
+
+
+def sh(command):
+    return subprocess.check_output(command, shell=True, text=True)
+
+
+def address(host):
+    return f"127.0.1.{host + 1}"
+
+
+def user(host):
+    return 0 if host == LOAD else 2000 + host
+
+
+def build(skip_syncs):
+    """Builds the audit with a wall clock that a file can move."""
+    source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
+    texts = {ROOT / "harness/audit/shift.go": SHIFTER}
+
+    def patch(path, old, new):
+        text = path.read_text()
+        assert old in text, f"{path} has changed"
+        texts[path] = text.replace(old, new)
+
+    now = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+    patch(source / "time/time.go", now, f"var Shift int64\n\n{now}\tsec += Shift\n")
+    if skip_syncs:
+        patch(ROOT / "internal/store/log.go", "l.file.SyncData()", "error(nil)")
+        patch(ROOT / "internal/watermark/watermark.go", "f.file.SyncData()", "error(nil)")
+    overlay = {}
+    for n, (path, text) in enumerate(texts.items()):
+        overlay[str(path)] = os.path.abspath(f"overlay{n}.txt")
+        Path(overlay[str(path)]).write_text(text)
+    Path("overlay.json").write_text(json.dumps({"Replace": overlay}))
+    sh(f"go -C {ROOT} build -overlay $PWD/overlay.json -o $PWD/audit ./harness/audit")
+
+
+def plan():
+    def hosts(numbers):
+        return ",".join(map(address, numbers))
+
+    sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
+       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])}")
+    network = tomllib.loads(Path("net/network.toml").read_text())
+    numbers = {address(host): host for host in HOSTS}
+    for ledger in network["ledgers"]:
+        for role, field in ("ledger", "nodes"), ("gateway", "gateways"):
+            for process in ledger[field]:
+                processes[numbers[process["address"].split(":")[0]]].append([role, process["name"]])
+    for relay in network["relays"]:
+        processes[numbers[relay["host"]]].append(["relay", relay["name"]])
+
+
+def wire():
+    """Gives each host's user a source address of its own, and lets rules come before local delivery."""
+    sh("ip link set lo up && ip rule add pref 1000 lookup local && ip rule del pref 0")
+    for host in [*HOSTS, LOAD]:
+        sh(f"ip addr add {address(host)}/32 dev lo"
+           f" && ip rule add pref 100 uidrange {user(host)}-{user(host)} lookup {100 + host}"
+           f" && ip route add local 127.0.0.0/8 dev lo src {address(host)} table {100 + host}")
+
+
+def install(hosts):
+    for h in hosts:
+        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}"
+           f" && cp -r net {h}/net && chown -R {user(h)} {h} && sync -f {h}")
+    start(hosts)
+
+
+def start(hosts):
+    for host in hosts:
+        for role, name in processes[host]:
+            env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock"}
+            with open(f"{name}.log", "a") as log:
+                running[host].append(subprocess.Popen(
+                    ["./audit", role, name, "--dir", f"{host}/net"], stdout=log, stderr=log, user=user(host), env=env))
+
+
+def send(hosts, number):
+    for host in hosts:
+        for process in running[host]:
+            process.send_signal(number)
+
+
+def pause(hosts):
+    send(hosts, signal.SIGSTOP)
+
+
+def resume(hosts):
+    send(hosts, signal.SIGCONT)
+
+
+def kill(hosts):
+    """Returns the processes that had ended by themselves."""
+    send(hosts, signal.SIGKILL)
+    ended = [p.args for host in hosts for p in running[host] if p.wait() != -signal.SIGKILL]
+    for host in hosts:
+        running[host] = []
+    return ended
+
+
+def unplug(hosts):
+    """A copy of a mounted image holds only what its filesystem has written out."""
+    def drop(h):
+        before = int(sh(f"du -sb {h}/net").split()[0])
+        sh(f"cp --sparse=always {h}.img {h}.new && umount {h} && mv {h}.new {h}.img && mount -o loop {h}.img {h}")
+        return before - int(sh(f"du -sb {h}/net").split()[0])
+
+    assert not kill(hosts), "a process had ended by itself"
+    print("   bytes lost:", list(ThreadPoolExecutor().map(drop, hosts)), flush=True)
+
+
+def destroy(hosts):
+    assert not kill(hosts), "a process had ended by itself"
+    for h in hosts:
+        sh(f"umount {h} && rm {h}.img")
+
+
+def clock(hosts, seconds):
+    for host in hosts:
+        Path(f"{host}.clock").write_text(str(seconds))
+
+
+def rules(verb):
+    lines = "".join(f"rule {verb} pref 10 from {address(a)} to {address(b)} blackhole\n" for a, b in cuts)
+    subprocess.run(["ip", "-batch", "-"], input=lines, text=True, check=True)
+
+
+def cut(*directions):
+    """Drops what each direction's first hosts send to its second."""
+    cuts.extend((a, b) for senders, receivers in directions for a in senders for b in receivers)
+    rules("add")
+
+
+def heal():
+    rules("del")
+    cuts.clear()
+
+
+def out_of(hosts):
+    return hosts, [host for host in [*HOSTS, LOAD] if host not in hosts]
+
+
+def into(hosts):
+    return out_of(hosts)[::-1]
+
+
+# sim-0 is at its peak for the first 36 s, and comet-0 for the next 36.
+FAULTS = [
+    (20, unplug, [0]), (23, start, [0]),
+    (48, unplug, [3]), (51, start, [3]),
+    (58, unplug, VALIDATORS), (61, start, VALIDATORS),
+    (76, clock, [0, 3, 10], 60), (76, clock, [1, 7], -60), (88, clock, [0, 3], 0),
+    (90, clock, VALIDATORS, -40), (100, clock, list(HOSTS), 0),
+    (104, pause, [1, 5, 8]), (112, resume, [1, 5, 8]),
+    (116, pause, VALIDATORS + [10]), (122, resume, VALIDATORS), (126, resume, [10]),
+    (130, cut, out_of([0, 3]), into([0, 3])), (139, heal),
+    (143, cut, out_of([0, 4])), (152, heal),
+    (156, cut, into([1, 5])), (165, heal),
+    (169, cut, ([3, 4], [5, 6]), ([5, 6], [3, 4])), (176, heal),
+    (182, cut, (SIMS + VALIDATORS, [8] + RELAYS)), (207, heal),
+    (210, unplug, GATEWAYS + [2]), (213, start, GATEWAYS + [2]),
+    (220, destroy, TENTH + [4]), (245, install, [4]), (270, install, TENTH),
+    # The ledgers now need the vote of the validator that came back empty.
+    (275, pause, [6]), (287, resume, [6]),
+]
+
+
+def audit(faults, seconds):
+    began = time.monotonic()
+    load = subprocess.Popen(f"./audit run -dir net -for {seconds}s -peaks sim-0,comet-0 -peak-for 36s -settle 1m".split())
+    try:
+        for at, fault, *arguments in faults:
+            time.sleep(max(0, began + at - time.monotonic()))
+            print(f"== {at}s {fault.__name__}", *arguments, flush=True)
+            fault(*arguments)
+        return load.wait()
+    finally:
+        load.kill()
+
+
+def main():
+    if os.environ.get("AUDIT_HOSTS") != "private":
+        os.environ["AUDIT_HOSTS"] = "private"
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
+    skip_syncs = sys.argv[1:] == ["--skip-syncs"]
+    if sys.argv[1:] and not skip_syncs:
+        sys.exit("usage: hosts.py [--skip-syncs]")
+    os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
+    os.chmod(".", 0o755)
+    print("logs are in", os.getcwd(), flush=True)
+    build(skip_syncs)
+    wire()
+    plan()
+    try:
+        install(HOSTS)
+        time.sleep(6)
+        failed = audit(FAULTS[:2], 36) if skip_syncs else audit(FAULTS, 295)
+    finally:
+        ended = kill(HOSTS)
+        subprocess.call("rm -f *.img audit", shell=True)
+    sys.exit(f"ended by themselves: {ended}" if ended else failed)
+
+
+if __name__ == "__main__":
+    main()
