@@ -1,0 +1,60 @@
+# The audit
+
+## The problem
+
+The checker and the simulation were written beside the product, and the checker reads the ledgers' own events. A wrong
+idea shared by both would pass. The audit was written from the design, the docs and the `.proto` files, and sees only
+what an app sees. Its author read no product code until it had run.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What is the truth? | Ask the source about each key; or have the contract keep a book. | A book, read through `Query`. A look-up is one of the things on trial, and cannot show that a handler ran twice. A handler that is about to fail writes to the book first, so a write that is not discarded shows too. |
+| When is a read stale? | Order reads by the client's clock; or by the height that each names. | Height. A status or a source's counter then has exactly one right value, whichever gateway gave it. The client's clock is used only for the promise that one gateway never goes back. |
+| When is a wait too long? | Give the judge the list of faults; or infer them. | Infer. A ledger is working while its stream reports blocks, and a plain call between two working ledgers has 20 s. Any means of causing faults will then do. The price is that a ledger which halts for no reason and recovers is excused, so the report lists each silence for a reader to match with a fault. |
+
+## What it found
+
+No broken promise. All runs were on one shared 32-core machine.
+
+| Run | Calls | Longest wait | Breaches |
+|---|---|---|---|
+| `TestPromises` on two cores, the first time | 6,494 | 5.8 s | 2, both the audit's own mistake (below) |
+| Kills and pauses at 6,000 calls/s, on each engine | 296,948 | 6.2 s | 0 |
+| Four storms of 150 s: random kills, pauses, and validators wiped with their watermarks | 190,928 | 10.1 s | 0 |
+| Clocks moved 40 s each way on ledgers, validators, gateways and relays | not kept | 2.9 s | 0 |
+| [Imitated hosts](../experiments/audit-hosts), a first draft of the script | 591,417 | 7.8 s | 0 |
+| Imitated hosts, at `f4b72a6` | 594,229 | 6.9 s | 0 |
+
+In the last run, a power loss took up to 4.6 MB of unsynced writes from a ledger's host. Each of the ten silences began
+with a fault on that ledger, and outlasted it by 2.3 s at most.
+
+One thing was not as documented. With one validator's clock 60 s ahead, a CometBFT ledger made 20 blocks in 5 s instead
+of 10, and with one 40 s behind, up to 14. Each node plans the next block from the last proposer's stamp, and a stamp
+from a slower clock looks like a slot that has passed. Nothing was lost or split, and the pace came back with the clock.
+It is not fixed; the engine's table of failures now says so.
+
+## Where the audit was wrong
+
+- It reported that a proof verified with an altered `path`. It had changed one base64 digit. An outcome that is alone in
+  its block has a path of two bytes, and the digit's changed bit was padding, so the bytes were the same. The check now
+  flips a bit of the decoded bytes, at the start, middle and end of three fields: nine forgeries where there were three.
+- Its first check of fresh reads covered statuses alone. The API's page promises more, so queries and counters are now
+  held to it as well, against all that the gateway had said on any stream.
+
+## Can it fail?
+
+- The judge's test breaks a recorded history in each of the ways that it knows, and requires the check meant for that
+  way to report it.
+- `hosts.py --skip-syncs` builds a ledger that syncs neither its log nor its watermark. One power loss at the peak took
+  58 MB, the ledger refused to start on the damaged log, and the audit failed with 121,389 saved calls not found.
+
+## Not covered
+
+- **Separate machines.** None could be had, in three tries. The imitated hosts share a kernel and have no network delay,
+  their clocks move only for Go's `time.Now`, and a power loss there closes connections where a real one would not.
+- **Liars.** No relay or ledger of the audit lies, and no simulated block is reorganised except by a crash. Those need
+  the internal formats, and are the simulation's.
+- **Size.** Five ledgers and 30 relays, with one ledger at its share of the peak.
+- Windows in bytes, the length of the stall limit, and memory.
