@@ -39,6 +39,8 @@ type mockLedger struct {
 	streams  map[*mockStream]bool
 	answers  map[ledgerv1.Admission]int
 	frozen   map[string]bool
+	// previewed counts the deliveries that came as a preview and an attestation.
+	previewed int
 	// mute loses every response to a relay, full refuses every delivery, and
 	// forge spoils those that it hands out.
 	mute        map[string]bool
@@ -50,6 +52,8 @@ type mockStream struct {
 	outgoing, incoming map[string]ledgerv1.Interest
 	responses          chan *ledgerv1.CarryResponse
 	end                context.CancelFunc
+	// preview is the last that the relay sent.
+	preview []byte
 }
 
 func (n *network) addLedger(t *testing.T, name string) {
@@ -127,17 +131,50 @@ func (l *mockLedger) delivery(peer string, segment uint64) []byte {
 	return delivery
 }
 
-// push announces the route's last segment.
-func (l *mockLedger) push(peer string) {
+// attestationIn returns the part of a delivery that is its attestation, not a copy.
+func attestationIn(delivery []byte) []byte {
+	decoded, err := route.DecodeDelivery(delivery)
+	if err != nil {
+		panic(err)
+	}
+	return decoded.Proof.Attestation
+}
+
+// tell sends a notice to the route's carriers, and another to its standbys.
+func (l *mockLedger) tell(full, bare *ledgerv1.Head) {
 	for s := range l.streams {
-		head := l.head(peer)
-		if s.outgoing[peer] == ledgerv1.Interest_INTEREST_DELIVERIES {
-			head.Delivery = l.delivery(peer, head.GetSegment())
-		}
-		if s.outgoing[peer] != ledgerv1.Interest_INTEREST_UNSPECIFIED {
-			l.respond(s, &ledgerv1.CarryResponse{Heads: []*ledgerv1.Head{head}})
+		switch s.outgoing[bare.GetPeer()] {
+		case ledgerv1.Interest_INTEREST_DELIVERIES:
+			l.respond(s, &ledgerv1.CarryResponse{Heads: []*ledgerv1.Head{full}})
+		case ledgerv1.Interest_INTEREST_PROGRESS:
+			l.respond(s, &ledgerv1.CarryResponse{Heads: []*ledgerv1.Head{bare}})
+		default:
 		}
 	}
+}
+
+// prepare seals a segment and sends its preview. Until publish is called, it is no part of the route.
+func (l *mockLedger) prepare(peer string) (publish func(spoil func(attestation []byte))) {
+	l.seal(peer, []byte("large"))
+	full, bare := l.head(peer), l.head(peer)
+	preview, sealed := l.delivery(peer, full.GetSegment()), l.outgoing[peer]
+	l.outgoing[peer] = sealed[:len(sealed)-1]
+	full.Attestation = slices.Clone(attestationIn(preview))
+	clear(attestationIn(preview))
+	l.tell(&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment(), Delivery: preview}, &ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment()})
+	return func(spoil func([]byte)) {
+		if l.outgoing[peer] = sealed; spoil != nil {
+			spoil(full.GetAttestation())
+		}
+		l.tell(full, bare)
+	}
+}
+
+// push announces the route's last segment.
+func (l *mockLedger) push(peer string) {
+	full := l.head(peer)
+	full.Delivery = l.delivery(peer, full.GetSegment())
+	l.tell(full, l.head(peer))
 }
 
 func (l *mockLedger) receiver(peer string) route.Receiver {
@@ -205,6 +242,18 @@ func (l *mockLedger) admit(s *mockStream, encoded []byte) {
 
 func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 	response := &ledgerv1.CarryResponse{Echo: request.GetEcho()}
+	for _, preview := range request.GetPreviews() {
+		s.preview = preview
+	}
+	for _, a := range request.GetAttestations() {
+		if s.preview == nil {
+			l.notify(a.GetPeer(), s, a.GetSegment(), ledgerv1.Admission_ADMISSION_GAP)
+			continue
+		}
+		copy(attestationIn(s.preview), a.GetAttestation())
+		l.admit(s, s.preview)
+		l.previewed++
+	}
 	for _, encoded := range request.GetDeliveries() {
 		l.admit(s, encoded)
 	}

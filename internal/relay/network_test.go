@@ -74,8 +74,9 @@ func (n *network) topology() relay.Topology {
 	return topology
 }
 
-func (n *network) order(source, destination string) []string {
-	return rank.NewRoster(n.roster).Order(rank.Route(source, destination))
+// order ranks the relays for the route from a.
+func (n *network) order(destination string) []string {
+	return rank.NewRoster(n.roster).Order(rank.Route("a", destination))
 }
 
 func (n *network) start(name string) *runningRelay {

@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay"
+	"tidewater.example/ferry/internal/relay/rank"
 )
 
 const (
@@ -36,7 +37,7 @@ func TestOwnerForwardsPushes(t *testing.T) {
 // R16: each standby steps in in its turn, stops waiting, and hands the route back.
 func TestStandbysStepInAndStandDown(t *testing.T) {
 	n := newNetwork(t, 3, "a", "b")
-	order := n.order("a", "b")
+	order := n.order("b")
 	for _, name := range slices.Backward(order) {
 		n.start(name)
 		n.sendUntil(name, deliveries)
@@ -48,7 +49,7 @@ func TestStandbysStepInAndStandDown(t *testing.T) {
 // R16: progress, not a heartbeat, is what counts. An owner that is connected but hears nothing loses the route.
 func TestHalfConnectedOwner(t *testing.T) {
 	n := newNetwork(t, 2, "a", "b")
-	order := n.order("a", "b")
+	order := n.order("b")
 	n.start(order[0])
 	n.start(order[1])
 	n.awaitInterest(order[0], deliveries)
@@ -65,7 +66,7 @@ func TestHalfConnectedOwner(t *testing.T) {
 func TestOneSurvivorCarriesEverything(t *testing.T) {
 	ledgers := []string{"a", "b", "c", "d"}
 	n := newNetwork(t, 8, ledgers...)
-	order := n.order("a", "b")
+	order := n.order("b")
 	survivor := order[7]
 	r := n.start(survivor)
 	each := func(body func(source, destination string)) {
@@ -241,5 +242,52 @@ func TestRelayMustBeOnTheRoster(t *testing.T) {
 	err := relay.Run(t.Context(), relay.Config{Name: "stranger", Topology: relay.Topology{Roster: []string{"relay-0"}}})
 	if err == nil || !strings.Contains(err.Error(), "roster") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// R16: a standby stops watching cursors that a sibling vouches for, and still steps in on every route.
+func TestDozingStandbyStepsIn(t *testing.T) {
+	// Of five destinations, two fall in one group.
+	n := newNetwork(t, 2, "a", "b", "c", "d", "e", "f")
+	var siblings []string
+	byUnit := map[rank.Unit][]string{}
+	for _, destination := range []string{"b", "c", "d", "e", "f"} {
+		unit := rank.Route("a", destination)
+		if byUnit[unit] = append(byUnit[unit], destination); len(byUnit[unit]) == 2 {
+			siblings = byUnit[unit]
+		}
+	}
+	order := n.order(siblings[0])
+	owner := n.start(order[0])
+	n.start(order[1])
+	watched := func() (count int) {
+		for _, destination := range siblings {
+			for s := range n.ledgers[destination].streams {
+				if s.relay == order[1] && s.incoming["a"] != nothing {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	block := func() {
+		for _, destination := range siblings {
+			n.ledgers["a"].seal(destination, []byte("call"))
+			n.ledgers["a"].push(destination)
+		}
+	}
+	n.await("the standby watches both", func() bool { return watched() == 2 })
+	n.await("it dozes on one", func() bool {
+		if n.ledgers[siblings[1]].receiver("a").Cursor.Segment == n.ledgers["a"].head(siblings[1]).GetSegment() {
+			block()
+		}
+		return watched() < 2
+	})
+	owner.stop()
+	n.do(block)
+	for _, destination := range siblings {
+		if got := n.arrive("a", destination); got != order[1] {
+			t.Errorf("to %s: carried by %s", destination, got)
+		}
 	}
 }

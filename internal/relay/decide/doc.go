@@ -29,6 +29,11 @@
 //   - Reclaim. A lower-ranked relay carries the route. After a yield, this is
 //     tried ever more rarely.
 //
+// Two refinements have files of their own. A standby steps in before a block
+// is final if the previews of its large segments do not arrive (early.go), and
+// it leaves most cursors unwatched while a sibling route vouches for the
+// carrier (doze.go).
+//
 // A relay ranked below the standbys is an adopter. It knows of a route only
 // from the sweep, and is done with it as soon as it would go back to waiting.
 package decide

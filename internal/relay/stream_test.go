@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func idleStream(t *testing.T) *stream {
+	ctx, abort := context.WithCancelCause(t.Context())
+	t.Cleanup(func() { abort(nil) })
+	return newStream(ctx, abort, func() time.Duration { return 1 })
+}
+
+// R9: a destination that does not read fills a bounded queue, and a backlog leaves room for live routes.
+func TestQueueIsBounded(t *testing.T) {
+	s := idleStream(t)
+	fill := func(size int) (count int) {
+		for body := make([]byte, size); s.offer(offer{kind: deliveryOffer, bytes: body}); {
+			count++
+		}
+		return count
+	}
+	if large, small := fill(1<<20), fill(smallBytes); large != 8 || small != 128 {
+		t.Errorf("took %d large and %d small deliveries", large, small)
+	}
+}
+
+// R12: a ledger takes a request's kinds in a fixed order, so no request may reorder a route's offers.
+func TestRequestsKeepTheOrderOfOffers(t *testing.T) {
+	s := idleStream(t)
+	for i, kind := range []offerKind{previewOffer, deliveryOffer, attestationOffer, deliveryOffer, previewOffer, attestationOffer} {
+		s.offer(offer{kind: kind, bytes: []byte{'a' + byte(i)}})
+	}
+	var got []byte
+	for request := s.take(); request != nil; request = s.take() {
+		for _, preview := range request.GetPreviews() {
+			got = append(got, preview...)
+		}
+		for _, attestation := range request.GetAttestations() {
+			got = append(got, attestation.GetAttestation()...)
+		}
+		for _, delivery := range request.GetDeliveries() {
+			got = append(got, delivery...)
+		}
+		got = append(got, '|')
+	}
+	if string(got) != "ab|cd|ef|" {
+		t.Errorf("got %s", got)
+	}
+}
