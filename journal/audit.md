@@ -58,3 +58,34 @@ It is not fixed; the engine's table of failures now says so.
   the internal formats, and are the simulation's.
 - **Size.** Five ledgers and 30 relays, with one ledger at its share of the peak.
 - Windows in bytes, the length of the stall limit, and memory.
+
+## Tests that changed after they failed
+
+A failed fault test calls for a fix to the system. A test that was itself wrong may give way only to one as strict,
+checked by someone who did not write it. A second engineer read the history of the tests and the harness for such changes.
+
+| Change | Judgement |
+|---|---|
+| After seed 621, the simulation asked for a freeze only once a restored head had passed the cursor. | **Weakened; now stricter than at first.** See below. |
+| The simulation's worker voted 8 calls ahead, not its whole inbox. | **Weakened; restored.** The model's error was to queue votes without waiting for answers, and it now waits. |
+| The simulation's liar stopped forging for a ledger that had frozen it. | **Weakened; restored.** Only the expected freeze was wrong, and only that is skipped. |
+| The conformance suite put its restart before its rotation. | **Weakened; restored.** A check's peer could not follow an earlier rotation, but the swap lost the restart after one. The rotation check now ends with a restart, and all three engines pass. |
+| A forged proof has a decoded bit flipped, not a base64 digit changed. | Stricter. The old forgery could be the true proof. It was never committed, so this rests on the account above and on the present code. |
+| `TestThreeOfFourResumeWithoutTheFourth` expects a validator that lost its last signature too to wait for the fourth. | Sound. The old test demanded a vote that could contradict an earlier one. The new one still demands progress when only the data is lost, and adds the halt and the recovery. |
+| Hot pairs are spread over services, after `partition.toml` gave refusals. | Sound. The scenario format leaves services open, the refusals were R8 at work, and more calls now pile up behind the cut. `lanes.toml` keeps the one-service shape. That shape does fill its half of the route in this partition. |
+| Each forger has a key of its own. | Sound. The format asks for a registered relay, and the forgeries, their rate and the failure on admission are the same. The forger no longer carries honestly as well; a shared key only tested the limit on streams. |
+| A fault's backlog is only the calls that waited through it. | Stricter. It excuses fewer calls, and leaves the catch-up time alone. |
+| `TestBalance` lets one of 300 relays own 90 routes, not 70. | Looser, but no fault test: it followed the [ranking](ranking.md) to units twice as large. |
+| The nine given scenarios. | Unchanged but for comments. |
+
+**The fork check.** Relays had since learnt to repeat their evidence, and the first form of the check passed the default
+2,000 seeds. It failed on seeds 2746, 3425 and 8505, and never covered a head behind the cursor. With that case added,
+seeds 321 and 439 failed too. There were two bugs, both in the relay:
+
+- The sweep looked only for cursors behind their heads, so nobody showed the fork of a route whose watchers were all dead.
+- A watcher could keep a head from the lost history, which no later notice lowered.
+
+A relay now doubts a head that contradicts its cursor in two of its sweeps, forgets what it knew, and shows the fresh
+head. One sweep would not do: on a busy route a segment often arrives between the two surveys. Seeds 1 to 12,000 pass,
+and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. The restored
+tests were written by the engineer who judged them, and have had no second reader.

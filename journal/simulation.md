@@ -31,9 +31,9 @@ swaps one line for one build. Its cost is that a mutant names source text, and m
 | Seeds | Finding | Outcome |
 |---|---|---|
 | 537, 1056, 1433 | **Broker, R5.** When a route's unacked results passed their limit, that hold replaced the hold of a call that was not ready, and the stall limit started again. On a busy route a stall could last until the call's deadline. | Fixed; `TestR5AFullRouteDoesNotRestartAStallLimit` fails without the fix. |
-| 621 | **Relay, R15.** Evidence of a fork was offered once. It was evicted from the mempool, and the restored ledger stayed unfrozen while its head equalled the cursor. | No promise depends on it, since the next segment past the cursor freezes it. The simulation first demanded a freeze in this case too, and now demands one only once the head has passed the cursor. |
+| 621 | **Relay, R15.** Evidence of a fork was offered once. It was evicted from the mempool, and the restored ledger stayed unfrozen while its head equalled the cursor. | Relays now repeat it. For a while the simulation excused this case instead, which hid two more bugs: see [the changed tests](audit.md#tests-that-changed-after-they-failed). |
 | 1685 | The simulation's own error: it expected a freeze of a peer that was already frozen and was thawed in the same block. | Model fixed. |
-| 6723, 11178, 11227, 11798 | The model's worker voted on its whole inbox again at each new round, and void votes filled the ledger's blocks for five minutes (2-step blocks in the two seeds that we traced). | The model votes 8 calls ahead. A real worker meets the same square law if many calls in a row expire or are cancelled. |
+| 6723, 11178, 11227, 11798 | The model's worker voted on its whole inbox again at each new round, and void votes filled the ledger's blocks for five minutes (2-step blocks in the two seeds that we traced). | The model now waits for its votes to be answered before it sends more. A real worker that does not wait meets the same square law if many calls in a row expire or are cancelled. |
 
 Seed numbers belong to the commit at which they failed; later changes to the draws renumber them.
 
@@ -60,7 +60,7 @@ repeat often, and its dishonest relay splices.
 
 ## Teeth
 
-All 24 planted bugs were caught on the first try. The slowest failed at about seed 176 (a fork that is not noticed)
+The first 24 planted bugs were caught on the first try. The slowest failed at about seed 176 (a fork that is not noticed)
 and 122 (a delivery addressed to another ledger), so 2,000 seeds leave a wide margin.
 
 | Bug | A seed that caught it | Symptom |

@@ -51,13 +51,14 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 	return left
 }
 
-// forkedBy reports whether a peer's history has another segment at this ledger's cursor, and more after
-// it. Until then relays have nothing that they must deliver, and the fork may go unseen.
+// forkedBy reports whether a peer keeps a segment other than the one that this ledger took under that
+// number: at the cursor, or at the peer's head while that is behind the cursor.
 func (l *ledger) forkedBy(peer *ledger) bool {
 	receiver, _, _ := l.finalized().Receiver(peer.name)
-	segment, kept := peer.finalized().Segment(l.name, receiver.Cursor.Segment)
 	head, _, _ := peer.finalized().Outgoing(l.name)
-	return kept && segment.Head != receiver.Cursor && head.Segment > receiver.Cursor.Segment
+	number := min(head.Segment, receiver.Cursor.Segment)
+	segment, kept := peer.finalized().Segment(l.name, number)
+	return kept && segment.Head != l.finalized().Rewound(peer.name, number).Cursor
 }
 
 // judge hands the finalized histories to the checker that judges real runs.

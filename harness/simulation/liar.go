@@ -65,10 +65,7 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	if victim == l.ledger || !victim.up || len(victim.smuggled) > 0 {
 		return
 	}
-	receiver, frozen, _ := victim.tip().view.Receiver(l.name)
-	if frozen {
-		return
-	}
+	receiver, wasFrozen, _ := victim.tip().view.Receiver(l.name)
 	seal := route.Seal{Network: networkName, Source: l.name, Destination: victim.name}
 	body := write(victim, &seal)
 	root, _, err := route.HashRecords(new(merkle.Builder), body)
@@ -85,7 +82,9 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	}
 	victim.smuggled = [][]byte{raw}
 	victim.cut()
-	if _, frozen, _ := victim.tip().view.Receiver(l.name); l.lie == nonsense && !frozen && len(raw) <= int(victim.peer(l.name).Accept.DeliveryBytes) {
+	// A block may turn the segment down as a frozen peer's, and then thaw that peer.
+	_, frozen, _ := victim.tip().view.Receiver(l.name)
+	if l.lie == nonsense && !wasFrozen && !frozen && len(raw) <= int(victim.peer(l.name).Accept.DeliveryBytes) {
 		l.fail("R15: %s did not freeze %s, which %s", victim, l.name, what)
 	}
 }

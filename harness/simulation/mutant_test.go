@@ -51,6 +51,7 @@ var mutants = []mutant{
 	{"after key is ignored", "internal/broker/send.go", `op.After != "" &&`, "false &&", ""},
 	{"batch can run twice", "internal/broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
 	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "return ok && cursor <= l.Cursor", "return ok && cursor < 0", ""},
+	{"sweep doubts nothing", "internal/relay/sweep/doubt.go", "return !had", "return had || !had", "has not frozen"},
 }
 
 // A simulation that passes proves little until it is seen to fail.

@@ -23,6 +23,7 @@ type relay struct {
 	wakesAt  time.Duration
 	tracks   []*track
 	cutOffOf *ledger
+	doubts   sweep.Doubts
 }
 
 // track is a relay's part in one route.
@@ -195,4 +196,10 @@ func (r *relay) sweep() {
 			})
 		}
 	}
+	for _, doubt := range round.Doubts().Since(r.doubts) {
+		t := r.track(r.ledger(doubt.Source), r.ledger(doubt.Destination))
+		r.note("sweep doubts a head", t)
+		t.handle(func() { t.core.Doubted(r.now) })
+	}
+	r.doubts = round.Doubts()
 }

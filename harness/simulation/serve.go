@@ -165,10 +165,12 @@ func (l *ledger) tell(t *track, carrier *relay, cursor decide.Cursor) {
 
 func (l *ledger) survey() sweep.Survey {
 	survey := sweep.Survey{Heads: map[string]uint64{}, Cursors: map[string]uint64{}}
+	survey.HeadLinks, survey.CursorLinks = map[string][32]byte{}, map[string][32]byte{}
 	for _, incoming := range l.pool.Routes() {
 		head, _, _ := l.finalized().Outgoing(incoming.Peer)
-		if survey.Heads[incoming.Peer] = head.Segment; !incoming.Frozen && !incoming.Full {
-			survey.Cursors[incoming.Peer] = incoming.Pending.Segment
+		survey.Heads[incoming.Peer], survey.HeadLinks[incoming.Peer] = head.Segment, head.Link
+		if !incoming.Frozen && !incoming.Full {
+			survey.Cursors[incoming.Peer], survey.CursorLinks[incoming.Peer] = incoming.Pending.Segment, incoming.Pending.Link
 		}
 	}
 	return survey

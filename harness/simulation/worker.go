@@ -10,9 +10,6 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// votesAhead keeps votes that turn out void from filling the smallest blocks for minutes.
-const votesAhead = 8
-
 // worker votes on one pair, ahead of the verdicts. Each result is a digest of all the calls that it
 // expects to have executed by then, so the monitor sees any vote that should have been void.
 type worker struct {
@@ -20,6 +17,8 @@ type worker struct {
 	pair contract.Pair
 	// It has voted on the calls up to voted, in this round.
 	round, voted uint64
+	// unanswered counts the votes on their way. Like a caller of Vote, it waits for them before it sends more.
+	unanswered int
 }
 
 func (t *traffic) worker(pair contract.Pair) *worker {
@@ -44,8 +43,11 @@ func foldWork(state []byte, index uint64, payload []byte) []byte {
 }
 
 func (w *worker) vote() {
+	if w.unanswered > 0 {
+		return
+	}
 	l := w.ledger(w.pair.To.Ledger)
-	status, calls, err := l.finalized().Inbox(pairName(w.pair), 0, votesAhead)
+	status, calls, err := l.finalized().Inbox(pairName(w.pair), 0, 1000)
 	if w.must(err); status.GetRound() != w.round {
 		w.note("worker's votes are void", w.pair)
 		w.round, w.voted = status.GetRound(), 0
@@ -66,9 +68,12 @@ func (w *worker) vote() {
 		}
 		if op.Index > w.voted {
 			w.voted = op.Index
+			w.unanswered++
 			l.gateway.submit(op, func(result *event.Result) {
-				if result == nil && w.voted > 0 {
+				if result == nil {
 					w.voted = 0
+				}
+				if w.unanswered--; w.unanswered == 0 {
 					w.after(0, w.vote)
 				}
 			})

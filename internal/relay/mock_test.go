@@ -223,7 +223,14 @@ func (l *mockLedger) admit(s *mockStream, encoded []byte) {
 		return
 	}
 	peer, admission := delivery.Seal.Source, ledgerv1.Admission_ADMISSION_INVALID
-	switch intake, err := l.receiver(peer).Check(l.net.verifiers, delivery); {
+	receiver := l.receiver(peer)
+	// Like a real ledger, it compares an old segment with the link that it took then (R15).
+	for _, earlier := range l.incoming[peer] {
+		if earlier.Cursor.Segment == delivery.Seal.Head.Segment {
+			receiver.Cursor = earlier.Cursor
+		}
+	}
+	switch intake, err := receiver.Check(l.net.verifiers, delivery); {
 	case l.full:
 		admission = ledgerv1.Admission_ADMISSION_FULL
 	case err == nil:

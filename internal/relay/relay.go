@@ -27,6 +27,7 @@ import (
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/relay/sweep"
 	"tidewater.example/ferry/internal/route"
 )
 
@@ -65,6 +66,8 @@ type relay struct {
 	view    atomic.Pointer[view]
 	// hurry asks for an early sweep.
 	hurry chan struct{}
+	// doubts are those of the last sweep to end.
+	doubts atomic.Pointer[sweep.Doubts]
 	// workers counts every goroutine but the tracks' timers.
 	workers sync.WaitGroup
 

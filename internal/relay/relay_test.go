@@ -193,6 +193,27 @@ func TestForkIsShownToTheDestination(t *testing.T) {
 	n.await("the source is frozen", func() bool { return n.ledgers["b"].frozen["a"] })
 }
 
+// R15, R16: the sweep finds a fork at or behind the cursor on a route whose watchers are all gone.
+func TestForkIsFoundWithoutWatchers(t *testing.T) {
+	for name, kept := range map[string]int{"behind": 0, "level": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, "a", "b")
+			order := n.order("b")
+			owner := n.start(order[0])
+			n.send("a", "b")
+			n.send("a", "b")
+			owner.stop()
+			n.do(func() {
+				a := n.ledgers["a"]
+				a.outgoing["b"] = a.outgoing["b"][:kept]
+				a.seal("b", []byte("another history"))
+			})
+			n.start(order[3])
+			n.await("the source is frozen", func() bool { return n.ledgers["b"].frozen["a"] })
+		})
+	}
+}
+
 // Promise 5: a ledger that stops answering, with deliveries queued for it, holds up no other route.
 func TestSilentLedgerDelaysNoOtherRoute(t *testing.T) {
 	n := newNetwork(t, 1, "a", "b", "c")

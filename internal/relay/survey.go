@@ -100,6 +100,13 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 	for _, queue := range lags {
 		close(queue)
 	}
+	doubts := round.Doubts()
+	if earlier := r.doubts.Swap(&doubts); earlier != nil {
+		for _, doubt := range doubts.Since(*earlier) {
+			t := r.track(ends{v.links[doubt.Source], v.links[doubt.Destination]})
+			t.step(t.core.Doubted)
+		}
+	}
 	rechecks.Wait()
 }
 
@@ -152,16 +159,25 @@ func (l *link) survey() (sweep.Survey, bool) {
 		return sweep.Survey{}, false
 	}
 	survey := sweep.Survey{
-		Heads:   make(map[string]uint64, len(response.GetHeads())),
-		Cursors: make(map[string]uint64, len(response.GetCursors())),
+		Heads:       make(map[string]uint64, len(response.GetHeads())),
+		Cursors:     make(map[string]uint64, len(response.GetCursors())),
+		HeadLinks:   make(map[string][32]byte, len(response.GetHeads())),
+		CursorLinks: make(map[string][32]byte, len(response.GetCursors())),
 	}
 	for _, head := range response.GetHeads() {
 		survey.Heads[head.GetPeer()] = head.GetSegment()
+		survey.HeadLinks[head.GetPeer()] = linkOf(head.GetLink())
 	}
 	for _, cursor := range response.GetCursors() {
 		if !blocked(cursor) {
 			survey.Cursors[cursor.GetPeer()] = cursor.GetPending()
+			survey.CursorLinks[cursor.GetPeer()] = linkOf(cursor.GetPendingLink())
 		}
 	}
 	return survey, true
+}
+
+func linkOf(encoded []byte) (link [32]byte) {
+	copy(link[:], encoded)
+	return link
 }

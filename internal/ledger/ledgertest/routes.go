@@ -143,6 +143,21 @@ func checkRotation(s *session) {
 	if len(read) != 2 || !s.peer.Receiver().Root.Equal(root) {
 		s.Errorf("the route came as %d deliveries, want one that ends at the rotation and one after it", len(read))
 	}
+
+	// The peer now trusts only the new validators, so they must be the ones that sign after a restart.
+	head := s.peer.Receiver().Cursor.Segment
+	s.restart()
+	s.send("restarted", 1, 10)
+	if s.drain(); s.peer.Receiver().Cursor.Segment != head+1 {
+		s.Errorf("after a restart the peer reached segment %d, want %d", s.peer.Receiver().Cursor.Segment, head+1)
+	}
+}
+
+// restart returns once the ledger answers again.
+func (s *session) restart() {
+	s.running.Restart()
+	s.admin, s.gateway, s.relay = s.dial(s.Admin), s.dial(s.Gateway), s.dial(s.Relays[s.name])
+	s.registry()
 }
 
 // checkRestart sees that whatever was shown as final survives, and that the route goes on from it.
@@ -153,9 +168,7 @@ func checkRestart(s *session) {
 	height := s.send("before", 1, 10)
 	history, head := s.blocks(1, height, allSections...), s.routes().GetHead()
 
-	s.running.Restart()
-	s.admin, s.gateway, s.relay = s.dial(s.Admin), s.dial(s.Gateway), s.dial(s.Relays[s.name])
-	s.registry()
+	s.restart()
 	if now := s.info().GetHeight(); now < height {
 		s.Fatalf("the node answers from block %d, and had shown %d", now, height)
 	}

@@ -14,6 +14,15 @@ type fork struct {
 	evidence []Parcel
 }
 
+// Doubted reports that two sweeps found the head contradicting the cursor. The
+// route asks both ledgers again, and shows the head at once if that holds. An
+// adopter stays for as long as this may take; the next sweep repeats it.
+func (r *Route) Doubted(now time.Duration) {
+	// The remembered head may be from the lost history, and no notice would lower it.
+	r.head, r.source.wanted, r.destination.wanted = Head{}, true, true
+	r.doubtedUntil = now + forkWait + r.timeout(maxDeliveryBytes)
+}
+
 func (r *Route) accuse(now time.Duration, fx *Effects) {
 	// Evidence does not continue the cursor, so it bypasses the pipe.
 	fx.Deliver, r.fork.evidence = append(fx.Deliver, r.fork.evidence...), nil
@@ -26,7 +35,7 @@ func (r *Route) accuse(now time.Duration, fx *Effects) {
 		r.fork.dueAt = 0
 		return
 	}
-	if behind && r.fork.dueAt == 0 {
+	if behind && r.fork.dueAt == 0 && now >= r.doubtedUntil {
 		r.fork.dueAt = now + forkWait + r.roundTrips
 	}
 	if now >= r.fork.dueAt && !r.fetch.open && now >= r.retryAt {

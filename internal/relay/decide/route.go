@@ -23,6 +23,8 @@ type Route struct {
 	fork   fork
 	doze   doze
 	early  early
+	// doubtedUntil ends the inquiry that a sweep asked for.
+	doubtedUntil time.Duration
 
 	// behind means that the cursor has rested behind the head since behindAt.
 	behind   bool
@@ -48,7 +50,7 @@ func (q *request) start(now time.Duration) { *q = request{open: true, sentAt: no
 
 // New returns the route as seen by the relay of this rank, 0 being the owner.
 // Both ledgers start out disconnected. Tell an adopter [Route.Neglected]
-// before the first Next, or it is done at once.
+// or [Route.Doubted] before the first Next, or it is done at once.
 func New(rank int) *Route {
 	return &Route{role: role{rank: rank, carrying: rank == 0}}
 }
@@ -83,7 +85,9 @@ func (r *Route) Next(now time.Duration) Effects {
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
 	}
-	if r.finished() {
+	if now < r.doubtedUntil {
+		fx.wake(r.doubtedUntil)
+	} else if r.finished() {
 		return Effects{Done: true}
 	}
 	r.watch(now, &fx)

@@ -3,7 +3,8 @@
 // In one [Round] a relay surveys every ledger's heads and cursors. A cursor
 // behind its head proves little, since a delivery may be on its way, so the
 // destination is surveyed again after the standbys have had their turns. A
-// cursor that has not moved by then is neglected.
+// cursor that has not moved by then is neglected. A head that contradicts its
+// cursor in two rounds is a [Doubt] for some relay to follow up.
 //
 // The package has no clock, goroutine or I/O. Surveys may come in any order,
 // and a ledger that never answers hides only its own routes.
@@ -43,6 +44,8 @@ type Survey struct {
 	// Cursors leaves out routes that are frozen or whose mempool is full: no
 	// relay could move them.
 	Cursors map[string]uint64
+	// The links are those of the same segments.
+	HeadLinks, CursorLinks map[string][32]byte
 }
 
 // A Lag is a route whose cursor was seen behind its head.
@@ -54,6 +57,7 @@ type Lag struct {
 // A Round collects one survey of each ledger. The zero value is ready to use.
 type Round struct {
 	surveys map[string]Survey
+	doubts  Doubts
 }
 
 // Add records a ledger's survey, and returns the lags on its routes with the
@@ -65,6 +69,7 @@ func (r *Round) Add(ledger string, survey Survey) []Lag {
 		if cursor, ok := to.Cursors[source]; ok && cursor < head {
 			lags = append(lags, Lag{Source: source, Destination: destination, Head: head, Cursor: cursor})
 		}
+		r.doubt(source, destination, from, to)
 	}
 	for peer, other := range r.surveys {
 		compare(ledger, peer, survey, other)

@@ -61,3 +61,24 @@ func TestFleetRateIsConstant(t *testing.T) {
 		}
 	}
 }
+
+// R15: only a head that contradicts its cursor in two rounds is doubted.
+func TestLastingDoubts(t *testing.T) {
+	type links = map[string][32]byte
+	round := func(busy uint64) sweep.Doubts {
+		var round sweep.Round
+		round.Add("a", sweep.Survey{
+			Heads:     byPeer{"behind": 2, "differs": 3, "level": 3, "lagging": 4, "blocked": 1, "empty": 0, "busy": busy},
+			HeadLinks: links{"differs": {1}, "level": {2}},
+		})
+		for peer, cursor := range (byPeer{"behind": 3, "differs": 3, "level": 3, "lagging": 3, "empty": 3, "busy": busy + 1}) {
+			round.Add(peer, sweep.Survey{Cursors: byPeer{"a": cursor}, CursorLinks: links{"a": {2}}})
+		}
+		round.Add("blocked", sweep.Survey{})
+		return round.Doubts()
+	}
+	want := []sweep.Doubt{{Source: "a", Destination: "behind", Head: 2}, {Source: "a", Destination: "differs", Head: 3}}
+	if got := round(6).Since(round(5)); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
