@@ -52,7 +52,7 @@ It is not fixed; the engine's table of failures now says so.
 
 ## Not covered
 
-- **Separate machines.** None could be had, in three tries. The imitated hosts share a kernel and have no network delay,
+- **Separate machines.** None could be had. The imitated hosts share a kernel and have no network delay,
   their clocks move only for Go's `time.Now`, and a power loss there closes connections where a real one would not.
 - **Liars.** No relay or ledger of the audit lies, and no simulated block is reorganised except by a crash. Those need
   the internal formats, and are the simulation's.
@@ -87,5 +87,5 @@ seeds 321 and 439 failed too. There were two bugs, both in the relay:
 
 A relay now doubts a head that contradicts its cursor in two of its sweeps, forgets what it knew, and shows the fresh
 head. One sweep would not do: on a busy route a segment often arrives between the two surveys. Seeds 1 to 12,000 pass,
-and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. The restored
-tests were written by the engineer who judged them, and have had no second reader.
+and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. Someone who
+wrote neither version then read the four restored tests, and found each at least as strict as the one before.

@@ -5,7 +5,7 @@
 Every bound in Ferry came from configured capacity: a gateway holds some blocks' worth of calls, a route a window. When
 blocks are far larger than the CPU can fill, those bounds are never met in time. `ceiling.toml` showed it: offered
 700,000 calls/s on one machine, the network settled 245,000 a second, against 442,000 to 498,000 when offered 500,000.
-It refused only 2% of the run's calls, 13 million were open at once, and memory went from 65 to 98 GB.
+It refused only 2% of the run's calls, 13 million were open at once, and memory went from 65 to 96 GiB.
 
 ## Options
 
