@@ -26,8 +26,9 @@ No broken promise. All runs were on one shared 32-core machine.
 | Clocks moved 40 s each way on ledgers, validators, gateways and relays | not kept | 2.9 s | 0 |
 | [Imitated hosts](../experiments/audit-hosts), a first draft of the script | 591,417 | 7.8 s | 0 |
 | Imitated hosts, at `f4b72a6` | 594,229 | 6.9 s | 0 |
+| Imitated hosts, at `364ed01`, after the last fixes | 594,177 | 7.4 s | 0 |
 
-In the last run, a power loss took up to 4.6 MB of unsynced writes from a ledger's host. Each of the ten silences began
+In the run at `f4b72a6`, a power loss took up to 4.6 MB of unsynced writes from a ledger's host. Each of the ten silences began
 with a fault on that ledger, and outlasted it by 2.3 s at most.
 
 One thing was not as documented. With one validator's clock 60 s ahead, a CometBFT ledger made 20 blocks in 5 s instead

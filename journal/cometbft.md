@@ -55,8 +55,9 @@ Heights need no proof, because a peer counts only once we have reached the heigh
 **Phases.** The first run of `one-pair-comet.toml` held the rate and missed the target: p99 excess 1,178 ms, 24% of calls
 on floor. The two ledgers had drawn phases 50 to 100 ms apart, and a cut takes about 125 ms to be decided and published, so
 most deliveries missed a block. Stock CometBFT would drift through that state instead, and I reckon it would miss a tenth
-of the time. Spreading the phases gave 176 ms and 99.7%, and cut the median latency from 5.4 to 4.6 s. The target is
-met because of this. It does nothing for routes to simulated ledgers, or for more than about eight ledgers.
+of the time. Spreading the phases gave 176 ms and 99.7%, and cut the median latency from 5.4 to 4.6 s. It does nothing for routes to simulated ledgers, or for more than about eight ledgers.
+Spread phases flatter a benchmark whose format says that they are random, so `ferry bench` went back to drawing them.
+`one-pair-comet.toml` then drew a good pair (181 ms) and `replicated.toml` a bad one (12% on floor, against 97.5%).
 
 ## What I guessed wrong
 
