@@ -4,7 +4,7 @@
 
 The checker and the simulation were written beside the product, and the checker reads the ledgers' own events. A wrong
 idea shared by both would pass. The audit was written from the design, the docs and the `.proto` files, and sees only
-what an app sees. Its author read no product code until it had run.
+what an app sees. The model that wrote it read no product code until it had run.
 
 ## Choices
 
@@ -63,7 +63,7 @@ It is not fixed; the engine's table of failures now says so.
 ## Tests that changed after they failed
 
 A failed fault test calls for a fix to the system. A test that was itself wrong may give way only to one as strict,
-checked by someone who did not write it. A second engineer read the history of the tests and the harness for such changes.
+checked independently. A model that had written none of it read the history of the tests and the harness for such changes.
 
 | Change | Judgement |
 |---|---|
@@ -88,5 +88,5 @@ seeds 321 and 439 failed too. There were two bugs, both in the relay:
 
 A relay now doubts a head that contradicts its cursor in two of its sweeps, forgets what it knew, and shows the fresh
 head. One sweep would not do: on a busy route a segment often arrives between the two surveys. Seeds 1 to 12,000 pass,
-and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. Someone who
+and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. A model that
 wrote neither version then read the four restored tests, and found each at least as strict as the one before.

@@ -8,8 +8,13 @@ import sys
 import tempfile
 import time
 import tomllib
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+Hosts = Sequence[int]
+Direction = tuple[Hosts, Hosts]
 
 ROOT = Path(__file__).resolve().parents[2]
 SIMS, VALIDATORS, GATEWAYS, TENTH, RELAYS, LOAD = [0, 1, 2], [3, 4, 5, 6], [7, 8], [9], [10, 11], 12
@@ -35,29 +40,29 @@ func init() {
 }
 """
 
-processes = {host: [] for host in HOSTS}
-running = {host: [] for host in HOSTS}
-cuts = []
+processes: dict[int, list[list[str]]] = {host: [] for host in HOSTS}
+running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
+cuts: list[tuple[int, int]] = []
 
 
-def sh(command):
+def sh(command: str) -> str:
     return subprocess.check_output(command, shell=True, text=True)
 
 
-def address(host):
+def address(host: int) -> str:
     return f"127.0.1.{host + 1}"
 
 
-def user(host):
+def user(host: int) -> int:
     return 0 if host == LOAD else 2000 + host
 
 
-def build(skip_syncs):
+def build(skip_syncs: bool) -> None:
     """Builds the audit with a wall clock that a file can move."""
     source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
     texts = {ROOT / "harness/audit/shift.go": SHIFTER}
 
-    def patch(path, old, new):
+    def patch(path: Path, old: str, new: str) -> None:
         text = path.read_text()
         assert old in text, f"{path} has changed"
         texts[path] = text.replace(old, new)
@@ -75,8 +80,8 @@ def build(skip_syncs):
     sh(f"go -C {ROOT} build -overlay $PWD/overlay.json -o $PWD/audit ./harness/audit")
 
 
-def plan():
-    def hosts(numbers):
+def plan() -> None:
+    def hosts(numbers: Hosts) -> str:
         return ",".join(map(address, numbers))
 
     sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
@@ -91,7 +96,7 @@ def plan():
         processes[numbers[relay["host"]]].append(["relay", relay["name"]])
 
 
-def wire():
+def wire() -> None:
     """Gives each host's user a source address of its own, and lets rules come before local delivery."""
     sh("ip link set lo up && ip rule add pref 1000 lookup local && ip rule del pref 0")
     for host in [*HOSTS, LOAD]:
@@ -100,14 +105,14 @@ def wire():
            f" && ip route add local 127.0.0.0/8 dev lo src {address(host)} table {100 + host}")
 
 
-def install(hosts):
+def install(hosts: Hosts) -> None:
     for h in hosts:
         sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}"
            f" && cp -r net {h}/net && chown -R {user(h)} {h} && sync -f {h}")
     start(hosts)
 
 
-def start(hosts):
+def start(hosts: Hosts) -> None:
     for host in hosts:
         for role, name in processes[host]:
             env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock"}
@@ -116,32 +121,32 @@ def start(hosts):
                     ["./audit", role, name, "--dir", f"{host}/net"], stdout=log, stderr=log, user=user(host), env=env))
 
 
-def send(hosts, number):
+def send(hosts: Hosts, number: int) -> None:
     for host in hosts:
         for process in running[host]:
             process.send_signal(number)
 
 
-def pause(hosts):
+def pause(hosts: Hosts) -> None:
     send(hosts, signal.SIGSTOP)
 
 
-def resume(hosts):
+def resume(hosts: Hosts) -> None:
     send(hosts, signal.SIGCONT)
 
 
-def kill(hosts):
+def kill(hosts: Hosts) -> list[object]:
     """Returns the processes that had ended by themselves."""
     send(hosts, signal.SIGKILL)
-    ended = [p.args for host in hosts for p in running[host] if p.wait() != -signal.SIGKILL]
+    ended: list[object] = [p.args for host in hosts for p in running[host] if p.wait() != -signal.SIGKILL]
     for host in hosts:
         running[host] = []
     return ended
 
 
-def unplug(hosts):
+def unplug(hosts: Hosts) -> None:
     """A copy of a mounted image holds only what its filesystem has written out."""
-    def drop(h):
+    def drop(h: int) -> int:
         before = int(sh(f"du -sb {h}/net").split()[0])
         sh(f"cp --sparse=always {h}.img {h}.new && umount {h} && mv {h}.new {h}.img && mount -o loop {h}.img {h}")
         return before - int(sh(f"du -sb {h}/net").split()[0])
@@ -150,43 +155,43 @@ def unplug(hosts):
     print("   bytes lost:", list(ThreadPoolExecutor().map(drop, hosts)), flush=True)
 
 
-def destroy(hosts):
+def destroy(hosts: Hosts) -> None:
     assert not kill(hosts), "a process had ended by itself"
     for h in hosts:
         sh(f"umount {h} && rm {h}.img")
 
 
-def clock(hosts, seconds):
+def clock(hosts: Hosts, seconds: int) -> None:
     for host in hosts:
         Path(f"{host}.clock").write_text(str(seconds))
 
 
-def rules(verb):
+def rules(verb: str) -> None:
     lines = "".join(f"rule {verb} pref 10 from {address(a)} to {address(b)} blackhole\n" for a, b in cuts)
     subprocess.run(["ip", "-batch", "-"], input=lines, text=True, check=True)
 
 
-def cut(*directions):
+def cut(*directions: Direction) -> None:
     """Drops what each direction's first hosts send to its second."""
     cuts.extend((a, b) for senders, receivers in directions for a in senders for b in receivers)
     rules("add")
 
 
-def heal():
+def heal() -> None:
     rules("del")
     cuts.clear()
 
 
-def out_of(hosts):
+def out_of(hosts: Hosts) -> Direction:
     return hosts, [host for host in [*HOSTS, LOAD] if host not in hosts]
 
 
-def into(hosts):
+def into(hosts: Hosts) -> Direction:
     return out_of(hosts)[::-1]
 
 
 # sim-0 is at its peak for the first 36 s, and comet-0 for the next 36.
-FAULTS = [
+FAULTS: list[tuple[Any, ...]] = [
     (20, unplug, [0]), (23, start, [0]),
     (48, unplug, [3]), (51, start, [3]),
     (58, unplug, VALIDATORS), (61, start, VALIDATORS),
@@ -206,7 +211,7 @@ FAULTS = [
 ]
 
 
-def audit(faults, seconds):
+def audit(faults: list[tuple[Any, ...]], seconds: int) -> int:
     began = time.monotonic()
     load = subprocess.Popen(f"./audit run -dir net -for {seconds}s -peaks sim-0,comet-0 -peak-for 36s -settle 1m".split())
     try:
@@ -219,7 +224,7 @@ def audit(faults, seconds):
         load.kill()
 
 
-def main():
+def main() -> None:
     if os.environ.get("AUDIT_HOSTS") != "private":
         os.environ["AUDIT_HOSTS"] = "private"
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])

@@ -12,24 +12,25 @@ OTHERS_LATE = 0.004  # as measured on all other routes
 WINDOW_BLOCKS, WINDOW_CALLS = 12, 600_000
 
 
-def cuts(phase):
+def cuts(phase: float) -> list[float]:
     return [INTERVAL_MS * i + phase + random.uniform(-JITTER_MS, JITTER_MS) for i in range(BLOCKS + 9)]
 
 
-def failed_share(hop_ms, block_steps):
+def failed_share(hop_ms: float, block_steps: float) -> float:
     random.seed(1)
     source, destination = cuts(0), cuts(PHASE_MS)
 
-    def outcome_block(block, delay):
+    def outcome_block(block: int, delay: float) -> int:
         decided = bisect.bisect_right(destination, source[block] + FINALITY_MS + delay)
         return bisect.bisect_right(source, destination[decided] + FINALITY_MS + delay)
 
-    arrivals = [[] for _ in source]
+    arrivals: list[list[tuple[int, float, int]]] = [[] for _ in source]
     for block in range(1, BLOCKS):
         calls = HOT_PER_MS * (source[block] - source[block - 1])
         arrivals[outcome_block(block, hop_ms)].append((block, calls, outcome_block(block, 0)))
 
-    late, waiting = [0] * BLOCKS, []
+    late = [0.0] * BLOCKS
+    waiting: list[tuple[int, float, int]] = []
     for block in range(1, BLOCKS + 8):
         room = block_steps - (source[block] - source[block - 1]) * (HOT_PER_MS + OTHER_STEPS_PER_MS)
         waiting += arrivals[block]
