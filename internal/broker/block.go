@@ -38,9 +38,6 @@ type Env struct {
 	CheckRotation func(route.TrustRoot) error
 }
 
-// MaxBatchOps is the largest batch that always finds room in a block of this many steps.
-func MaxBatchOps(steps int) int { return min(txn.MaxBatchOps, steps-steps/2) }
-
 // Stats counts what a block did.
 type Stats struct {
 	// Steps is Saved + Decided + Applied, and one for each operation that saved nothing.
