@@ -272,3 +272,19 @@ func TestLocalRefusalOfAResentCallIsUnknownR7(t *testing.T) {
 		t.Errorf("the resend of a saved call gave %v", err)
 	}
 }
+
+func TestACallIsFoundByItsIndex(t *testing.T) {
+	n, port := start(t)
+	sent, err := port.Call(n.Ctx, echo("tea"))
+	n.Check(err)
+	found, err := port.LookupIndex(n.Ctx, sent.Pair, sent.Index)
+	n.Check(err)
+	if found.Key != sent.Key || string(found.Result) != "tea" {
+		t.Errorf("index %d is %v, want %v", sent.Index, found, sent)
+	}
+	info, err := port.Info(n.Ctx)
+	n.Check(err)
+	if info.Ledger != "port" || info.Height < sent.SettledHeight {
+		t.Errorf("after a call settled at height %d, the gateway says %v", sent.SettledHeight, info)
+	}
+}
