@@ -56,6 +56,9 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		}
 		for response, shed := c.outbox.next(); response != nil; response, shed = c.outbox.next() {
 			s.counts.shed.Add(uint64(shed))
+			if response.GetEcho() != 0 {
+				response.CutsInUs = s.cutsInMicros()
+			}
 			if err := link.Send(response); err != nil {
 				return err
 			}
@@ -102,6 +105,9 @@ func refusalOf(err error) error {
 
 func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+len(request.GetAttestations()), maxRequestTransactions); err != nil {
+		return err
+	}
+	if err := c.expect(request.GetForecasts()); err != nil {
 		return err
 	}
 	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {

@@ -7,9 +7,9 @@
 //
 // Invariants:
 //   - Nothing of a block is shown before its Publish (R11), but for hints that prove nothing:
-//     cursors, sequences, and previews of large segments.
-//   - No client can make the engine or another client wait. Signatures are checked outside all locks,
-//     and each stream has a bounded queue of its own.
+//     cursors, sequences, forecasts, and previews of large segments.
+//   - No client can make the engine or another client wait, except within the limit that the engine gives
+//     [Host.AwaitForecast]. Signatures are checked outside all locks, and each stream has a bounded queue of its own.
 //   - A caller's role is that of the last published registry, on open streams too.
 package host
 
@@ -106,7 +106,10 @@ func New(config Config) (*Host, error) {
 		},
 		started: time.Now(),
 		feed:    feed{watchers: watchers{}},
-		intake:  intake{watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]string{}, arrived: make(chan struct{}, 1)},
+		intake: intake{
+			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]string{},
+			expected: map[string]forecast{}, arrived: make(chan struct{}, 1),
+		},
 		streams: streams{open: map[*stream]struct{}{}},
 	}
 	h.faults.Store(&Faults{})

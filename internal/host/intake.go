@@ -33,6 +33,8 @@ type intake struct {
 	// told is what watchers last heard of each route, and carriers the last relay to move each.
 	told     map[string]mempool.Route
 	carriers map[string]string
+	// expected is the last forecast of each route.
+	expected map[string]forecast
 	arrived  chan struct{}
 }
 

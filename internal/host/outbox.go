@@ -26,6 +26,7 @@ type outbox struct {
 	heads     []*ledgerv1.Head
 	bodyBytes int
 	cursors   []*ledgerv1.Cursor
+	forecasts []forecast
 	echo      uint64
 	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
 	keptHeads, keptCursors int
@@ -100,6 +101,15 @@ func lastOfEachPeer[T interface{ GetPeer() string }](notices []T) map[string]int
 	return last
 }
 
+// addForecast drops what a relay is too slow to use.
+func (b *outbox) addForecast(f forecast) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.forecasts) < queuedNotices {
+		b.forecasts = append(b.forecasts, f)
+	}
+}
+
 func (b *outbox) setEcho(echo uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -117,10 +127,11 @@ func (b *outbox) congested() bool {
 func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.heads) == 0 && len(b.cursors) == 0 && b.echo == 0 {
+	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
+	response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
 	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)

@@ -23,6 +23,8 @@ type Final struct {
 	// Segments are those that the block cut, in the order of its statements.
 	Segments []broker.Sealed
 	State    State
+	// Planned is when the block is to be final, if the engine can tell before Publish.
+	Planned time.Time
 }
 
 // Record returns the record of an executed block, for the engine to add the attestation to.
@@ -98,6 +100,7 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 			full := &ledgerv1.Head{Peer: bare.Peer, Segment: bare.Segment, Link: bare.Link, Bytes: bare.Bytes, Delivery: delivery}
 			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full: full, bare: bare})
 		}
+		h.feed.forecast(p.pushes, final.Planned)
 		h.feed.preview(previewsOf(p.pushes))
 	}
 	h.chain.prepared = p

@@ -123,7 +123,7 @@ func (l *link) serve(reached func()) error {
 			}
 			return err
 		}
-		s.heard(time.Duration(response.GetEcho()))
+		s.heard(time.Duration(response.GetEcho()), response.GetCutsInUs())
 		if l.stream.Load() == nil {
 			greeting.Stop()
 			reached()
@@ -146,6 +146,11 @@ func (l *link) setStream(s *stream) {
 
 func (l *link) dispatch(response *ledgerv1.CarryResponse) {
 	links := l.relay.view.Load().links
+	for _, forecast := range response.GetForecasts() {
+		if destination := links[forecast.GetPeer()]; destination != nil {
+			destination.stream.Load().forecast(l.name, forecast)
+		}
+	}
 	for _, head := range response.GetHeads() {
 		if t := l.relay.findTrack(ends{l, links[head.GetPeer()]}); t != nil {
 			t.head(head)

@@ -66,6 +66,8 @@ type stream struct {
 	offers             []offer
 	queuedBytes        int
 	probing            bool
+	forecasts          []forecast
+	cuts               cuts
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
 	clock    roundTripClock
@@ -133,14 +135,15 @@ func (s *stream) queued(bytes int) {
 	}
 }
 
-// heard notes a response, and the time at which the request that it echoes was sent.
-func (s *stream) heard(echo time.Duration) {
+// heard notes a response, the time at which the request that it echoes was sent, and the ledger's plan.
+func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.giveUpAt = 0
 	if echo > 0 && echo <= now {
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
+		s.cuts.learn(echo, cutsInMicros)
 	} else if s.clock.due(now) {
 		s.probing = true
 		s.queued(0)
@@ -174,11 +177,12 @@ func (s *stream) write(carry *ledger.Carry) {
 func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.offers) == 0 {
+	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.offers)+len(s.forecasts) == 0 {
 		return nil
 	}
 	s.probing = false
 	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now())}
+	request.Forecasts = s.takeForecasts()
 	count, bytes, last := 0, 0, previewOffer
 	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes && s.offers[count].kind >= last; count++ {
 		o := s.offers[count]

@@ -40,7 +40,8 @@ type block struct {
 	segments []broker.Sealed
 	txs      []*txn.Tx
 	root     route.TrustRoot
-	finalAt  time.Time
+	// finalAt is later than plannedFinalAt by the time for which the cut was held.
+	plannedFinalAt, finalAt time.Time
 }
 
 func newChain(config Config) *chain {

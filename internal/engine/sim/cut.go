@@ -10,8 +10,14 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// announcedCuts is how many planned cuts a gateway hears of at a time.
-const announcedCuts = 4
+const (
+	// announcedCuts is how many planned cuts a gateway or relay hears of at a time.
+	announcedCuts = 4
+	// A cut waits for forecast deliveries for maxHold, or for one part in holdParts of the interval if that
+	// is less. The wait delays every call in the block, and saves one route's a whole interval.
+	maxHold   = 20 * time.Millisecond
+	holdParts = 50
+)
 
 // cutBlocks cuts a block in each slot. A process that has fallen behind cuts one block, for the
 // latest slot that it missed, and is then on schedule again.
@@ -25,7 +31,7 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 			c.metrics.missedSlots.Add(float64(next - 1 - slot))
 			// Adding to now keeps its monotonic reading, so finality does not follow a later step of the clock.
 			planned := now.Add(c.Schedule.At(next - 1).Sub(now))
-			if idle := c.cut(planned); idle {
+			if idle := c.cut(planned, c.hold(ctx, planned)); idle {
 				select {
 				case <-ctx.Done():
 				case <-c.host.Arrived():
@@ -38,9 +44,19 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 	return nil
 }
 
+// hold waits for deliveries that are about to arrive, and returns by how much that has put off the cut.
+func (c *chain) hold(ctx context.Context, planned time.Time) time.Duration {
+	if !c.host.AwaitForecast(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
+		return 0
+	}
+	held := time.Since(planned)
+	c.metrics.held.Observe(held.Seconds())
+	return held
+}
+
 // cut makes the block of one slot, if it should have one. It reports whether the ledger is idle: no
 // slot will need a block until a transaction arrives.
-func (c *chain) cut(planned time.Time) (idle bool) {
+func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 	c.making.Lock()
 	defer c.making.Unlock()
 	switch {
@@ -54,7 +70,7 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 	}
 	c.timeMs = max(c.timeMs, planned.Add(c.skew).UnixMilli())
 	blockTime := time.UnixMilli(c.timeMs)
-	b := &block{root: c.root, finalAt: planned.Add(c.Finality)}
+	b := &block{root: c.root, plannedFinalAt: planned.Add(c.Finality), finalAt: planned.Add(held + c.Finality)}
 
 	draft := c.store.Begin()
 	defer draft.Abandon()

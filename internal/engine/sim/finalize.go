@@ -31,7 +31,7 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		if err := c.commit(b); err != nil {
 			return err
 		}
-		prepared, err := c.host.Prepare(host.Final{Block: b.record, Segments: b.segments, State: c.store.Final()})
+		prepared, err := c.host.Prepare(host.Final{Block: b.record, Segments: b.segments, State: c.store.Final(), Planned: b.plannedFinalAt})
 		if err != nil {
 			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
 		}

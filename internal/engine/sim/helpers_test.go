@@ -125,7 +125,7 @@ func finalize(t *testing.T, c *chain) *ledgerv1.Block {
 // advance cuts a block and finalizes it.
 func advance(t *testing.T, c *chain) *ledgerv1.Block {
 	t.Helper()
-	c.cut(time.Now())
+	c.cut(time.Now(), 0)
 	return finalize(t, c)
 }
 

@@ -45,7 +45,7 @@ type Config struct {
 	Verifiers *route.Verifiers
 
 	Schedule schedule.Schedule
-	// Finality is the time from a block's planned cut until it is published.
+	// Finality is the time from a block's cut until it is published. A cut that was held counts from its end.
 	Finality               time.Duration
 	BlockSteps, BlockBytes int
 	// EmptyBlocks makes a block in every slot, even with no transaction and no work due.

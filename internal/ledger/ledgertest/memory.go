@@ -28,6 +28,9 @@ import (
 // to. It shows what an engine owes its host, and lets a test stop between any two steps. Its methods are
 // for one goroutine at a time.
 type Memory struct {
+	// Planned, if set, is when the blocks that it prepares are forecast to be final.
+	Planned time.Time
+
 	Node    ledger.Node
 	Host    *host.Host
 	Metrics *prometheus.Registry
@@ -146,7 +149,7 @@ func (m *Memory) Prepare() (*host.Publication, error) {
 	if block.record.Attestation, err = quorum.Attest(root, m.validators, header); err != nil {
 		return nil, err
 	}
-	return m.Host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: m.lend(block)})
+	return m.Host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: m.lend(block), Planned: m.Planned})
 }
 
 // Step executes a block, and publishes the oldest that is not final.

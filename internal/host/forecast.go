@@ -1,0 +1,99 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
+)
+
+// A forecast says when a route's segments are planned to be final. A delivery that comes a millisecond after
+// a cut loses a whole block, so a destination that was told of it holds the cut for that millisecond.
+//
+// Forecasts travel as durations, and no clocks are compared. Each therefore looks later than it is by its
+// time on the way.
+type forecast struct {
+	peer    string
+	segment uint64
+	final   time.Time
+}
+
+// forecast tells each route's carriers of a prepared block.
+func (f *feed) forecast(pushes []push, final time.Time) {
+	if final.IsZero() {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var told []*outbox
+	for i, p := range pushes {
+		peer := p.bare.GetPeer()
+		if i+1 < len(pushes) && pushes[i+1].bare.GetPeer() == peer {
+			continue
+		}
+		for _, w := range f.watchers[peer] {
+			if w.deliveries {
+				w.outbox.addForecast(forecast{peer, p.bare.GetSegment(), final})
+				told = append(told, w.outbox)
+			}
+		}
+	}
+	for _, box := range told {
+		box.wake()
+	}
+}
+
+func tellForecasts(forecasts []forecast) (told []*ledgerv1.Forecast) {
+	for _, f := range forecasts {
+		told = append(told, &ledgerv1.Forecast{Peer: f.peer, Segment: f.segment, FinalInUs: time.Until(f.final).Microseconds()})
+	}
+	return told
+}
+
+// expect notes the forecasts that a relay passed on.
+func (c *carry) expect(forecasts []*ledgerv1.Forecast) error {
+	if err := checkCount("forecasts", len(forecasts), maxRequestTransactions); err != nil || len(forecasts) == 0 {
+		return err
+	}
+	now := time.Now()
+	c.intake.with(func(pool *mempool.Pool) {
+		for _, f := range forecasts {
+			if route, registered := pool.Route(f.GetPeer()); registered {
+				c.intake.expected[route.Peer] = forecast{route.Peer, f.GetSegment(), now.Add(time.Duration(f.GetFinalInUs()) * time.Microsecond)}
+			}
+		}
+	})
+	return nil
+}
+
+// AwaitForecast holds a block that is planned for cut until the mempool has the deliveries that were forecast
+// to be final by then, and never past cut + limit. It reports whether it waited. It receives from Arrived.
+func (h *Host) AwaitForecast(ctx context.Context, cut time.Time, limit time.Duration) (waited bool) {
+	// The later bound allows for a forecast's own time on the way.
+	from, to := cut.Add(-limit), cut.Add(limit/5)
+	ctx, cancel := context.WithDeadline(ctx, cut.Add(limit))
+	defer cancel()
+	for ; ctx.Err() == nil && h.intake.lacks(from, to); waited = true {
+		select {
+		case <-ctx.Done():
+		case <-h.intake.arrived:
+		}
+	}
+	return waited
+}
+
+// lacks reports whether the mempool could still take a delivery that was to be final between two times.
+func (in *intake) lacks(from, to time.Time) (lacking bool) {
+	in.with(func(pool *mempool.Pool) {
+		for peer, f := range in.expected {
+			route, registered := pool.Route(peer)
+			if !registered || route.Pending.Segment >= f.segment || f.final.Before(from) {
+				delete(in.expected, peer)
+			} else if !f.final.After(to) && !route.Frozen && !route.Full {
+				lacking = true
+			}
+		}
+	})
+	return lacking
+}
