@@ -7,9 +7,6 @@
 package record
 
 import (
-	"errors"
-	"fmt"
-
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 )
@@ -101,28 +98,5 @@ func (r *Record) Ledger(name string) *Ledger {
 			return ledger
 		}
 	}
-	return nil
-}
-
-// Merge moves the clients of another load machine's record into r. It comes before Collect.
-func (r *Record) Merge(other *Record) error {
-	if len(r.Ledgers)+len(other.Ledgers) > 0 {
-		return errors.New("records must be merged before their ledgers are collected")
-	}
-	for _, client := range other.Clients {
-		if r.Client(app.NewID(client.Origin, 0)) != nil {
-			return fmt.Errorf("both records have a client with origin %d", client.Origin)
-		}
-	}
-	numbers := make([]uint32, len(other.Pairs))
-	for number := range numbers {
-		numbers[number] = r.addPair(other.Pair(uint32(number)))
-	}
-	for _, client := range other.Clients {
-		for _, call := range client.All() {
-			call.Pair = numbers[call.Pair]
-		}
-	}
-	r.Clients, other.Clients = append(r.Clients, other.Clients...), nil
 	return nil
 }

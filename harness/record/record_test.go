@@ -60,25 +60,6 @@ func TestClientIgnoresOtherCalls(t *testing.T) {
 	}
 }
 
-func TestMergeRenumbersPairs(t *testing.T) {
-	first, second := record.New([]contract.Pair{lane(0), lane(1)}), record.New([]contract.Pair{lane(2), lane(1)})
-	first.AddClient(1)
-	client := second.AddClient(2)
-	client.Add(record.Call{Pair: 0})
-	client.Add(record.Call{Pair: 1})
-	if err := first.Merge(second); err != nil {
-		t.Fatal(err)
-	}
-	merged := first.Client(app.NewID(2, 0))
-	if first.Pair(merged.Call(0).Pair) != lane(2) || first.Pair(merged.Call(1).Pair) != lane(1) {
-		t.Errorf("the calls are on pairs %d and %d", merged.Call(0).Pair, merged.Call(1).Pair)
-	}
-	second.AddClient(1)
-	if first.Merge(second) == nil {
-		t.Error("two clients with one origin were merged")
-	}
-}
-
 func TestTrails(t *testing.T) {
 	r := record.New([]contract.Pair{lane(0)})
 	client := r.AddClient(1)
