@@ -2,7 +2,7 @@
 // checks every call and reports.
 //
 // A run is made of parts, one for each machine. Each part drives the ledgers whose gateway is on its
-// machine, so a call's latency is measured on one clock. The first part leads: it says when to start and
+// machine, so a call's latency is measured on one clock. One part leads: it says when to start and
 // stop, gathers the others' records, and reads the ledgers. A run on one machine is a leader alone.
 package bench
 

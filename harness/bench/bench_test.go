@@ -208,23 +208,36 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has several loopback addresses")
 	}
-	m, dir := newMachine(t), t.TempDir()
+	m := newMachine(t)
 	subnet := "127.77." + strconv.Itoa(rand.IntN(256))
-	hosts := []string{subnet + ".1", subnet + ".2"}
+	hosts, apart := []string{subnet + ".1", subnet + ".2"}, subnet+".3"
 	file := m.tiny("drain_s = 120\n" + `faults = [ { name = "cut", kind = "partition", a = "ledger:port/1", b = "relays:all", at_s = 0.5, for_s = 1 } ]`)
-	m.output("bench", "prepare", file, "--dir", dir, "--hosts", strings.Join(hosts, ","))
 	s, err := scenario.Read(file)
 	if err != nil {
 		t.Fatal(err)
 	}
 	plan := scenario.NewPlan(s)
-	// The second run meets the first one's history and keys.
-	for range 2 {
+	run := func(dir, leader string, followers ...string) {
 		followed := make(chan []byte)
-		go func() { followed <- m.output("bench", "join", file, "--dir", dir, "--host", hosts[1], "--up") }()
-		r := m.report("bench", "join", file, "--dir", dir, "--host", hosts[0], "--up")
-		if want := len(plan.Calls(0)) + len(plan.Calls(1)) + len(plan.Calls(2)); len(<-followed) != 0 || r.Offered != uint64(want) {
-			t.Errorf("%d calls of %d were offered, or the follower printed a report", r.Offered, want)
+		for _, host := range followers {
+			go func() { followed <- m.output("bench", "join", file, "--dir", dir, "--host", host, "--up") }()
+		}
+		r := m.report("bench", "join", file, "--dir", dir, "--host", leader, "--up")
+		if want := len(plan.Calls(0)) + len(plan.Calls(1)) + len(plan.Calls(2)); r.Offered != uint64(want) {
+			t.Errorf("%d calls of %d were offered", r.Offered, want)
+		}
+		for i, host := range followers {
+			if len(<-followed) != 0 || r.Hosts[i+1].Name != host || r.Hosts[i+1].RoundTripMS <= 0 {
+				t.Errorf("a follower printed a report, or %s was not measured in %+v", host, r.Hosts)
+			}
 		}
 	}
+	first, second := t.TempDir(), t.TempDir()
+	m.output("bench", "prepare", file, "--dir", first, "--hosts", strings.Join(hosts, ","))
+	// The second run meets the first one's history and keys.
+	for range 2 {
+		run(first, hosts[0], hosts[1])
+	}
+	m.output("bench", "prepare", file, "--dir", second, "--hosts", strings.Join(hosts, ","), "--leader", apart)
+	run(second, apart, hosts...)
 }

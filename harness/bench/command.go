@@ -43,6 +43,7 @@ func Command() *cobra.Command {
 
 func (c *commandLine) prepareCommand() *cobra.Command {
 	var hosts []string
+	var leader string
 	var basePort int
 	command := &cobra.Command{
 		Use:     "prepare FILE --hosts A,B,C",
@@ -50,7 +51,7 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		Example: "  ferry bench prepare scenarios/peak.toml --dir net --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
 		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
-			if err := Prepare(s, layoutOf(command), hosts, basePort); err != nil {
+			if err := Prepare(s, layoutOf(command), hosts, leader, basePort); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "copy %s to each host, keeping its file modes, and run `ferry bench join` on all of them\n", layoutOf(command).Dir)
@@ -58,7 +59,8 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().Int64Var(&c.seed, "seed", 0, "use this seed, not the file's")
-	command.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines' names or addresses; the first leads the run and reports")
+	command.Flags().StringSliceVar(&hosts, "hosts", nil, "the names or addresses of the machines that run the network")
+	command.Flags().StringVar(&leader, "leader", "", "the `host` that gathers the record, checks and reports; it may be one apart (default the first of --hosts)")
 	command.Flags().IntVar(&basePort, "base-port", 7000, "the first port used on each host")
 	return command
 }
@@ -70,7 +72,7 @@ func (c *commandLine) joinCommand() *cobra.Command {
 		Use:   "join FILE --host NAME",
 		Short: "Run one machine's part of a scenario on the prepared network in --dir",
 		Long: "Join is run on every prepared host within three minutes. Each drives the ledgers whose gateway it has.\n" +
-			"The first host gathers the records, checks them and prints the report.",
+			"The leader gathers the records, checks them and prints the report.",
 		Example: "  ferry up --dir net --host 10.0.0.2 &\n  ferry bench join scenarios/peak.toml --dir net --host 10.0.0.2",
 		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {

@@ -1,12 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/harness/check"
@@ -14,7 +16,6 @@ import (
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/report"
-	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/ledger"
 )
 
@@ -24,7 +25,7 @@ const collectPatience = 10 * time.Minute
 // findings is what a part saw, beside its calls.
 type findings struct {
 	Start   time.Time
-	Samples []testbed.Sample
+	Machine report.Machine
 	Events  []fault.Event
 	Load    load.Stats
 }
@@ -37,17 +38,22 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	}
 	run := &report.Run{
 		Plan: p.plan, Network: p.bed.Network, Start: own.Start, Record: p.record,
-		Events: own.Events, Samples: [][]testbed.Sample{own.Samples}, Load: &own.Load,
+		Events: own.Events, Machines: []report.Machine{own.Machine}, Load: &own.Load,
 	}
 	for _, other := range others {
-		run.Samples = append(run.Samples, other.Samples)
+		run.Machines = append(run.Machines, other.Machine)
 		run.Load.Add(&other.Load)
 		for i, event := range other.Events {
 			// An episode is over when the last machine has done its share.
 			run.Events[i].EndUs = max(run.Events[i].EndUs, event.EndUs)
 			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
+			// Each host asks the ledgers for the present carriers, and one may ask just after a takeover.
+			if !slices.Equal(event.Targets, run.Events[i].Targets) {
+				run.Events[i].Notes = append(run.Events[i].Notes, fmt.Sprintf("host %s took the targets to be %v", other.Machine.Name, event.Targets))
+			}
 		}
 	}
+	slices.SortFunc(run.Machines[1:], func(a, b report.Machine) int { return cmp.Compare(a.Name, b.Name) })
 	p.logf("reading the ledgers")
 	if err := p.collect(ctx); err != nil {
 		return nil, fmt.Errorf("the calls cannot be checked without every ledger's history: %w", err)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -32,8 +33,9 @@ func sitePaths(layout netfile.Layout) (description, key string) {
 }
 
 // Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
-// The first host leads the run and listens on basePort; nodes take the ports after it.
-func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, basePort int) error {
+// The leader need not be one of the hosts, and is the first if it is empty. It listens on basePort, and
+// nodes take the ports after that.
+func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, leader string, basePort int) error {
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return errors.New("--hosts needs a list of different names or addresses")
 	}
@@ -44,7 +46,9 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, basePo
 	if _, err := identity.CreateKey(keyPath); err != nil {
 		return err
 	}
-	description, err := json.Marshal(site{hosts, net.JoinHostPort(hosts[0], strconv.Itoa(basePort))})
+	leader = cmp.Or(leader, hosts[0])
+	followers := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == leader })
+	description, err := json.Marshal(site{append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort))})
 	if err != nil {
 		return err
 	}
@@ -52,7 +56,7 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, basePo
 }
 
 // Join runs one host's part of a scenario on a prepared network. With up it starts the host's
-// processes, and otherwise expects `ferry up` to have. The first host alone gets a report.
+// processes, and otherwise expects `ferry up` to have. The leader alone gets a report.
 func Join(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string, up bool, options Options) (*report.Report, error) {
 	for _, f := range s.Faults {
 		if !up && fault.NeedsOwnership(f.Kind) {

@@ -103,7 +103,7 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 		return nil, fmt.Errorf("end the faults, to read the ledgers: %w", err)
 	}
 	if !p.team.leads() {
-		p.logf("sending the record to the first host")
+		p.logf("sending the record to the leader")
 		return nil, p.team.handIn(own, p.drivers)
 	}
 	return p.conclude(ctx, own)
@@ -221,7 +221,7 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	}
 	stop()
 	workers.Wait()
-	own := &findings{Start: start, Samples: samples, Events: p.injector.Events()}
+	own := &findings{Start: start, Machine: report.Machine{Name: p.host, Cores: runtime.NumCPU(), Samples: samples}, Events: p.injector.Events()}
 	for _, driver := range p.drivers {
 		own.Load.Add(driver.Stats())
 	}

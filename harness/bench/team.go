@@ -38,6 +38,8 @@ type peer struct {
 	conn net.Conn
 	in   *gob.Decoder
 	out  *gob.Encoder
+	// roundTrip and clockOffset are known to the leader once the clocks are compared.
+	roundTrip, clockOffset time.Duration
 }
 
 // hello opens a follower's connection. Digest stands for the scenario and its seed.
@@ -51,7 +53,7 @@ type batch struct {
 }
 
 func newPeer(host string, conn net.Conn) *peer {
-	return &peer{host, conn, gob.NewDecoder(conn), gob.NewEncoder(conn)}
+	return &peer{host: host, conn: conn, in: gob.NewDecoder(conn), out: gob.NewEncoder(conn)}
 }
 
 func (p *peer) send(value any) error    { return p.blame(p.out.Encode(value)) }
@@ -122,7 +124,7 @@ func follow(ctx context.Context, address string, key ed25519.PrivateKey, greetin
 			return &team{leader: leader}, leader.send(greeting)
 		}
 		if late := sleepUntil(ctx, time.Now().Add(2*pollEvery)); late != nil {
-			return nil, fmt.Errorf("join the first host at %s: %w: %w", address, late, err)
+			return nil, fmt.Errorf("join the leader at %s: %w: %w", address, late, err)
 		}
 	}
 }
@@ -160,6 +162,9 @@ func (t *team) meet(decide func() time.Time) (answer time.Time, err error) {
 
 // start returns when the load starts, once every part is ready.
 func (t *team) start() (time.Time, error) {
+	if err := t.compareClocks(); err != nil {
+		return time.Time{}, err
+	}
 	return t.meet(func() time.Time { return time.Now().Add(headStart).Truncate(time.Millisecond) })
 }
 
@@ -203,6 +208,7 @@ func (t *team) gather(into *record.Record) ([]findings, error) {
 			if err := follower.receive(&all[i]); err != nil {
 				return err
 			}
+			all[i].Machine.RoundTrip, all[i].Machine.ClockOffset = follower.roundTrip, follower.clockOffset
 			for {
 				var next batch
 				if err := follower.receive(&next); err != nil || len(next.Calls) == 0 {

@@ -25,7 +25,7 @@ func (in *Injector) resolve(ctx context.Context, e *episode) error {
 			continue
 		}
 		d.once.Do(func() {
-			carriers := in.survey(ctx)
+			carriers := in.survey(ctx, d.target)
 			in.mu.Lock()
 			defer in.mu.Unlock()
 			d.units = singly(in.carrying(d.target, carriers))
@@ -34,14 +34,19 @@ func (in *Injector) resolve(ctx context.Context, e *episode) error {
 	return ctx.Err()
 }
 
-// survey leaves out the routes into a ledger that does not answer.
-func (in *Injector) survey(ctx context.Context) map[scenario.Route]carriage {
+// survey leaves out the routes into a ledger that does not answer. Every host surveys at the same
+// moment, so a hot entry's ledgers are the only ones asked about it.
+func (in *Injector) survey(ctx context.Context, target scenario.Target) map[scenario.Route]carriage {
 	ctx, cancel := context.WithTimeout(ctx, controlPatience)
 	defer cancel()
 	carriers := map[scenario.Route]carriage{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for to, admin := range in.bed.Admins {
+		touches := func(route scenario.Route) bool { return route.From == to || route.To == to }
+		if target.Scope == scenario.HotRelays && !slices.ContainsFunc(in.bed.Plan.HotFlows[target.Hot].Routes, touches) {
+			continue
+		}
 		asking.Go(func() {
 			cursors, _ := admin.Survey(ctx, &ledgerv1.SurveyRequest{})
 			routes, _ := admin.Routes(ctx, &ledgerv1.RoutesRequest{})

@@ -41,15 +41,12 @@ func New(pairs []contract.Pair) *Record {
 	return r
 }
 
-func (r *Record) addPair(pair contract.Pair) uint32 {
+func (r *Record) addPair(pair contract.Pair) {
 	tag := app.TagOf(pair)
-	number, ok := r.pairNumbers[tag]
-	if !ok {
-		number = uint32(len(r.Pairs))
-		r.pairNumbers[tag] = number
+	if r.tagged(tag) == NoPair {
+		r.pairNumbers[tag] = uint32(len(r.Pairs))
 		r.Pairs = append(r.Pairs, Pair{From: r.addService(pair.From), To: r.addService(pair.To), Lane: uint32(pair.Lane)})
 	}
-	return number
 }
 
 func (r *Record) addService(address contract.Address) uint32 {

@@ -2,7 +2,6 @@ package report
 
 import (
 	"math"
-	"sort"
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
@@ -13,8 +12,8 @@ const mib = 1 << 20
 
 // sampleAt adds up each machine's last sample at or before a time.
 func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
-	for _, samples := range run.Samples {
-		s := samples[max(0, sort.Search(len(samples), func(i int) bool { return samples[i].At > at })-1)]
+	for _, machine := range run.Machines {
+		s := machine.sampleAt(at)
 		total.At = max(total.At, s.At)
 		total.MachineCPU += s.MachineCPU
 		total.Deliveries += s.Deliveries
@@ -47,6 +46,7 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 	from := scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro())))
 	to := scenario.Seconds(run.seconds(stretch.end))
 	first, last := run.sampleAt(from), run.sampleAt(to)
+	section.Hosts = run.hosts(from, to)
 	section.DuplicateDeliveries = Number(last.Duplicates-first.Duplicates) / Number(max(1, last.Deliveries-first.Deliveries))
 
 	// Without /proc the samples are empty, and the figures unknown.

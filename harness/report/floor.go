@@ -80,7 +80,7 @@ func floorOf(scheduledUs int64, trail record.Trail, from, to *clock) floor {
 var hopNames = [3]string{"client to source", "source to destination", "destination to source"}
 
 // slackEdgesUs are the upper ends of the buckets of slack.
-var slackEdgesUs = [...]int64{1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 200_000, 500_000, never}
+var slackEdgesUs = [...]int64{1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 150_000, 200_000, 300_000, 500_000, never}
 
 // hops counts, for each hop and bucket of slack, the calls and those that missed their block.
 type hops [3][len(slackEdgesUs)]struct{ calls, missed uint64 }

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -28,9 +27,9 @@ type Run struct {
 	// Record has one client for each ledger, in the plan's order.
 	Record *record.Record
 	Events []fault.Event
-	// Samples has each machine's, in order of time. The last of each is thorough.
-	Samples [][]testbed.Sample
-	Load    *load.Stats
+	// Machines has the leader first.
+	Machines []Machine
+	Load     *load.Stats
 }
 
 // Number is a figure that is null in JSON when it is infinite or unknown.
@@ -88,6 +87,7 @@ type Section struct {
 	Cores      Number `json:"cores"`
 	OtherCores Number `json:"other_cores"`
 	RSS        RSS    `json:"rss_mib"`
+	Hosts      []Host `json:"hosts,omitempty"`
 }
 
 // Counts are of the clients' calls.

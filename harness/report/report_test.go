@@ -48,8 +48,8 @@ func newHistory(t *testing.T) *history {
 	plan := scenario.NewPlan(s)
 	run := &Run{
 		Plan: plan, Network: new(netfile.Network), Record: load.NewRecord(plan), Load: new(load.Stats),
-		Start:   schedule.Schedule{Seed: 1, Interval: time.Second}.At(1_000_000),
-		Samples: [][]testbed.Sample{{{}}},
+		Start:    schedule.Schedule{Seed: 1, Interval: time.Second}.At(1_000_000),
+		Machines: []Machine{{Samples: []testbed.Sample{{}}}},
 	}
 	for number, l := range plan.Ledgers {
 		run.Network.Ledgers = append(run.Network.Ledgers, netfile.Ledger{Name: l.Name, Engine: netfile.Sim, Seed: 1, BlockMS: 1000, FinalityMS: 500})
@@ -206,16 +206,19 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), onTime(gate, 21))
 	sample := func(second time.Duration, cpu float64, resident int64, deliveries uint64) testbed.Sample {
-		return testbed.Sample{At: second * time.Second, Relay: testbed.Usage{CPU: cpu, Resident: resident * mib, Largest: resident * mib}, Deliveries: deliveries, Duplicates: 1}
+		return testbed.Sample{At: second * time.Second, MachineCPU: 2 * cpu, Relay: testbed.Usage{CPU: cpu, Resident: resident * mib, Largest: resident * mib}, Deliveries: deliveries, Duplicates: 1}
 	}
 	machine := []testbed.Sample{sample(0, 5, 10, 1), sample(20, 6, 30, 2), sample(30, 9, 20, 3), sample(40, 10, 50, 4)}
-	h.Samples = [][]testbed.Sample{machine, machine}
+	h.Machines = []Machine{{Name: "a", Cores: 1, Samples: machine}, {Name: "b", Cores: 2, Samples: machine, RoundTrip: time.Second, ClockOffset: -time.Millisecond}}
 	r := Build(h.Run, &check.Report{Saved: 2})
 	if r.CPU.Total != 5e6 || r.RSS.Total != 100 || r.RSS.RelayMax != 50 || r.StepsPerCall != 150 || r.DuplicateDeliveries != 0 {
 		t.Errorf("the run: %+v", r.Section)
 	}
 	if w := r.Windows[0]; w.CPU.Relay != 6e6 || w.RSS.Total != 60 || w.StepsPerCall != 30 || w.Cores != 0.6 {
 		t.Errorf("the window: %+v", w)
+	}
+	if got, want := r.Windows[0].Hosts[1], (Host{Name: "b", Cores: 2, Busy: 0.3, RoundTripMS: 1000, ClockOffsetMS: -1}); got != want {
+		t.Errorf("the second host is %+v, want %+v", got, want)
 	}
 }
 

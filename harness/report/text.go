@@ -135,7 +135,23 @@ func (r *Report) writeNotes(out io.Writer) {
 	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {
 		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause, r.Refusals[cause].Example)
 	}
+	r.writeHosts(out)
 	late := r.Load.LateMS
 	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most\n", late.P50.text(1), late.P99.text(1), late.Max.text(1))
 	fmt.Fprintf(out, "its longest write to a gateway took %s ms, and it resent %d calls\n", r.Load.LongestWriteMS.text(1), r.Load.Resent)
+}
+
+func (r *Report) writeHosts(out io.Writer) {
+	if r.Hosts == nil {
+		return
+	}
+	busiest, farthest, offset := r.Hosts[0], Number(0), Number(0)
+	for _, host := range r.Hosts {
+		if host.Busy > busiest.Busy {
+			busiest = host
+		}
+		farthest, offset = max(farthest, host.RoundTripMS), max(offset, host.ClockOffsetMS, -host.ClockOffsetMS)
+	}
+	fmt.Fprintf(out, "of %d hosts the busiest was %s, at %s of its cores\n", len(r.Hosts), busiest.Name, busiest.Busy.percent())
+	fmt.Fprintf(out, "their round trips to the leader were up to %s ms, and their clocks within %s ms of its own\n", farthest.text(1), offset.text(1))
 }
