@@ -221,7 +221,7 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	}
 	stop()
 	workers.Wait()
-	own := &findings{Start: start, Machine: report.Machine{Name: p.host, Cores: runtime.NumCPU(), Samples: samples}, Events: p.injector.Events()}
+	own := &findings{Start: start, Machine: report.Machine{Name: p.host, Samples: samples}, Events: p.injector.Events()}
 	for _, driver := range p.drivers {
 		own.Load.Add(driver.Stats())
 	}

@@ -10,8 +10,7 @@ import (
 // Machine is what one host of a run measured of itself, and the leader of its clock.
 type Machine struct {
 	// Name is empty when the whole network is on one machine.
-	Name  string
-	Cores int
+	Name string
 	// ClockOffset is how far its clock is ahead of the leader's, give or take half of RoundTrip.
 	RoundTrip, ClockOffset time.Duration
 	// Samples are in order of time, and the last is thorough.
@@ -41,7 +40,8 @@ func (run *Run) hosts(from, to time.Duration) (hosts []Host) {
 	for _, m := range run.Machines {
 		first, last := m.sampleAt(from), m.sampleAt(to)
 		hosts = append(hosts, Host{
-			Name: m.Name, Cores: m.Cores, Busy: Number((last.MachineCPU - first.MachineCPU) / (last.At - first.At).Seconds() / float64(m.Cores)),
+			Name: m.Name, Cores: last.MachineCores,
+			Busy:        Number((last.MachineCPU - first.MachineCPU) / (last.At - first.At).Seconds() / float64(last.MachineCores)),
 			RoundTripMS: milliseconds(m.RoundTrip.Microseconds()), ClockOffsetMS: milliseconds(m.ClockOffset.Microseconds()),
 		})
 	}

@@ -206,10 +206,10 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), onTime(gate, 21))
 	sample := func(second time.Duration, cpu float64, resident int64, deliveries uint64) testbed.Sample {
-		return testbed.Sample{At: second * time.Second, MachineCPU: 2 * cpu, Relay: testbed.Usage{CPU: cpu, Resident: resident * mib, Largest: resident * mib}, Deliveries: deliveries, Duplicates: 1}
+		return testbed.Sample{At: second * time.Second, MachineCPU: 2 * cpu, MachineCores: 2, Relay: testbed.Usage{CPU: cpu, Resident: resident * mib, Largest: resident * mib}, Deliveries: deliveries, Duplicates: 1}
 	}
 	machine := []testbed.Sample{sample(0, 5, 10, 1), sample(20, 6, 30, 2), sample(30, 9, 20, 3), sample(40, 10, 50, 4)}
-	h.Machines = []Machine{{Name: "a", Cores: 1, Samples: machine}, {Name: "b", Cores: 2, Samples: machine, RoundTrip: time.Second, ClockOffset: -time.Millisecond}}
+	h.Machines = []Machine{{Name: "a", Samples: machine}, {Name: "b", Samples: machine, RoundTrip: time.Second, ClockOffset: -time.Millisecond}}
 	r := Build(h.Run, &check.Report{Saved: 2})
 	if r.CPU.Total != 5e6 || r.RSS.Total != 100 || r.RSS.RelayMax != 50 || r.StepsPerCall != 150 || r.DuplicateDeliveries != 0 {
 		t.Errorf("the run: %+v", r.Section)

@@ -35,6 +35,8 @@ type Sample struct {
 	Ledger, Gateway, Relay, Load Usage
 	// MachineCPU is the seconds that the whole machine has been busy, or kept from running by its host.
 	MachineCPU float64
+	// MachineCores counts all its cores, also those that this process may not use.
+	MachineCores int
 	// Deliveries and Duplicates are as of the last sample that counted them.
 	Deliveries, Duplicates uint64
 }
@@ -127,6 +129,7 @@ func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 		stat, _ := proc.Stat()
 		cpu := stat.CPUTotal
 		s.MachineCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		s.MachineCores = len(stat.CPU)
 	}
 	return s
 }
