@@ -103,7 +103,7 @@ func FuzzChange(f *testing.F) {
 		registry.Change{SetService: &registry.Service{Name: "gate", Contract: "echo", Callers: []string{"bank/*"}}}.Encode(),
 		registry.Change{SetToken: &registry.Token{Name: "app", Hash: registry.Key{2}, Services: []string{"*"}}}.Encode(),
 		registry.Change{Waive: &registry.Waiver{From: "gate", Peer: "bank", To: "pay", Index: 4}}.Encode(),
-		registry.Change{Thaw: "bank"}.Encode())
+		registry.Change{Thaw: &registry.Thaw{Peer: "bank", AheadMs: 5}}.Encode())
 }
 
 var (
@@ -118,7 +118,7 @@ func signedBatch() []byte {
 		{Kind: txn.Withdraw, Service: "pay", Key: "c"},
 		{Kind: txn.Cancel, Service: "pay", Key: "b"},
 		{Kind: txn.Vote, Service: "pay", Peer: peer, Index: 1, Round: 1, Accept: true, Body: []byte("result")},
-		{Kind: txn.Admin, Body: registry.Change{Thaw: "port"}.Encode()},
+		{Kind: txn.Admin, Body: registry.Change{BareThaw: "port"}.Encode()},
 	}}
 	return batch.Sign(bankTarget, gatewayKey)
 }

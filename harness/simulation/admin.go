@@ -30,7 +30,11 @@ func (l *ledger) change(change registry.Change, then func()) {
 func (l *ledger) administer(b *block) {
 	for notice, err := range event.Notices(b.Events.Notices) {
 		if l.must(err); notice.Kind == event.Frozen && !l.excused(l) && !l.excused(l.ledger(notice.Peer)) {
-			l.after(l.between(0, time.Second), func() { l.change(registry.Change{Thaw: notice.Peer}, nil) })
+			evidence, _ := b.view.Evidence(notice.Peer)
+			thaw := &registry.Thaw{Peer: notice.Peer, AheadMs: uint64(max(0, evidence.AttestedMs-b.env.Time.UnixMilli()))}
+			l.after(l.between(0, time.Second), func() {
+				l.change(registry.Change{Thaw: thaw}, func() { l.replayEvidence(evidence.Delivery) })
+			})
 		}
 	}
 	if b.Stats.Held == 0 || !l.admin.idle() {
@@ -51,6 +55,14 @@ func (l *ledger) administer(b *block) {
 				l.change(registry.Change{Waive: &registry.Waiver{From: from, Peer: peer, To: to, Lane: uint8(status.GetPair().GetLane()), Index: index}}, nil)
 			}
 		}
+	}
+}
+
+// replayEvidence is a relay that kept the evidence, and offers it after the thaw, by either way into a block.
+func (l *ledger) replayEvidence(raw []byte) {
+	l.note("evidence is replayed after a thaw", l)
+	if l.admit(raw, nil); l.chance(0.5) {
+		l.smuggled = append(l.smuggled, raw)
 	}
 }
 

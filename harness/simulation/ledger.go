@@ -212,7 +212,7 @@ func (l *ledger) finalize(b *block) {
 // attest signs a commitment with the validators in office for a block: a rotation counts from the next (R14).
 func (l *ledger) attest(height uint64, commitment route.Hash) []byte {
 	root := l.chain[height-1].view.Registry().Root
-	attestation, err := quorum.Attest(root, l.validatorKeys, quorum.Header{Height: height, Commitment: commitment})
+	attestation, err := quorum.Attest(root, l.validatorKeys, quorum.Header{Height: height, TimeMs: l.chain[height].env.Time.UnixMilli(), Commitment: commitment})
 	l.must(err)
 	return attestation
 }

@@ -34,6 +34,7 @@ type liar struct {
 	lie lie
 	// victims are the ledgers that have grounds to freeze it.
 	victims []*ledger
+	ahead   time.Duration
 }
 
 // excused reports whether the ledger's own pairs are outside the promises.
@@ -72,7 +73,8 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	l.must(err)
 	seal.Head = receiver.Cursor.Next(root)
 	commitment := route.Commit([][]byte{seal.Statement()})
-	attestation, err := quorum.Attest(receiver.Root, l.validatorKeys, quorum.Header{Commitment: commitment.Root()})
+	attestedMs := l.timeFor(victim)
+	attestation, err := quorum.Attest(receiver.Root, l.validatorKeys, quorum.Header{TimeMs: attestedMs, Commitment: commitment.Root()})
 	l.must(err)
 	raw := route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
 	l.note(what, l.name, "to", victim)
@@ -87,6 +89,12 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	if l.lie == nonsense && !wasFrozen && !frozen && len(raw) <= int(victim.peer(l.name).Accept.DeliveryBytes) {
 		l.fail("R15: %s did not freeze %s, which %s", victim, l.name, what)
 	}
+}
+
+// timeFor dates a forgery. Each is further ahead of its victim's clock than the last, so no thaw has pardoned it.
+func (l *liar) timeFor(victim *ledger) int64 {
+	l.ahead += 24 * time.Hour
+	return victim.tip().env.Time.Add(l.ahead).UnixMilli()
 }
 
 func (l *liar) talkNonsense() {

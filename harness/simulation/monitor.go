@@ -18,6 +18,8 @@ type monitor struct {
 	*world
 	pairs map[app.Tag]*watched
 	keys  map[sentKey]keyFate
+	// convictions counts the freezes that each delivery has caused.
+	convictions map[string]int
 }
 
 // watched is what finalized blocks have said about a pair. Index 1 is at position 0.
@@ -225,8 +227,12 @@ func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 		if m.note("freeze", l, notice.Peer, notice.Text); notice.Peer != m.liar.name || !slices.Contains(m.liar.victims, l) {
 			m.fail("R15: %s froze honest %s: %s", l, notice.Peer, notice.Text)
 		}
-		if b.view.Evidence(notice.Peer) == nil {
+		evidence, kept := b.view.Evidence(notice.Peer)
+		if !kept {
 			m.fail("R15: %s kept no evidence against %s", l, notice.Peer)
+		}
+		if m.convictions[string(evidence.Delivery)]++; m.convictions[string(evidence.Delivery)] > 1 && !m.excused(l) {
+			m.fail("promise 4: a replay made %s freeze %s again", l, notice.Peer)
 		}
 	case event.Thawed:
 		m.note("thaw", l, notice.Peer)

@@ -37,6 +37,7 @@ var mutants = []mutant{
 	{"index gap is taken", "internal/broker/deliver.go", "case message.Index != t.received+1:", "case message.Index <= t.received:", ""},
 	{"window is not enforced on a peer", "internal/broker/deliver.go", `problem = "is beyond the window"`, "_ = problem", ""},
 	{"ack is taken after the calls", "internal/broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes", "_ = t", ""},
+	{"thaw pardons nothing", "internal/broker/admin.go", "b.grantPardon(change.Thaw)", "_ = b", "a replay made"},
 	{"rotation is not taken", "internal/broker/deliver.go", "if !checked.Next.Root.Equal(receiver.Root) {", "if false {", ""},
 	{"ack never travels alone", "internal/broker/seal.go", "b.cut(r, nil, 0, out)", "_ = out", ""},
 	{"unsealed messages make no block due", "internal/broker/state.go", " || len(a.sealing) > 0", "", ""},

@@ -83,7 +83,7 @@ func (w *world) build() {
 		r.start()
 		r.sweep()
 	}
-	w.monitor = monitor{world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}}
+	w.monitor = monitor{world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}, convictions: map[string]int{}}
 	w.drawLiar()
 	w.drawTraffic()
 }

@@ -6,6 +6,7 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,6 +48,10 @@ func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*
 	if err != nil {
 		return nil, fmt.Errorf("the admin key of ledger %s: %w", l.Name, err)
 	}
+	return dial(network, layout, l, key)
+}
+
+func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
 	config := ledger.Config{Network: network.Name, Name: l.Name, Key: key, Ping: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
 	for _, node := range l.Nodes {
 		config.Nodes = append(config.Nodes, ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})

@@ -18,8 +18,12 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 	change, field, err := registry.DecodeChange(encoded)
 	switch {
 	case err != nil:
-	case change.Thaw != "":
-		err = b.thaw(change.Thaw)
+	case change.Thaw != nil:
+		if err = b.thaw(change.Thaw.Peer); err == nil {
+			b.grantPardon(change.Thaw)
+		}
+	case change.BareThaw != "":
+		err = b.thaw(change.BareThaw)
 	case change.Waive != nil:
 		err = b.waive(change.Waive)
 	case change.Rotate != nil:
@@ -54,6 +58,7 @@ func (b *Block) register(change registry.Change, field string) error {
 		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
 		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
 			b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+			b.endPardon(peer.Name)
 		}
 	}
 	b.setRegistry(next, field)
@@ -92,17 +97,6 @@ func (b *Block) rotate(root route.TrustRoot) error {
 	b.setRegistry(&next, "rotate")
 	b.rotation = &root
 	b.notice(event.Rotated, "", "this ledger has new validators")
-	return nil
-}
-
-// thaw resumes intake at the same cursor. The evidence stays.
-func (b *Block) thaw(peer string) error {
-	r := b.routesWith(peer)
-	if r == nil || r.frozen == "" {
-		return fmt.Errorf("%.80q is not a frozen peer", peer)
-	}
-	r.frozen, r.dirty = "", true
-	b.notice(event.Thawed, peer, "")
 	return nil
 }
 

@@ -21,6 +21,7 @@ var (
 	ErrNoRoom        = errors.New("the block has no room for the batch")
 	ErrUnknownPeer   = errors.New("the source is not a registered peer")
 	ErrFrozen        = errors.New("the source is frozen")
+	ErrPardoned      = errors.New("the source contradicts itself here, but did so before it was thawed")
 	ErrTooLarge      = errors.New("the delivery is over the size in the terms")
 )
 

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,8 +45,8 @@ func (in *intake) trial(p *pair) *trial {
 	return &p.trial
 }
 
-// deliver is R12. It returns an error for anything that a relay could have made up. What only the
-// peer's validators could have said is either taken or freezes the peer.
+// deliver is R12. It returns an error for anything that a relay could have made up or replayed. What
+// only the peer's validators could have said is either taken or freezes the peer.
 func (b *Block) deliver(tx *txn.Tx) error {
 	delivery := tx.Delivery
 	r := b.routesWith(delivery.Seal.Source)
@@ -68,15 +67,16 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	if err == nil {
 		err = b.vet(r, delivery.Seal.Ack, checked.Fresh)
 	}
-	r.dirty = true
 	if err != nil {
 		b.arrivals = slices.Delete(b.arrivals, before, len(b.arrivals))
-		r.frozen, r.frozenFrom = cleanText(err.Error()), b.env.Height
-		b.store.Set(b.keys.numbered(tagEvidence, r.id, b.env.Height), tx.Raw)
-		b.notice(event.Frozen, r.peer.Name, r.frozen)
+		if b.pardons(r, delivery.Seal.Ack, checked.AttestedMs) {
+			return fmt.Errorf("%w: %s", ErrPardoned, cleanText(err.Error()))
+		}
+		b.freeze(r, tx.Raw, err)
 		return nil
 	}
 
+	r.dirty = true
 	b.takeAck(r, delivery.Seal.Ack)
 	for position := before; position < len(b.arrivals); position++ {
 		b.take(r, uint32(position))
@@ -235,13 +235,4 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		b.agenda.blocked++
 	}
 	b.touch(p)
-}
-
-// Evidence returns the delivery for which a peer was last frozen, or nil.
-func (v *View) Evidence(peer string) []byte {
-	r := v.routesWith(peer)
-	if r == nil {
-		return nil
-	}
-	return bytes.Clone(v.reader.Get(v.keys.numbered(tagEvidence, r.id, r.frozenFrom)))
 }

@@ -15,6 +15,7 @@ const (
 	tagBody     = 'b' // peer, segment: its messages, until acked
 	tagCall     = 'c' // pair, index: the source's record of a call, for good
 	tagEvidence = 'e' // peer, height: the delivery that froze the peer
+	tagPardon   = 'f' // peer: what its last thaw forgave
 	tagHeld     = 'h' // peer, position: a pair whose head cannot move
 	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
 	tagKey      = 'k' // service, key: the place of its call, or that it is barred, for good

@@ -85,7 +85,7 @@ func (f *fixture) lie(ack route.Cursor, messages ...route.Message) []byte {
 	seal := route.Seal{Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(hash), Ack: ack}
 	commitment := route.Commit([][]byte{seal.Statement()})
 	keys, root := brokertest.Validators("a")
-	attestation, err := quorum.Attest(root, keys, quorum.Header{Height: 99, Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(root, keys, quorum.Header{Height: 99, TimeMs: f.a.Env.Time.UnixMilli(), Commitment: commitment.Root()})
 	f.equal(err, nil)
 	return route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
 }
@@ -118,7 +118,8 @@ func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
 			if status := f.b.View().Routes()[0]; !strings.Contains(status.Frozen, name) || status.Cursor != 0 {
 				t.Fatalf("the route is %v", status)
 			}
-			f.equal(f.b.View().Evidence("a"), evidence)
+			kept, _ := f.b.View().Evidence("a")
+			f.equal(kept.Delivery, evidence)
 			f.equal(f.pair(f.b, 0).Received, uint64(0))
 			f.unchanged(f.b, f.lie(route.Cursor{}, first), broker.ErrFrozen)
 			toA := f.calls(0, "ok")[0]
@@ -127,7 +128,8 @@ func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
 			f.c.Do(f.calls(0, "ok")...)
 			f.equal(f.b.Receive(f.c).Stats.Decided, 1)
 
-			f.admin(f.b, registry.Change{Thaw: "a"})
+			f.thaw(0)
+			f.pardoned(evidence)
 			f.a.Do(f.calls(0, "ok")...)
 			f.roundTrip()
 			f.reasons(contract.Executed)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 )
@@ -53,6 +54,8 @@ func (a *app) adminCommand() *cobra.Command {
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
 		a.rotateCommand(),
+		a.rekeyCommand(),
+		a.evidenceCommand(),
 		a.thawCommand(),
 		a.waiveCommand(),
 	)
@@ -73,6 +76,24 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 		},
 	}
 	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// readCommand completes a command that reads the ledger in its first argument.
+func (a *app) readCommand(cmd *cobra.Command, run func(ctx context.Context, client *admin.Admin, args []string) error) *cobra.Command {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		l, err := findLedger(network, args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), inspect.ReadTimeout)
+		defer cancel()
+		return a.withAdmin(network, l, func(client *admin.Admin) error { return run(ctx, client, args) })
+	}
 	return cmd
 }
 

@@ -138,15 +138,3 @@ func parseKeys(texts []string) ([]identity.PublicKey, error) {
 	}
 	return keys, nil
 }
-
-func (a *app) thawCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "thaw LEDGER PEER", Short: "Take deliveries from a frozen peer again, at the same cursor", Args: Arguments(2, 2)}
-	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if _, err := findLedger(s.network, args[1]); err != nil {
-			return err
-		}
-		return s.on(args[0], "thaw "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.Admin(ctx, registry.Change{Thaw: args[1]})
-		})
-	})
-}

@@ -10,35 +10,18 @@ import (
 
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/registry"
 )
 
 func (a *app) showCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "show LEDGER",
-		Short: "Print a ledger's registry",
-		Args:  Arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := a.network()
-			if err != nil {
-				return err
-			}
-			l, err := findLedger(network, args[0])
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), inspect.ReadTimeout)
-			defer cancel()
-			return a.withAdmin(network, l, func(client *admin.Admin) error {
-				current, err := client.Current(ctx)
-				if err != nil {
-					return err
-				}
-				return Print(cmd, current, func(w io.Writer) { writeRegistry(w, current) })
-			})
-		},
-	}
+	cmd := &cobra.Command{Use: "show LEDGER", Short: "Print a ledger's registry", Args: Arguments(1, 1)}
+	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, _ []string) error {
+		current, err := client.Current(ctx)
+		if err != nil {
+			return err
+		}
+		return Print(cmd, current, func(w io.Writer) { writeRegistry(w, current) })
+	})
 }
 
 func writeRegistry(w io.Writer, r *registry.Registry) {

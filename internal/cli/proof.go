@@ -20,15 +20,20 @@ func (a *app) proofCommand() *cobra.Command {
 		if err != nil {
 			return WithNext(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is", a.pathFlags(), quote(args[1]))
 		}
-		if *out == "" {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", proof)
-			return err
-		}
-		if err := os.WriteFile(*out, proof, 0o600); err != nil {
-			return err
-		}
-		return Print(cmd, map[string]string{"proof": *out}, func(w io.Writer) {
-			fmt.Fprintf(w, "Wrote %s. Check it with `ferry verify%s %s`.\n", *out, a.pathFlags(), quote(*out))
-		})
+		return a.export(cmd, "proof", *out, proof)
+	})
+}
+
+// export writes what `verify` reads to a file, or to standard output if there is no path.
+func (a *app) export(cmd *cobra.Command, what, path string, content []byte) error {
+	if path == "" {
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", content)
+		return err
+	}
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	return Print(cmd, map[string]string{what: path}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s. Check it with `ferry verify%s %s`.\n", path, a.pathFlags(), quote(path))
 	})
 }

@@ -34,7 +34,7 @@ type verified struct {
 
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "verify FILE", Short: "Check a proof offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
+		Use: "verify FILE", Short: "Check a proof, or a freeze's evidence, offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
 	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`")
 	pinned := cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
@@ -58,16 +58,24 @@ func (a *app) verifyCommand() *cobra.Command {
 		if source == nil {
 			return WithNext(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger), "name the right file with --network")
 		}
-		validators := source.Validators
+		sets := [][]identity.PublicKey{source.Validators}
+		for _, rotation := range source.Rotations {
+			sets = append(sets, rotation.Validators)
+		}
 		if len(*pinned) > 0 {
-			validators = make([]identity.PublicKey, len(*pinned))
-		}
-		for i, text := range *pinned {
-			if validators[i], err = identity.ParsePublicKey(text); err != nil {
-				return usageError{fmt.Errorf("--validators: %w", err)}
+			validators, err := parseKeys(*pinned)
+			if err != nil {
+				return fmt.Errorf("--validators: %w", err)
 			}
+			sets = [][]identity.PublicKey{validators}
 		}
-		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
+		if untrusted.Format == proof.EvidenceFormat {
+			if *payloadFile != "" {
+				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
+			}
+			return verifyEvidence(cmd, network, source, sets, encoded)
+		}
+		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
 		proven, err := proof.Verify(attest.NewVerifiers(), trusted, &untrusted)
 		if err != nil {
 			return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")

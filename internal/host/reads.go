@@ -172,3 +172,15 @@ func (s service) Query(_ context.Context, request *ledgerv1.QueryRequest) (*ledg
 		return &ledgerv1.QueryResponse{Height: r.height, Outputs: outputs}, err
 	})
 }
+
+func (s service) Evidence(_ context.Context, request *ledgerv1.EvidenceRequest) (*ledgerv1.EvidenceResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.EvidenceResponse, error) {
+		kept, found := r.Evidence(request.GetPeer())
+		if !found {
+			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a frozen peer, and never was", request.GetPeer())
+		}
+		return &ledgerv1.EvidenceResponse{
+			Height: kept.Height, Delivery: kept.Delivery, Taken: kept.Taken.Segment, TakenLink: kept.Taken.Link[:], AttestedUnixMs: kept.AttestedMs,
+		}, nil
+	})
+}

@@ -44,6 +44,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceInboxProcedure:     Member,
 	ledgerv1connect.LedgerServiceRegistryProcedure:  Member,
 	ledgerv1connect.LedgerServiceQueryProcedure:     Member,
+	ledgerv1connect.LedgerServiceEvidenceProcedure:  Member,
 }
 
 // maxCarries bounds a relay's streams. It needs one; others are left from before a cut or a restart.

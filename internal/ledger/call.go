@@ -123,3 +123,8 @@ func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest
 func (c *Client) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
 	return call(ctx, c, service.Query, request)
 }
+
+// Evidence returns what a peer was last frozen for.
+func (c *Client) Evidence(ctx context.Context, request *ledgerv1.EvidenceRequest) (*ledgerv1.EvidenceResponse, error) {
+	return call(ctx, c, service.Evidence, request)
+}

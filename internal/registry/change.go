@@ -29,9 +29,17 @@ type Change struct {
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
-	// Thaw names a frozen peer (R15).
-	Thaw  string  `json:"thaw,omitempty"`
-	Waive *Waiver `json:"waive,omitempty"`
+	Thaw   *Thaw            `json:"thaw_and_pardon,omitempty"`
+	// BareThaw names a peer to thaw with no pardon. Nothing sends it, but a node that replays its ledger may meet it.
+	BareThaw string  `json:"thaw,omitempty"`
+	Waive    *Waiver `json:"waive,omitempty"`
+}
+
+// Thaw takes deliveries from a frozen peer again, and pardons all that it has attested so far (R15).
+type Thaw struct {
+	Peer string `json:"peer"`
+	// AheadMs is how far the evidence showed the peer's clock to be ahead of this ledger's.
+	AheadMs uint64 `json:"ahead_ms,omitempty"`
 }
 
 // Waiver excuses the handler of one outcome whose verdict has arrived (R6).

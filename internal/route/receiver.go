@@ -25,6 +25,8 @@ type Receiver struct {
 
 // Intake is what an accepted delivery brings.
 type Intake struct {
+	// AttestedMs is the time of the seal's block. It alone is set beside ErrFork too.
+	AttestedMs int64
 	// Fresh are the bodies of the segments past the cursor, and Cursors the place after each.
 	Fresh   [][]byte
 	Cursors []Cursor
@@ -52,7 +54,8 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 	if err := r.Place(untrusted); err != nil {
 		return Intake{}, err
 	}
-	if _, err := verifiers.Check(r.Root, untrusted.Proof); err != nil {
+	attested, err := verifiers.Check(r.Root, untrusted.Proof)
+	if err != nil {
 		return Intake{}, err
 	}
 	chain, err := untrusted.hash()
@@ -65,7 +68,7 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 		theirs = chain[known-1].cursor
 	}
 	if theirs != r.Cursor {
-		return Intake{}, fmt.Errorf("%w at segment %d", ErrFork, r.Cursor.Segment)
+		return Intake{AttestedMs: attested.TimeMs}, fmt.Errorf("%w at segment %d", ErrFork, r.Cursor.Segment)
 	}
 	r.Cursor = untrusted.Seal.Head
 	cursors := make([]Cursor, 0, len(chain[known:]))
@@ -76,5 +79,5 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 			r.Root, _ = DecodeTrustRoot(segment.rotation[1:])
 		}
 	}
-	return Intake{Fresh: untrusted.Bodies[known:], Cursors: cursors, Next: r}, nil
+	return Intake{AttestedMs: attested.TimeMs, Fresh: untrusted.Bodies[known:], Cursors: cursors, Next: r}, nil
 }

@@ -42,7 +42,9 @@ func DecodeTrustRoot(encoded []byte) (TrustRoot, error) {
 
 // Attested is what a valid attestation proves.
 type Attested struct {
-	Height     uint64
+	Height uint64
+	// TimeMs is about when the block was made, by its own ledger's clock.
+	TimeMs     int64
 	Commitment Hash
 }
 

@@ -82,7 +82,7 @@ func TestHeaderAttestsTheBlockBeforeIt(t *testing.T) {
 		c := newChain(0, size)
 		attestation := c.attest(t, c.header(), nil)
 		got, err := comet.Verifier{}.Verify(c.root.Data, attestation)
-		if want := (route.Attested{Height: 6, Commitment: commitment}); err != nil || got != want {
+		if want := (route.Attested{Height: 6, TimeMs: 1_800_000_000_000, Commitment: commitment}); err != nil || got != want {
 			t.Errorf("%d validators: got %v, %v", size, got, err)
 		}
 		if len(attestation) > route.MaxAttestationBytes {
@@ -182,7 +182,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(c.attest(f, c.header(), nil))
 	f.Fuzz(func(t *testing.T, attestation []byte) {
 		got, err := comet.Verifier{}.Verify(c.root.Data, attestation)
-		if err == nil && got != (route.Attested{Height: 6, Commitment: commitment}) {
+		if err == nil && got != (route.Attested{Height: 6, TimeMs: 1_800_000_000_000, Commitment: commitment}) {
 			t.Fatalf("forged %v", got)
 		}
 	})

@@ -130,5 +130,5 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 	if !batch.VerifyBatchOnly(nil) {
 		return route.Attested{}, fmt.Errorf("a signature on block %d is not its validator's", header.Height)
 	}
-	return route.Attested{Height: header.Height, Commitment: header.Commitment}, nil
+	return route.Attested{Height: header.Height, TimeMs: header.TimeMs, Commitment: header.Commitment}, nil
 }

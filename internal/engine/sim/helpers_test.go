@@ -160,7 +160,7 @@ func savedAt(c *chain, key string) uint64 {
 
 func attests(root route.TrustRoot, record *ledgerv1.Block) bool {
 	attested, err := quorum.Verifier{}.Verify(root.Data, record.GetAttestation())
-	return err == nil && attested == route.Attested{Height: record.GetHeight(), Commitment: route.Commit(record.GetStatements()).Root()}
+	return err == nil && attested == route.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: route.Commit(record.GetStatements()).Root()}
 }
 
 // server is a ledger under Run.

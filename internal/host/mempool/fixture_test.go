@@ -103,6 +103,8 @@ func (s *state) Rewound(peer string, segment uint64) route.Receiver {
 	receiver.Cursor = s.links[place{peer, segment}]
 	return receiver
 }
+func (s *state) Pardons(*route.Seal, int64) bool         { return false }
+func (s *state) Rehearse() func(*txn.Tx) error           { return nil }
 func (s *state) NextSequence(session txn.Session) uint64 { return s.ran[session] + 1 }
 
 // countingVerifier counts the attestations whose signatures are checked.

@@ -38,6 +38,10 @@ type State interface {
 	Receiver(peer string) (receiver route.Receiver, frozen, known bool)
 	// Rewound is the receiver as it stood after a segment that it has.
 	Rewound(peer string, segment uint64) route.Receiver
+	// Pardons reports whether a seal may be from before its source was thawed, and so cannot freeze it.
+	Pardons(seal *route.Seal, attestedMs int64) bool
+	// Rehearse gives the next block's answer to each of a run of deliveries.
+	Rehearse() func(delivery *txn.Tx) error
 	NextSequence(txn.Session) uint64
 }
 
@@ -82,6 +86,9 @@ type lane struct {
 	pending          route.Receiver
 	// frozen also holds while evidence of a fork waits here: nothing after it could take effect.
 	frozen bool
+	// rehearse, if set, has had that many of the entries.
+	rehearse  func(*txn.Tx) error
+	rehearsed int
 }
 
 // A signer is the queue of one gateway or admin. Its sessions share it, in order of arrival.
@@ -181,7 +188,7 @@ func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 	p.delivered = load{}
 	for _, l := range p.lanes {
 		l.pending, l.frozen, _ = p.state.Receiver(l.peer)
-		l.included = l.pending.Cursor.Segment
+		l.included, l.rehearse, l.rehearsed = l.pending.Cursor.Segment, nil, 0
 		for _, e := range l.empty() {
 			if !lost[e.tx] && !l.frozen {
 				_ = p.extend(l, e) // whatever the error, the delivery is no longer of use
@@ -216,17 +223,39 @@ func (p *Pool) receiverFor(l *lane, d *route.Delivery) route.Receiver {
 // extend queues a delivery that continues the pending cursor, or proves a fork.
 func (p *Pool) extend(l *lane, e entry) error {
 	intake, err := p.receiverFor(l, e.tx.Delivery).Check(p.config.Verifiers, e.tx.Delivery)
-	switch {
-	case errors.Is(err, route.ErrFork):
-		l.frozen = true
-	case err != nil:
+	forks := errors.Is(err, route.ErrFork)
+	if err != nil && !forks {
 		return err
-	default:
+	}
+	if p.state.Pardons(&e.tx.Delivery.Seal, intake.AttestedMs) {
+		if err := p.rehearse(l, e.tx); err != nil {
+			return err
+		}
+	}
+	if forks {
+		l.frozen = true
+	} else {
 		l.pending = intake.Next
 	}
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil
+}
+
+// rehearse finds out whether a block would take a pardoned delivery as the lane's next. One that it would
+// not take freezes nobody, so a relay could offer it for ever to keep the true segments out.
+func (p *Pool) rehearse(l *lane, tx *txn.Tx) error {
+	if l.rehearse == nil {
+		l.rehearse = p.state.Rehearse()
+	}
+	for ; l.rehearsed < len(l.entries); l.rehearsed++ {
+		_ = l.rehearse(l.entries[l.rehearsed].tx) // it is queued already; if it freezes the peer, so the answer below says
+	}
+	err := l.rehearse(tx)
+	if err == nil {
+		l.rehearsed++
+	}
+	return err
 }
 
 func (s *signer) extend(e entry) {

@@ -27,7 +27,12 @@ func checkRoles(s *session) {
 	try := func(c *ledger.Client) map[string]error {
 		pair := &ferryv1.Pair{From: s.name + "/" + echoService, To: s.Ledger + "/" + workerService}
 		stream := s.carry(c, ledgerv1.Interest_INTEREST_PROGRESS).stream
+		_, evidence := c.Evidence(s.ctx, &ledgerv1.EvidenceRequest{Peer: s.name})
+		if connect.CodeOf(evidence) == connect.CodeNotFound {
+			evidence = nil // the caller got as far as hearing that nobody is frozen
+		}
 		return map[string]error{
+			"Evidence":  evidence,
 			"Carry":     errorOf(stream.Receive()),
 			"ReadRoute": errorOf(c.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name})),
 			"Survey":    errorOf(c.Survey(s.ctx, &ledgerv1.SurveyRequest{})),
@@ -44,7 +49,7 @@ func checkRoles(s *session) {
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute Survey Info")
-	forMembers := strings.Fields("Survey Info Submit Follow Lookup Pairs Held Routes Inbox Registry Query")
+	forMembers := strings.Fields("Survey Info Submit Follow Lookup Pairs Held Routes Inbox Registry Query Evidence")
 	for _, caller := range []struct {
 		name    string
 		client  *ledger.Client

@@ -115,19 +115,30 @@ func checkPeerRotation(s *session) {
 	s.await("the call to be decided", func() bool { return s.routes().GetDecided() == 1 })
 }
 
-// checkFork sees that admission lets evidence through, and that a thaw resumes at the same cursor.
+// checkFork sees that admission lets evidence through, that a thaw resumes at the same cursor, and that
+// the lost history can then neither freeze the peer nor hold up its route.
 func checkFork(s *session) {
 	c, twin := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS), s.peer.Fork()
 	c.deliver(s.peer.Call(echoService, "one history"), accepted)
-	c.deliver(twin.Call(echoService, "another"), accepted)
+	evidence := twin.Call(echoService, "another")
+	c.deliver(evidence, accepted)
 	s.await("the freeze", func() bool { return s.routes().GetFrozen() != "" })
 	next := s.peer.Call(echoService, "next")
 	c.deliver(next, frozen)
 
-	s.change(registry.Change{Thaw: s.name})
+	kept, err := s.admin.Evidence(s.ctx, &ledgerv1.EvidenceRequest{Peer: s.name})
+	if err != nil || !bytes.Equal(kept.GetDelivery(), evidence) || kept.GetTaken() != 1 || kept.GetAttestedUnixMs() == 0 {
+		s.Fatalf("the evidence is %v: %v", kept, err)
+	}
+
+	unseen := twin.Call(echoService, "more of it")
+	// The peer's clock is the wall's, which block time may trail.
+	s.change(registry.Change{Thaw: &registry.Thaw{Peer: s.name, AheadMs: 60_000}})
 	if notice := c.cursor(); notice.GetFrozen() || notice.GetPending() != 1 {
 		s.Fatalf("after the thaw the relay heard %v", notice)
 	}
+	c.deliver(evidence, invalid)
+	c.deliver(unseen, invalid)
 	c.deliver(next, accepted)
 	s.await("the second call to be decided", func() bool { return s.routes().GetDecided() == 2 })
 }

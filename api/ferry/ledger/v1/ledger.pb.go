@@ -2340,6 +2340,129 @@ func (x *QueryResponse) GetOutputs() [][]byte {
 	return nil
 }
 
+type EvidenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceRequest) Reset() {
+	*x = EvidenceRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceRequest) ProtoMessage() {}
+
+func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
+func (*EvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EvidenceRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+type EvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The block that froze the peer.
+	Height   uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Delivery []byte `protobuf:"bytes,2,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// The last segment that this ledger has taken from the peer, up to the delivery's own last.
+	Taken     uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	TakenLink []byte `protobuf:"bytes,4,opt,name=taken_link,json=takenLink,proto3" json:"taken_link,omitempty"`
+	// The time of the delivery's block; 0 if the peer's present validators did not attest it.
+	AttestedUnixMs int64 `protobuf:"varint,5,opt,name=attested_unix_ms,json=attestedUnixMs,proto3" json:"attested_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EvidenceResponse) Reset() {
+	*x = EvidenceResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceResponse) ProtoMessage() {}
+
+func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
+func (*EvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *EvidenceResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *EvidenceResponse) GetDelivery() []byte {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
+func (x *EvidenceResponse) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *EvidenceResponse) GetTakenLink() []byte {
+	if x != nil {
+		return x.TakenLink
+	}
+	return nil
+}
+
+func (x *EvidenceResponse) GetAttestedUnixMs() int64 {
+	if x != nil {
+		return x.AttestedUnixMs
+	}
+	return 0
+}
+
 var File_ferry_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
@@ -2507,7 +2630,16 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06inputs\x18\x02 \x03(\fR\x06inputs\"A\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\aoutputs\x18\x02 \x03(\fR\aoutputs*T\n" +
+	"\aoutputs\x18\x02 \x03(\fR\aoutputs\"%\n" +
+	"\x0fEvidenceRequest\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\"\xa5\x01\n" +
+	"\x10EvidenceResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x1d\n" +
+	"\n" +
+	"taken_link\x18\x04 \x01(\fR\ttakenLink\x12(\n" +
+	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMs*T\n" +
 	"\bInterest\x12\x18\n" +
 	"\x14INTEREST_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INTEREST_PROGRESS\x10\x01\x12\x17\n" +
@@ -2528,7 +2660,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a2\xdb\a\n" +
+	"\rSECTION_PROOF\x10\a2\xac\b\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
@@ -2542,7 +2674,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
-	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
+	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponse\x12O\n" +
+	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ferry_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -2557,7 +2690,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -2595,11 +2728,13 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*RegistryResponse)(nil),  // 33: ferry.ledger.v1.RegistryResponse
 	(*QueryRequest)(nil),      // 34: ferry.ledger.v1.QueryRequest
 	(*QueryResponse)(nil),     // 35: ferry.ledger.v1.QueryResponse
-	(*v1.Pair)(nil),           // 36: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 37: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 38: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 39: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 40: ferry.v1.WaitingCall
+	(*EvidenceRequest)(nil),   // 36: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 37: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 38: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 39: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 40: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 41: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 42: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -2617,16 +2752,16 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 12: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 13: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	18, // 14: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	36, // 15: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	38, // 15: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	21, // 16: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	37, // 17: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	36, // 18: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	38, // 19: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	38, // 20: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	39, // 21: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	36, // 22: ferry.ledger.v1.InboxRequest.pair:type_name -> ferry.v1.Pair
-	38, // 23: ferry.ledger.v1.InboxResponse.pair:type_name -> ferry.v1.PairStatus
-	40, // 24: ferry.ledger.v1.InboxResponse.calls:type_name -> ferry.v1.WaitingCall
+	39, // 17: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	38, // 18: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	40, // 19: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	40, // 20: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	41, // 21: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	38, // 22: ferry.ledger.v1.InboxRequest.pair:type_name -> ferry.v1.Pair
+	40, // 23: ferry.ledger.v1.InboxResponse.pair:type_name -> ferry.v1.PairStatus
+	42, // 24: ferry.ledger.v1.InboxResponse.calls:type_name -> ferry.v1.WaitingCall
 	4,  // 25: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
 	10, // 26: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
 	12, // 27: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
@@ -2640,21 +2775,23 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	30, // 35: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
 	32, // 36: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
 	34, // 37: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	7,  // 38: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	11, // 39: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	13, // 40: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	20, // 41: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	15, // 42: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	17, // 43: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	23, // 44: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	25, // 45: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	27, // 46: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	29, // 47: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	31, // 48: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	33, // 49: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	35, // 50: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
+	36, // 38: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	7,  // 39: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	11, // 40: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	13, // 41: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	20, // 42: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	15, // 43: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	17, // 44: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	23, // 45: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	25, // 46: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	27, // 47: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	29, // 48: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	31, // 49: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	33, // 50: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	35, // 51: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	37, // 52: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2671,7 +2808,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,8 @@ const (
 	LedgerServiceRegistryProcedure = "/ferry.ledger.v1.LedgerService/Registry"
 	// LedgerServiceQueryProcedure is the procedure name of the LedgerService's Query RPC.
 	LedgerServiceQueryProcedure = "/ferry.ledger.v1.LedgerService/Query"
+	// LedgerServiceEvidenceProcedure is the procedure name of the LedgerService's Evidence RPC.
+	LedgerServiceEvidenceProcedure = "/ferry.ledger.v1.LedgerService/Evidence"
 )
 
 var (
@@ -145,6 +147,13 @@ var (
 			Procedure:  LedgerServiceQueryProcedure,
 		}
 	})
+	ledgerServiceEvidenceSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Evidence"),
+			Procedure:  LedgerServiceEvidenceProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the ferry.ledger.v1.LedgerService service.
@@ -171,6 +180,8 @@ type LedgerServiceClient interface {
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
+	// Evidence returns what a peer was last frozen for.
+	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the ferry.ledger.v1.LedgerService service.
@@ -259,6 +270,8 @@ type LedgerServiceHandler interface {
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
+	// Evidence returns what a peer was last frozen for.
+	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the ferry.ledger.v1.LedgerService implementation on
@@ -279,6 +292,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
 		connect.Method{Spec: ledgerServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: ledgerServiceQuerySpec(), Handler: adapter.query},
+		connect.Method{Spec: ledgerServiceEvidenceSpec(), Handler: adapter.evidence},
 	)
 }
 
@@ -374,6 +388,10 @@ func (UnimplementedLedgerServiceHandler) Registry(context.Context, *v1.RegistryR
 
 func (UnimplementedLedgerServiceHandler) Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Query is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Evidence is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -479,6 +497,14 @@ func (c *ledgerServiceClient) Registry(ctx context.Context, req *v1.RegistryRequ
 func (c *ledgerServiceClient) Query(ctx context.Context, req *v1.QueryRequest) (*v1.QueryResponse, error) {
 	var res v1.QueryResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceQuerySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Evidence(ctx context.Context, req *v1.EvidenceRequest) (*v1.EvidenceResponse, error) {
+	var res v1.EvidenceResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceEvidenceSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -624,6 +650,18 @@ func (h ledgerServiceHandler) query(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.Query(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) evidence(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.EvidenceRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Evidence(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,46 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/internal/cli/clitest"
+	"tidewater.example/ferry/internal/proof"
+)
+
+// R15
+func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
+	o := clitest.Running(t)
+	o.Expect("admin evidence customs port", 1, "never was")
+	o.Expect("admin rotate port", 0)
+	o.Expect("call port/echo customs/echo", 0, "executed")
+	o.Freeze("k")
+	path := filepath.Join(o.TempDir(), "evidence")
+	o.Expect("admin evidence customs port --out "+path, 0, "ferry verify")
+	o.Stop("relay-0")
+	o.Expect("admin thaw customs port", 0)
+	var evidence proof.Evidence
+	o.Decode(o.OK("admin", "evidence", "customs", "port"), &evidence)
+	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
+
+	o.Expect("verify "+path, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
+	o.Expect("verify "+path+" --validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
+	var shown struct {
+		Head     map[string]any
+		Unproven struct{ Taken map[string]any }
+	}
+	o.Decode(o.OK("verify", path, "--json"), &shown)
+	if head, taken := shown.Head, shown.Unproven.Taken; head["segment"] != taken["segment"] || head["link"] == taken["link"] {
+		t.Errorf("the evidence seals %v and customs took %v: want two links for one segment", head, taken)
+	}
+
+	for _, wantCode := range []int{0, 1} {
+		encoded, err := json.Marshal(evidence)
+		o.Must(err)
+		o.Must(os.WriteFile(path, encoded, 0o600))
+		o.Expect("verify "+path, wantCode)
+		evidence.Delivery[len(evidence.Delivery)-1] ^= 1
+	}
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/attest"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/proof"
+	"tidewater.example/ferry/internal/route"
+)
+
+// verifiedEvidence is the result of `verify` for a freeze's evidence.
+type verifiedEvidence struct {
+	From       string               `json:"from"`
+	To         string               `json:"to"`
+	Validators []identity.PublicKey `json:"validators"`
+	Height     uint64               `json:"height"`
+	Time       time.Time            `json:"time"`
+	Start      linked               `json:"start"`
+	Head       linked               `json:"head"`
+	Ack        linked               `json:"ack"`
+	Unproven   struct {
+		Reason string `json:"reason"`
+		Taken  linked `json:"taken"`
+	} `json:"unproven"`
+}
+
+// linked is a place on a route.
+type linked struct {
+	Segment uint64 `json:"segment"`
+	Link    string `json:"link"`
+}
+
+func linkedAt(c route.Cursor) linked { return linked{c.Segment, hex.EncodeToString(c.Link[:])} }
+
+func (l linked) String() string { return fmt.Sprintf("segment %d, link %.64s", l.Segment, l.Link) }
+
+// verifyEvidence tries each set of validators, since evidence does not say which was in office.
+func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte) error {
+	var untrusted proof.Evidence
+	if err := json.Unmarshal(encoded, &untrusted); err != nil {
+		return WithNext(fmt.Errorf("the file is not evidence: %w", err), "make it with `ferry admin evidence`")
+	}
+	var failure error
+	for _, validators := range sets {
+		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
+		delivery, block, err := proof.VerifyEvidence(attest.NewVerifiers(), trusted, &untrusted)
+		if failure = err; err != nil {
+			continue
+		}
+		seal, said := &delivery.Seal, &untrusted.Accusation
+		result := verifiedEvidence{
+			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height, Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
+			Start: linkedAt(delivery.Start), Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack),
+		}
+		result.Unproven.Reason, result.Unproven.Taken = said.Reason, linked{said.Taken, hex.EncodeToString(said.TakenLink)}
+		return Print(cmd, result, result.write)
+	}
+	return WithNext(fmt.Errorf("NOT proven: %w", failure), "if %s has had validators that this network file lacks, give them with --validators", source.Name)
+}
+
+// lastPrintableMs ends the year 9999, as JSON's times do. A ledger that lies may attest any time.
+const lastPrintableMs = 253402300799999
+
+func (v verifiedEvidence) write(w io.Writer) {
+	fmt.Fprintf(w, "proven\tthe validators of %s attested this for %q\nblock\t%d, at %s\nfollows\t%s\nseals\t%s\nacks\t%s\n",
+		v.From, v.To, v.Height, v.Time.Format(time.RFC3339Nano), v.Start, v.Head, v.Ack)
+	for _, key := range v.Validators {
+		fmt.Fprintf(w, "validator\t%s\n", key)
+	}
+	fmt.Fprintf(w, "\nnot proven\twhat %q says\nreason\t%q\nit took\t%s\n", v.To, v.Unproven.Reason, v.Unproven.Taken)
+}
