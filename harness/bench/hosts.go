@@ -58,6 +58,9 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, leader
 // Join runs one host's part of a scenario on a prepared network. With up it starts the host's
 // processes, and otherwise expects `ferry up` to have. The leader alone gets a report.
 func Join(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string, up bool, options Options) (*report.Report, error) {
+	if !up && len(s.Sites) > 0 {
+		return nil, errors.New("sites need processes that the harness started: stop `ferry up` and add --up")
+	}
 	for _, f := range s.Faults {
 		if !up && fault.NeedsOwnership(f.Kind) {
 			return nil, fmt.Errorf("fault %s: a %s needs processes that the harness started: stop `ferry up` and add --up", f.Name, f.Kind)

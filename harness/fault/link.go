@@ -1,11 +1,13 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidewater.example/ferry/harness/proxy"
@@ -17,11 +19,13 @@ import (
 // The relay must notice its changed file and connect again.
 const rewireLead = 4 * time.Second
 
-// wiring sends the links that some episode concerns through proxies, and leaves all others direct. A
-// process learns of its proxies from a copy of the network file with their addresses.
+// wiring sends the links that join two sites, or that some episode concerns, through proxies, and leaves
+// all others direct. A process learns of its proxies from a copy of the network file with their addresses.
 type wiring struct {
-	// links are shared by the clients whose traffic to one server meets the same episodes.
+	// links are shared by the clients whose traffic to one server meets the same distance and episodes.
 	links map[string]*link
+	// sites is the number of each process's site.
+	sites map[string]int
 	// files is each local process's network file.
 	files map[string]string
 	// written is what each file now holds.
@@ -31,7 +35,9 @@ type wiring struct {
 
 type link struct {
 	*proxy.Proxy
-	effects []effect
+	// distance is the delay each way between its ends' sites.
+	distance time.Duration
+	effects  []effect
 }
 
 // effect is one episode's hold on a link: towards the server, back from it, or both.
@@ -53,8 +59,9 @@ func (e *episode) onLinks() bool { return e.Kind == scenario.Slow || e.Kind == s
 // may part them later.
 func (in *Injector) wire() error {
 	in.wiring = wiring{links: map[string]*link{}, files: map[string]string{}, written: map[string]view{in.bed.Layout.File: {relays: in.joined}}}
+	in.sites = dealSites(in.bed.Network, len(in.bed.Plan.Sites))
 	views, err := in.views()
-	if err != nil {
+	if err = cmp.Or(err, checkDescriptors(views)); err != nil {
 		return err
 	}
 	live := slices.ContainsFunc(in.episodes, func(e *episode) bool { return e.onLinks() && (e.a.live() || e.b.live()) })
@@ -72,6 +79,19 @@ func (in *Injector) wire() error {
 		}
 	}
 	return in.rewire()
+}
+
+// checkDescriptors refuses a run in which the proxies would leave some links silently unconnected.
+func checkDescriptors(views map[string]view) error {
+	needed := 0
+	for _, v := range views {
+		needed += 2 * len(v.detours)
+	}
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || float64(needed) < float64(limit.Cur) {
+		return err
+	}
+	return fmt.Errorf("the proxies need over %d open files, and the limit is %d: raise it, or use more hosts", needed, limit.Cur)
 }
 
 // rewire writes the files whose view has changed.
@@ -139,16 +159,17 @@ func (in *Injector) views() (map[string]view, error) {
 					effects = append(effects, effect)
 				}
 			}
-			if effects == nil {
+			distance := in.bed.Plan.OneWay(in.sites[client.Name], in.sites[server])
+			if effects == nil && distance == 0 {
 				continue
 			}
-			key := fmt.Sprint(address, effects)
+			key := fmt.Sprint(address, " ", distance, effects)
 			if in.links[key] == nil {
 				started, err := proxy.Start(address)
 				if err != nil {
 					return nil, fmt.Errorf("start a proxy for %s: %w", server, err)
 				}
-				in.links[key] = &link{started, effects}
+				in.links[key] = &link{started, distance, effects}
 			}
 			views[client.Name].detours[address] = in.links[key].Address()
 		}
@@ -187,7 +208,7 @@ func (e *episode) effect(a, b map[string]bool, client, server string) effect {
 // setLinks needs the injector's lock. Overlapping delays add up.
 func (in *Injector) setLinks() {
 	for _, link := range in.links {
-		var up, down proxy.Condition
+		up, down := proxy.Condition{Delay: link.distance}, proxy.Condition{Delay: link.distance}
 		for _, effect := range link.effects {
 			if e := in.episodes[effect.episode]; e.active && e.Kind == scenario.Slow {
 				up.Delay += scenario.Seconds(e.DelayMS / 1000)

@@ -73,6 +73,8 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{small + "timeouts = [ { share = 1 } ]", "s.toml:16: timeouts[0]: needs either s or t"},
 		{small + "request_bytes = []", "s.toml:16: request_bytes: the shares add up to 0"},
 		{small + "hot = [ { name = 'h', from = 'port/0', to = 'port/0', rps_each = 1 } ]", "s.toml:16: hot[0].to: a ledger does not call itself"},
+		{small + "sites = [ { name = 'a' }, { name = 'b' } ]", "s.toml:16: sites[1].round_trip_ms: needs one for each earlier site"},
+		{small + "sites = [ { name = 'a' }, { name = 'b', round_trip_ms = [-1] } ]", "s.toml:16: sites[1].round_trip_ms[0]: -1 is not from 0"},
 		{fault("kind = 'melt'"), `s.toml:17: faults[0].kind: "melt" is not one of`},
 		{fault("kind = 'kill', target = 'relays:5'"), `s.toml:17: faults[0].target: "5" is not`},
 		{fault("kind = 'kill', target = 'relays:1', depth = 2"), "s.toml:17: faults[0].depth: does not apply to kill"},

@@ -22,6 +22,7 @@ type Scenario struct {
 	DrainS  float64 `toml:"drain_s"`
 	Groups  []Group `toml:"ledgers"`
 	Relays  Relays  `toml:"relays"`
+	Sites   []Site  `toml:"sites"`
 	Terms   Terms   `toml:"terms"`
 	Pairs   int     `toml:"pairs"`
 	Classes []Class `toml:"routes"`
