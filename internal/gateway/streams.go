@@ -13,8 +13,12 @@ import (
 	"tidewater.example/ferry/internal/event"
 )
 
-// eventOverheadBytes is about what an event or answer takes in a response, apart from its content.
-const eventOverheadBytes = 128
+const (
+	// eventOverheadBytes is about what an event or answer takes in a response, apart from its content.
+	eventOverheadBytes = 128
+	// eventsBytes is where a response of events is cut, so that an app reads one while the next is made.
+	eventsBytes = 128 << 10
+)
 
 // eventStream sends one section of each block from a cursor, as responses of bounded size.
 type eventStream[Event, Item any] struct {
@@ -50,7 +54,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 			if item, content := s.pick(e, position-1); item != nil {
 				items, size = append(items, item), size+content+eventOverheadBytes
 			}
-			if size >= responseBytes {
+			if size >= eventsBytes {
 				if err := flush(&ferryv1.Cursor{Height: block.Height, Position: position}); err != nil {
 					return err
 				}
