@@ -58,6 +58,8 @@ type Pool struct {
 	bySigner map[registry.Key]*signer
 	// delivered is the load of all lanes.
 	delivered load
+	// crowded means that more steps waited for the last block than it holds.
+	crowded bool
 }
 
 type entry struct {
@@ -112,11 +114,13 @@ func (p *Pool) Advance(state State) {
 	p.adopt(state)
 	queues := p.queues()
 	heads := make([]*txn.Tx, len(queues))
+	steps := 0
 	for i, q := range queues {
-		if len(q.entries) > 0 {
+		if steps += q.steps; len(q.entries) > 0 {
 			heads[i] = q.entries[0].tx
 		}
 	}
+	p.crowded = steps > p.config.BlockSteps
 	p.rebuild(nil)
 	lapsed := false
 	for i, q := range queues {

@@ -221,6 +221,36 @@ func TestABacklogLeavesRoomForLiveTraffic_R9(t *testing.T) {
 	}
 }
 
+func TestNewCallsGiveWayToABurstOnce_R9(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		delivered []int
+		want      []int
+	}{
+		{"a burst", []int{blockSteps - 10}, []int{1}},
+		{"a burst that goes on", []int{blockSteps - 10, blockSteps - 10, blockSteps - 10}, []int{1, 3, 2}},
+		{"two bursts apart", []int{blockSteps - 10, 1, blockSteps - 10}, []int{1, 3, 1}},
+		{"a backlog", []int{blockSteps + 1}, []int{2}},
+	} {
+		l := newLedger(t, "peer")
+		peer, sequence := source{name: "peer", validator: validator}, uint64(0)
+		var batches []int
+		for _, messages := range c.delivered {
+			l.expect(peer.deliver(t, calls(messages, 1)), Accepted)
+			for range 2 {
+				sequence++
+				l.expect(batch(gateway, 1, sequence, 10), Accepted)
+			}
+			txs := l.offered()
+			batches = append(batches, len(txs)-1)
+			l.run(txs...)
+		}
+		if !slices.Equal(batches, c.want) {
+			t.Errorf("%s: the blocks took %v batches, want %v", c.name, batches, c.want)
+		}
+	}
+}
+
 func TestLargeDeliveriesTakeTurns_R9(t *testing.T) {
 	names := []string{"a", "b", "c", "d", "e"}
 	l := newLedger(t, names...)

@@ -25,6 +25,7 @@ type Plan struct {
 	deliveries, batches []turn
 	lanes, queues       int
 	batchBytes          int
+	afterCrowded        bool
 }
 
 type turn struct {
@@ -36,7 +37,7 @@ type turn struct {
 
 // Plan prepares a block.
 func (p *Pool) Plan() *Plan {
-	plan := &Plan{config: p.config, lanes: len(p.lanes), queues: len(p.lanes) + len(p.signers)}
+	plan := &Plan{config: p.config, lanes: len(p.lanes), queues: len(p.lanes) + len(p.signers), afterCrowded: p.crowded}
 	for i, q := range p.queues() {
 		var sum load
 		for _, e := range q.entries {
@@ -82,6 +83,10 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 		useful := block.steps < plan.config.BlockSteps || had[t.queue].steps < plan.config.share(1, plan.lanes).steps
 		return useful && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
 	})
-	offer(plan.batches, func(turn) bool { return true })
+	// New calls give way to a burst that this block can finish: an outcome that waits is a block late for
+	// certain, but a new call often still makes the same block of its destination. They never give way twice
+	// running, or to a backlog.
+	giveWay := !plan.afterCrowded && block.steps <= plan.config.BlockSteps
+	offer(plan.batches, func(t turn) bool { return !giveWay || block.steps+t.steps <= plan.config.BlockSteps })
 	return failed
 }
