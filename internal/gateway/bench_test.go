@@ -20,6 +20,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/rpc"
 	"tidewater.example/ferry/internal/testnet"
@@ -98,8 +99,28 @@ func (d *bed) stream(to string, count int) {
 		last, err = sender.Send(d.Ctx, client.Call{From: "echo", To: to, Key: strconv.Itoa(i), Payload: d.payload})
 		d.Check(err)
 	}
-	_, err := last.Wait(d.Ctx)
-	d.Check(err)
+	saved, err := last.Wait(d.Ctx)
+	if d.Check(err); saved.Index != uint64(count) {
+		d.b.Fatalf("the last of %d calls has index %d", count, saved.Index)
+	}
+}
+
+// indices checks that calls which race for one pair's indices get each exactly once.
+type indices []atomic.Bool
+
+func (taken indices) take(index uint64) error {
+	if index < 1 || index > uint64(len(taken)) || taken[index-1].Swap(true) {
+		return fmt.Errorf("index %d was given twice, or is not among the first %d", index, len(taken))
+	}
+	return nil
+}
+
+// wantEcho checks the record of the call that stream sent at a position.
+func (d *bed) wantEcho(position int, key string, index uint64, verdict ferryv1.Verdict, result []byte) error {
+	if key != strconv.Itoa(position) || index != uint64(position+1) || verdict != ferryv1.Verdict_VERDICT_EXECUTED || !bytes.Equal(result, d.payload) {
+		return fmt.Errorf("call %d has key %q, index %d, %v and a result of %d bytes", position, key, index, verdict, len(result))
+	}
+	return nil
 }
 
 func (d *bed) settle(count int) {
@@ -130,12 +151,14 @@ func (d *bed) jsonLink() ferryv1connect.GatewayServiceClient {
 
 func BenchmarkSingleJSONCall(b *testing.B) {
 	eachSize(b, func(d *bed) {
-		link, text := d.jsonLink(), string(d.payload)
+		link, text, taken := d.jsonLink(), string(d.payload), make(indices, d.b.N)
 		d.measure("port.gateway0", func() {
 			d.share(d.fit(2000, 16<<20), 1, func(i, _ int) error {
 				for {
-					_, err := link.Call(d.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(i), Text: text}})
-					if connect.CodeOf(err) != connect.CodeResourceExhausted {
+					res, err := link.Call(d.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(i), Text: text}})
+					if err == nil {
+						return taken.take(res.Index)
+					} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
 						return err
 					}
 				}
@@ -146,6 +169,7 @@ func BenchmarkSingleJSONCall(b *testing.B) {
 
 func BenchmarkCallBatch(b *testing.B) {
 	eachSize(b, func(d *bed) {
+		taken := make(indices, d.b.N)
 		d.measure("port.gateway0", func() {
 			d.share(32, d.fit(2000, 1<<20), func(first, count int) error {
 				calls := make([]*ferryv1.Call, count)
@@ -159,8 +183,10 @@ func BenchmarkCallBatch(b *testing.B) {
 					}
 					var again []*ferryv1.Call
 					for i, a := range res.Answers {
-						if a.Failure != nil {
+						if a.Failure.GetRetry() == ferryv1.Retry_RETRY_SAME_KEY {
 							again = append(again, calls[i])
+						} else if err := taken.take(a.Index); err != nil {
+							return err
 						}
 					}
 					if calls = again; len(calls) > 0 {
@@ -178,26 +204,38 @@ func BenchmarkCallStream(b *testing.B) {
 }
 
 // Look-ups go one at a time, so ns/op is their latency.
-func BenchmarkLookup(b *testing.B) {
-	eachSize(b, func(d *bed) {
-		d.settle(16)
-		d.measure("port.gateway0", func() {
-			d.share(1, 1, func(i, _ int) error {
-				_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(i % 16)})
+func BenchmarkLookup(b *testing.B) { eachSize(b, func(d *bed) { d.lookUp(1) }) }
+
+func BenchmarkConcurrentLookups(b *testing.B) { eachSize(b, func(d *bed) { d.lookUp(256) }) }
+
+func (d *bed) lookUp(callers int) {
+	const calls = 16
+	d.settle(calls)
+	d.measure("port.gateway0", func() {
+		d.share(callers, 1, func(i, _ int) error {
+			res, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(i % calls)})
+			if err != nil {
 				return err
-			})
+			}
+			return d.wantEcho(i%calls, res.Call.Key, res.Call.Index, res.Call.Verdict, res.Call.Result)
 		})
 	})
 }
 
-func BenchmarkConcurrentLookups(b *testing.B) {
+// This is what `ferry status` does once it has started, new connections included.
+func BenchmarkStatus(b *testing.B) {
 	eachSize(b, func(d *bed) {
-		d.settle(16)
+		const calls = 16
+		d.settle(calls)
 		d.measure("port.gateway0", func() {
-			d.share(256, 1, func(i, _ int) error {
-				_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(i % 16)})
-				return err
-			})
+			for range d.b.N {
+				in, err := inspect.Open(d.Network, d.Layout)
+				d.Check(err)
+				port := in.Snapshot(d.Ctx).Ledger("port")
+				if in.Close(); port.Saved != calls || port.Unsettled != 0 || len(port.Down) > 0 {
+					d.b.Fatalf("port is %+v", port)
+				}
+			}
 		})
 	})
 }
@@ -211,7 +249,9 @@ func BenchmarkOutcomes(b *testing.B) {
 			d.share(1, history, func(_, count int) error {
 				stream, err := d.port.Outcomes(d.Ctx, &ferryv1.OutcomesRequest{})
 				d.Check(err)
-				take(d.Net, stream, count)
+				for i, o := range take(d.Net, stream, count) {
+					d.Check(d.wantEcho(i, o.Key, o.Index, o.Verdict, o.Result))
+				}
 				return stream.Close()
 			})
 		})
@@ -228,7 +268,7 @@ func BenchmarkWorkerOnSlowBlocks(b *testing.B) {
 
 // work has one worker serve one pair. The time runs from the first send to the last commit.
 func work(d *bed) {
-	bank, errDone, left := d.Client("bank"), errors.New("done"), d.b.N
+	bank, errDone, done := d.Client("bank"), errors.New("done"), 0
 	d.measure("bank.gateway0", func() {
 		stopped := make(chan error, 1)
 		go func() {
@@ -238,7 +278,12 @@ func work(d *bed) {
 					return make([]client.Vote, len(run.Offers)), nil
 				},
 				Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
-					if left -= len(decisions); left == 0 {
+					for _, decision := range decisions {
+						if done++; decision.Index != uint64(done) || decision.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || !bytes.Equal(decision.Payload, d.payload) {
+							return fmt.Errorf("decision %d is %v for index %d", done, decision.Verdict, decision.Index)
+						}
+					}
+					if done == d.b.N {
 						return errDone
 					}
 					return nil
