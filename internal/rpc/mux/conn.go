@@ -6,11 +6,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	pool "github.com/libp2p/go-buffer-pool"
 )
 
 // A conn is either end of a connection.
@@ -34,12 +36,9 @@ type conn struct {
 	streams  map[uint32]*stream
 	lastCall uint32
 	// out is the frames that wait for the socket, or nil. room is closed when the writer takes them.
-	out  *[]byte
+	out  []byte
 	room chan struct{}
 }
-
-// buffers are shared by all connections, and lent only while they hold frames.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
 	c := &conn{socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{}}
@@ -97,15 +96,7 @@ func (c *conn) watch() error {
 
 // queue adds a frame, under the lock. It goes out at the next flush.
 func (c *conn) queue(call uint32, k kind, body []byte) {
-	out := c.buffer()
-	*out = append(header{uint32(len(body)), call, k}.append(*out), body...)
-}
-
-func (c *conn) buffer() *[]byte {
-	if c.out == nil {
-		c.out = buffers.Get().(*[]byte)
-	}
-	return c.out
+	c.out = append(header{uint32(len(body)), call, k}.append(grow(c.out, headerBytes+len(body))), body...)
 }
 
 func (c *conn) flush() { raise(c.queued) }
@@ -126,7 +117,7 @@ func raise(signal chan struct{}) {
 
 // crowded returns, under the lock, nil if the queue has room, and otherwise what to wait for.
 func (c *conn) crowded() <-chan struct{} {
-	if c.out == nil || len(*c.out) < queueBytes {
+	if len(c.out) < queueBytes {
 		return nil
 	}
 	if c.room == nil {
@@ -153,11 +144,10 @@ func (c *conn) write() error {
 		if out == nil {
 			continue
 		}
-		if _, err := c.socket.Write(*out); err != nil {
+		if _, err := c.socket.Write(out); err != nil {
 			return err
 		}
-		*out = (*out)[:0]
-		buffers.Put(out)
+		pool.Put(out)
 	}
 }
 
@@ -192,6 +182,12 @@ func (c *conn) read() error {
 		}
 		if err != nil {
 			return err
+		}
+		if h.kind != kindMessage {
+			pool.Put(body)
+		} else if h.length >= largeBytes {
+			// Its receiver goes first, so that a burst waits in the kernel and passes through one buffer.
+			runtime.Gosched()
 		}
 	}
 }

@@ -17,9 +17,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -30,7 +30,7 @@ const Protocol = "ferry/1"
 type Config struct {
 	// MaxMessageBytes bounds each message that this end receives.
 	MaxMessageBytes int
-	// Decode decodes each of them.
+	// Decode decodes each of them, and keeps nothing of encoded.
 	Decode func(encoded []byte, message proto.Message) error
 	// Ping is the silence after which the peer is probed, and PingTimeout how long it then has.
 	Ping, PingTimeout time.Duration
@@ -43,6 +43,9 @@ const (
 	messageCharge = 64
 	// queueBytes may wait for the socket before senders wait too.
 	queueBytes = 8 << 20
+	// leastBufferBytes holds a small call's frames. From largeBytes on, a message is worth a turn of the scheduler.
+	leastBufferBytes = 1 << 10
+	largeBytes       = 64 << 10
 	// maxCalls run at once on one connection.
 	maxCalls = 1024
 	// maxTextBytes bounds a procedure's name and an error's text.
@@ -83,12 +86,23 @@ func decodeHeader(in *[headerBytes]byte) header {
 
 var errProtocol = errors.New("the peer broke the protocol")
 
+// grow makes room for more bytes. Buffers are shared by all connections and pooled by size, so that a
+// small frame never keeps a large one in use.
+func grow(buffer []byte, more int) []byte {
+	if cap(buffer)-len(buffer) >= more {
+		return buffer
+	}
+	larger := append(pool.Get(max(len(buffer)+more, leastBufferBytes))[:0], buffer...)
+	pool.Put(buffer)
+	return larger
+}
+
 // readBody allocates in steps, so that a length alone cannot claim much memory.
 func readBody(from io.Reader, length int) (body []byte, err error) {
 	for len(body) < length && err == nil {
 		have := len(body)
-		step := min(length-have, max(have, 1<<20))
-		body = slices.Grow(body, step)[:have+step]
+		step := min(length-have, max(3*have, 1<<20))
+		body = grow(body, step)[:have+step]
 		_, err = io.ReadFull(from, body[have:])
 	}
 	return body, err

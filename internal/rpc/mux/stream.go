@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -92,6 +93,7 @@ func (s *stream) Receive(message any) error {
 	if p.length != len(p.body) {
 		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length, s.conn.config.MaxMessageBytes)
 	}
+	defer pool.Put(p.body)
 	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {
 		return connect.Errorf(connect.CodeInvalidArgument, "cannot decode the message: %v", err)
 	}
@@ -135,15 +137,13 @@ func (s *stream) encode(message proto.Message) error {
 	if s.finished {
 		return io.EOF
 	}
-	out := s.conn.buffer()
-	start := len(*out)
-	frame, err := proto.MarshalOptions{}.MarshalAppend(header{}.append(*out), message)
+	c, length := s.conn, proto.Size(message)
+	c.out = grow(c.out, headerBytes+length)
+	out, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header{uint32(length), s.call, kindMessage}.append(c.out), message)
 	if err != nil {
 		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
 	}
-	length := len(frame) - start - headerBytes
-	header{uint32(length), s.call, kindMessage}.append(frame[:start])
-	*out, s.credit = frame, s.credit-length-messageCharge
+	c.out, s.credit = out, s.credit-length-messageCharge
 	return nil
 }
 
