@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/threads"
 )
 
 func (a *app) gatewayCommand() *cobra.Command {
@@ -15,6 +16,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, p *process) error {
+	go threads.Fit(ctx)
 	l := p.Ledger
 	var nodes []ledger.Node
 	for _, node := range l.Nodes {
