@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/rpc"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -186,6 +187,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 func (s *callStream) receive(ctx context.Context) error {
 	t := grantOf(ctx)
 	var entries []entry
+	doze := dozer{queue: s.queue}
 	for position := uint64(0); ; {
 		req, err := s.stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -196,6 +198,7 @@ func (s *callStream) receive(ctx context.Context) error {
 		if err = errors.Join(t.ended(), err); err != nil {
 			return err
 		}
+		rpc.Doze(ctx, doze.received(time.Now(), req.WantPlan))
 		if req.WantPlan {
 			s.wantPlan.Store(true)
 			s.box.signal()

@@ -67,11 +67,7 @@ func checkJSON(data []byte, maxDepth int) error {
 	for i := 0; i < len(data); i++ {
 		switch c := data[i]; {
 		case c == '"':
-			for i++; i < len(data) && data[i] != '"'; i++ {
-				if data[i] == '\\' {
-					i++
-				}
-			}
+			i = endOfString(data, i)
 		case c == '{' || c == '[':
 			if depth, items = depth+1, items+1; depth > maxDepth {
 				return errors.New("the JSON is nested too deeply; send such a payload as text")
@@ -94,6 +90,24 @@ func checkJSON(data []byte, maxDepth int) error {
 		return fmt.Errorf("the JSON has over %d values", maxRequestItems)
 	}
 	return nil
+}
+
+// endOfString returns the place of the quote that closes the one at start, or else the end of data.
+func endOfString(data []byte, start int) int {
+	for end := start; ; {
+		next := bytes.IndexByte(data[end+1:], '"')
+		if next < 0 {
+			return len(data)
+		}
+		end += 1 + next
+		escapes := 0
+		for data[end-1-escapes] == '\\' {
+			escapes++
+		}
+		if escapes%2 == 0 {
+			return end
+		}
+	}
 }
 
 // fitsDouble reports whether an unsigned number keeps its digits on the way through a float64.

@@ -24,14 +24,17 @@ func TestEqualJSONGivesEqualPayloadsR7(t *testing.T) {
 
 func TestJSONThatWouldChangeIsRefused(t *testing.T) {
 	for text, ok := range map[string]bool{
-		`{"json": 9007199254740992}`:       true,
-		`{"json": 0.30000000000000004}`:    true,
-		`{"json": -1.5E+300}`:              true,
-		`{"json": "\"9007199254740993"}`:   true,
-		`{"json": 9007199254740993}`:       false,
-		`{"json": [0.123456789012345678]}`: false,
-		`{"json": 1e-400}`:                 false,
-		`{"jsno": 1}`:                      false,
+		`{"json": 9007199254740992}`:         true,
+		`{"json": 0.30000000000000004}`:      true,
+		`{"json": -1.5E+300}`:                true,
+		`{"json": "\"9007199254740993"}`:     true,
+		`{"json": "\\\"9007199254740993"}`:   true,
+		`{"json": ["\\", 9007199254740993]}`: false,
+		`{"json": "\"}`:                      false,
+		`{"json": 9007199254740993}`:         false,
+		`{"json": [0.123456789012345678]}`:   false,
+		`{"json": 1e-400}`:                   false,
+		`{"jsno": 1}`:                        false,
 		`{"json": ` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}`: false,
 		`{"json": [` + strings.Repeat("0,", maxRequestItems) + `0]}`:          false,
 	} {

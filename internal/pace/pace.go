@@ -63,8 +63,8 @@ func (p *Plan) Tell(now time.Time) *ferryv1.Plan {
 }
 
 const (
-	// appGuard covers late wake-ups in the app, the gateway and the ledger together.
-	appGuard = 20 * time.Millisecond
+	// AppGuard covers late wake-ups in the app, the gateway and the ledger together.
+	AppGuard = 20 * time.Millisecond
 	// askGap spaces the questions to a gateway that has no plan to tell.
 	askGap = 50 * time.Millisecond
 )
@@ -111,5 +111,5 @@ func (s *Stream) Learn(received time.Time, told *ferryv1.Plan) {
 func (s *Stream) Hold(now time.Time) (hold time.Duration, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.plan.Hold(now, appGuard)
+	return s.plan.Hold(now, AppGuard)
 }

@@ -14,6 +14,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/rpc/mux"
@@ -61,7 +63,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		secure := tls.Client(quieten(raw), tlsConfig)
+		secure := tls.Client(gather(quieten(raw)), tlsConfig)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)
@@ -70,7 +72,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	}
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := mux.NewTransport(dial, mux.Config{
-		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: decodeBounded,
+		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: decodeLedgerMessage,
 		Ping: ping, PingTimeout: min(ping, cutTimeout),
 	})
 	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
@@ -100,6 +102,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	transport.Protocols.SetHTTP2(true)
 	options := append([]connecthttp.Option{
 		connecthttp.WithCompressors(),
+		connecthttp.WithCodecs(&BinaryCodec{Decode: proto.Unmarshal}, connectproto.NewJSONCodec()),
 		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
 	}, config.Options...)
 	calls := connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...)
@@ -136,7 +139,7 @@ func (c *connections) dial(ctx context.Context, network, address string) (net.Co
 		_ = raw.Close()
 		return nil, net.ErrClosed
 	}
-	conn := &clientConn{quieten(raw), c}
+	conn := &clientConn{gather(quieten(raw)), c}
 	c.open[conn] = struct{}{}
 	return conn, nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,31 +11,52 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxFields bounds a message on a link to a ledger, beside its size. Two bytes can encode an item of a
-// list that takes a hundred once decoded, and neither relays nor ledgers trust each other. Only the top
-// level is counted, since that is where those messages have their lists of structures.
-const maxFields = 1 << 16
+// A Decoder decodes one message, and keeps nothing of encoded.
+type Decoder func(encoded []byte, message proto.Message) error
 
-func decodeBounded(encoded []byte, message proto.Message) error {
-	for rest, fields := encoded, 1; len(rest) > 0; fields++ {
-		_, _, length := protowire.ConsumeField(rest)
-		if length < 0 {
-			break // Unmarshal says why
-		}
-		if rest = rest[length:]; fields > maxFields {
-			return fmt.Errorf("it has over %d items", maxFields)
+// UnmarshalRead is the reading half of a connect.Codec. It decodes from Connect's own buffer, which the
+// library's codecs would first copy.
+func (decode Decoder) UnmarshalRead(_ context.Context, from io.Reader, message any) error {
+	buffer, ok := from.(*bytes.Buffer)
+	if !ok {
+		buffer = new(bytes.Buffer)
+		if _, err := buffer.ReadFrom(from); err != nil {
+			return err
 		}
 	}
-	return proto.Unmarshal(encoded, message)
+	return decode(buffer.Next(buffer.Len()), message.(proto.Message))
 }
 
-// boundedCodec is the one codec that a ledger accepts over HTTP.
-type boundedCodec struct{ *connectproto.BinaryCodec }
-
-func (boundedCodec) UnmarshalRead(_ context.Context, from io.Reader, message any) error {
-	encoded, err := io.ReadAll(from)
-	if err != nil {
-		return err
+// Bounded returns a decoder of binary protobuf that counts a message's fields first. Two bytes can encode
+// an item of a list that takes a hundred once decoded. Only the top level is counted, since that is where
+// Ferry's messages have their lists of structures.
+func Bounded(maxFields int, options proto.UnmarshalOptions) Decoder {
+	return func(encoded []byte, message proto.Message) error {
+		for rest, fields := encoded, 1; len(rest) > 0; fields++ {
+			_, _, length := protowire.ConsumeField(rest)
+			if length < 0 {
+				return protowire.ParseError(length)
+			}
+			if rest = rest[length:]; fields > maxFields {
+				return fmt.Errorf("the message has over %d items", maxFields)
+			}
+		}
+		return options.Unmarshal(encoded, message)
 	}
-	return decodeBounded(encoded, message.(proto.Message))
+}
+
+// maxLedgerFields bounds a message on a link to a ledger, since neither end trusts the other.
+const maxLedgerFields = 1 << 16
+
+var decodeLedgerMessage = Bounded(maxLedgerFields, proto.UnmarshalOptions{})
+
+// BinaryCodec is Connect's codec for binary protobuf, with another decoder.
+type BinaryCodec struct {
+	connectproto.BinaryCodec
+	Decode Decoder
+}
+
+// UnmarshalRead implements connect.Codec.
+func (c *BinaryCodec) UnmarshalRead(ctx context.Context, from io.Reader, message any) error {
+	return c.Decode.UnmarshalRead(ctx, from, message)
 }

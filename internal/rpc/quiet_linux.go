@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // quietConn reads and writes without telling the Go scheduler that it is in a system call, which a
@@ -61,4 +63,17 @@ func (c *quietConn) Write(buffer []byte) (written int, err error) {
 		written += count
 	}
 	return written, err
+}
+
+// lowWaterOf returns a function that sets how many bytes must wait before the kernel wakes conn's reader.
+// It is quiet too, and fails only once the connection is closed.
+func lowWaterOf(conn net.Conn) func(bytes int) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	return func(bytes int) {
+		if mark := int32(bytes); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
+			})
+		}
+	}
 }

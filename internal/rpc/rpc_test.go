@@ -141,8 +141,8 @@ func TestARequestOfTooManyItemsIsRefused(t *testing.T) {
 			request.ProtoReflect().SetUnknown(bytes.Repeat(item, items))
 			return client.CallUnary(t.Context(), whoAmI, request, new(blob))
 		}
-		f.must(call(maxFields))
-		if err := call(maxFields + 1); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		f.must(call(maxLedgerFields))
+		if err := call(maxLedgerFields + 1); connect.CodeOf(err) != connect.CodeInvalidArgument {
 			t.Errorf("got %v, want a refusal", err)
 		}
 	})

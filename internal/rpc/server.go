@@ -15,7 +15,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/rpc/mux"
@@ -53,17 +52,17 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return quietListener{listener}, nil
+	return socketListener{listener}, nil
 }
 
-type quietListener struct{ net.Listener }
+type socketListener struct{ net.Listener }
 
-func (l quietListener) Accept() (net.Conn, error) {
+func (l socketListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return quieten(conn), nil
+	return &dozingConn{Conn: gather(quieten(conn)), wakeAt: lowWaterOf(conn)}, nil
 }
 
 // Serve answers requests for services on listener until ctx ends, which also ends every handler's
@@ -79,7 +78,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	connecthttp.Mount(routes, services, append([]connecthttp.Option{
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(maxBytes),
-		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec()}),
+		connecthttp.WithCodecs(&BinaryCodec{Decode: decodeLedgerMessage}),
 	}, config.Options...)...)
 	var handler http.Handler = routes
 	if config.Wrap != nil {
@@ -96,6 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 				return
 			}
 			defer handlers.RUnlock()
+			dozerOf(r.Context()).requested()
 			handler.ServeHTTP(w, r)
 		}),
 		TLSConfig:         tlsConfig,
@@ -104,6 +104,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withDozer,
 		ErrorLog:          slog.NewLogLogger(serverLog{logger.Handler()}, slog.LevelError),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreams,
@@ -119,7 +120,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 
 	if !config.Anonymous {
 		framed := mux.Server{
-			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeBounded, Ping: serverPing, PingTimeout: cutTimeout},
+			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeLedgerMessage, Ping: serverPing, PingTimeout: cutTimeout},
 			Services: services, Logger: logger,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}
