@@ -59,6 +59,18 @@ of the time. Spreading the phases gave 176 ms and 99.7%, and cut the median late
 Spread phases flatter a benchmark whose format says that they are random, so `ferry bench` went back to drawing them.
 `one-pair-comet.toml` then drew a good pair (181 ms) and `replicated.toml` a bad one (12% on floor, against 97.5%).
 
+**Who keeps the pace.** At first only the proposer waited for its slot, and everyone planned the next slot from its stamp.
+CometBFT votes on a proposal as soon as it arrives, so one wrong clock of four set the pace: 24 blocks of 250 ms came in
+3.1 to 3.7 s with it an hour ahead, and in 4.9 s with it an hour behind. Correcting each clock from block time would have
+mended accidents only. So voters now keep an early proposal waiting, and hold the stamp between their own slot and the
+proposal's arrival. A voter that waited only for its slot would stay a slot late for ever once it had slipped, so it also
+never waits past three quarters of an interval after the last proposal.
+
+Block time itself held, being a median. But the same test found a way round it: a proposer whose clock was behind did not
+see that block time was stale after an idle spell, and saved calls at the old time, with deadlines that much earlier.
+Voters now refuse such a block. That judgement is not deterministic, and could deadlock against a lock if it were repeated,
+so each makes it once a height.
+
 ## What I guessed wrong
 
 - I kept the last signature with the data, and let a wiped node sign once the ledger had stalled without it. A test showed

@@ -32,6 +32,7 @@ type app struct {
 	host     *host.Host
 	signer   *signer
 	pacer    *pacer
+	fresh    freshness
 	metrics  *metrics
 	faults   faults
 	work     signal
@@ -91,13 +92,13 @@ func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, erro
 // PrepareProposal waits for the block's slot and cuts it from the mempool, which keeps the
 // transactions until a decided block has run them.
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	a.pacer.await(a.stopping)
-	cut := time.Now()
+	a.sleep(a.pacer.untilCut(a.cfg.now()))
+	cut := a.cfg.now()
 	txs := [][]byte{stamp(cut)}
 	switch {
 	case req.Height == 1:
 		txs = append(txs, a.cfg.Genesis.Encode())
-	case !a.pacer.stale(req.Time, a.faults.clock(cut)):
+	case !a.fresh.stale(a.age(req.Time, cut)):
 		// Deliveries may leave less room than this. A batch that finds none waits for the next block.
 		room := a.cfg.BlockSteps - int(min(a.last.backlog, uint64(a.cfg.BlockSteps/2)))
 		a.host.Fill(func(tx *txn.Tx) host.Fate {
@@ -115,10 +116,21 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
-// ProcessProposal checks a block's size, and that block 1 holds this node's genesis. Any other
-// content is safe to decide, because a transaction that does not apply changes nothing.
+func (a *app) sleep(wait time.Duration) {
+	select {
+	case <-time.After(wait):
+	case <-a.stopping.Done():
+	}
+}
+
+func (a *app) age(blockTime, at time.Time) time.Duration { return a.faults.clock(at).Sub(blockTime) }
+
+// ProcessProposal keeps an early block waiting. It checks a block's size, that its time is fresh, and that
+// block 1 holds this node's genesis. Any other content is safe to decide, because a transaction that
+// does not apply changes nothing.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	a.faults.proposed(req.Hash, req.Time)
+	a.sleep(a.pacer.consider(a.cfg.now()))
 	_, txs := unstamp(req.Txs, req.Time)
 	size := 0
 	for _, tx := range txs {
@@ -129,6 +141,9 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 		if acceptable = len(txs) == 1 && bytes.Equal(txs[0], a.cfg.Genesis.Encode()); !acceptable {
 			a.cfg.Logger.Error("the proposer of block 1 has another genesis: give every node the same network file")
 		}
+	} else if acceptable && len(txs) > 0 && a.fresh.objects(a.age(req.Time, a.pacer.considered)) {
+		acceptable = false
+		a.cfg.Logger.Warn("voting against transactions in a block whose time is stale: if the ledger has not just halted, check the nodes' clocks", "height", req.Height)
 	}
 	if !acceptable {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -141,7 +156,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	defer catchFailure(&err)
 	decided := time.Now()
 	cut, txs := unstamp(req.Txs, req.Time)
-	a.pacer.decided(decided, cut, req.Height == 1 || len(txs) == 0 && a.pacer.stale(req.Time, a.faults.clock(cut)))
+	a.pace(req, cut, len(txs) == 0)
 	if a.last != nil {
 		if err := a.publish(a.last); err != nil {
 			return nil, err
@@ -181,6 +196,18 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 		a.work.raise()
 	}
 	return response, nil
+}
+
+// pace plans the block after one that was decided just now.
+func (a *app) pace(req *abci.RequestFinalizeBlock, stamped time.Time, empty bool) {
+	now := a.cfg.now()
+	cut := a.pacer.cutAt(now, stamped)
+	refresh := req.Height == 1 || empty && a.fresh.stale(a.age(req.Time, cut))
+	if at := a.pacer.considered; !at.IsZero() {
+		a.fresh.voted(a.age(req.Time, at))
+	}
+	a.fresh.decided(refresh)
+	a.pacer.decided(now, cut, refresh)
 }
 
 // publish stores a block with its attestation, and shows it. CometBFT has synced both by now.

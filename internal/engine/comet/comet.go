@@ -78,7 +78,12 @@ type Config struct {
 	Listening func()
 	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
 	Answering func(bool)
+
+	// clockError is set by tests, whose nodes share one machine's clock.
+	clockError time.Duration
 }
+
+func (c *Config) now() time.Time { return time.Now().Add(c.clockError) }
 
 func (c *Config) self() Node {
 	key := identity.Public(c.Key)

@@ -97,7 +97,7 @@ func TestHostileTransactionsChangeNothing(t *testing.T) {
 }
 
 func TestOversizedOrForeignProposalsAreRejected(t *testing.T) {
-	a := &app{cfg: bankConfig(identity.NewKey())}
+	a := &app{cfg: bankConfig(identity.NewKey()), pacer: new(pacer), stopping: t.Context()}
 	a.cfg.Logger = slog.New(slog.DiscardHandler)
 	cut := stamp(time.Now())
 	for _, c := range []struct {
@@ -113,7 +113,7 @@ func TestOversizedOrForeignProposalsAreRejected(t *testing.T) {
 		{"one byte more", 2, [][]byte{cut, make([]byte, a.cfg.BlockBytes), {0}}, false},
 		{"too many transactions", 2, make([][]byte, maxBlockTransactions+1), false},
 	} {
-		response, err := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs})
+		response, err := a.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Time: time.Now(), Txs: c.txs})
 		if err != nil || response.IsAccepted() != c.accept {
 			t.Errorf("%s: %v, %v", c.name, response, err)
 		}

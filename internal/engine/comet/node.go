@@ -32,7 +32,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{changed: newSignal(), app: &app{
 		cfg: cfg, log: newLogger(ctx, cfg.Logger), executor: newExecutor(cfg), metrics: newMetrics(cfg.Metrics), work: newSignal(), stopping: ctx,
-		pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase, settings: consensusSettings(cfg)},
+		pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase, settings: consensusSettings(cfg)}, fresh: freshness{interval: cfg.Interval},
 	}}
 	if n.disk, err = openDisk(cfg); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"context"
 	"encoding/binary"
 	"math/bits"
 	"time"
@@ -10,46 +9,61 @@ import (
 )
 
 // pacer cuts blocks on a grid of the Unix clock, so that their interval is the configured one.
-// CometBFT alone adds a fixed pause to however long a block takes. Only its goroutine may call
-// the methods that change the pacer.
+// CometBFT alone adds a fixed pause to however long a block takes. Every validator keeps the pace by
+// its own clock, when it votes as well as when it proposes, so no minority can force it. Only
+// CometBFT's goroutine may call the methods that change the pacer.
 type pacer struct {
 	interval, phase time.Duration
 	settings        *config.ConsensusConfig
 	// next is when the next block is to be cut.
 	next time.Time
-	// refreshed means that the last block was made only to bring block time up to date.
-	refreshed bool
+	// considered is when this node took up a proposal for the next block, and before that for the last
+	// one. They are zero for a block that was decided without it.
+	considered, before time.Time
 }
 
-// stale reports whether a block cut at that moment must stay empty. A block's time is when the block
-// before it was agreed, so after a halt or an idle spell a call saved in it could be born expired.
-// It is never true twice running, so slow agreement cannot keep every block empty.
-func (p *pacer) stale(blockTime, cut time.Time) bool {
-	return !p.refreshed && cut.Sub(blockTime) > 2*p.interval+time.Second
+// untilCut is how long the proposer waits.
+func (p *pacer) untilCut(now time.Time) time.Duration {
+	return min(p.next.Sub(now), p.settings.TimeoutPropose/2)
+}
+
+// consider returns how long to keep a proposal waiting, which is not at all unless it is early. The
+// quarter allows for clocks that differ. The second bound lets a node that is a slot late catch up.
+func (p *pacer) consider(now time.Time) time.Duration {
+	due := earlier(p.next, earlier(p.before, now).Add(p.interval))
+	wait := max(due.Add(-p.interval/4).Sub(now), 0)
+	p.considered = now.Add(wait)
+	return wait
+}
+
+// cutAt corrects the stamp of a block that was decided just now, since it is only the proposer's word.
+func (p *pacer) cutAt(now, stamped time.Time) time.Time {
+	if p.considered.IsZero() {
+		return earlier(stamped, now)
+	}
+	if stamped.Before(p.next) {
+		stamped = p.next
+	}
+	return earlier(stamped, p.considered)
 }
 
 // decided plans the block after the one that was decided just now. It follows a refresh at once.
 func (p *pacer) decided(now, cut time.Time, refresh bool) {
-	p.refreshed = refresh
-	if cut.After(now) {
-		cut = now // it is only the proposer's word
-	}
-	// The quarter allows for a proposer whose clock is behind. A slot that has passed is taken at
-	// once, which is also how a node that is catching up never waits.
+	// A slot that has passed is taken at once, which is also how a node that is catching up never waits.
 	p.next = p.slotAfter(cut.Add(p.interval / 4))
-	if p.refreshed {
+	if refresh {
 		p.next = now
 	}
+	p.before, p.considered = p.considered, time.Time{}
 	// CometBFT counts from a moment shortly before now, so the proposer wakes early and waits out the rest.
 	p.settings.TimeoutCommit = max(p.next.Sub(now), 0)
 }
 
-// await returns when the next block is to be cut.
-func (p *pacer) await(ctx context.Context) {
-	select {
-	case <-time.After(min(time.Until(p.next), p.settings.TimeoutPropose/2)):
-	case <-ctx.Done():
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
 	}
+	return b
 }
 
 // cuts tells gateways when the next blocks are planned. Any goroutine may call it.

@@ -28,12 +28,36 @@ func TestPacerKeepsToTheGrid(t *testing.T) {
 		{"refresh", 0, 20 * ms, 20 * ms, true},
 	} {
 		p := pacer{interval: time.Second, phase: phase, settings: config.DefaultConsensusConfig()}
-		p.decided(slot.Add(c.decided), slot.Add(c.cut), c.refresh)
+		p.decided(slot.Add(c.decided), p.cutAt(slot.Add(c.decided), slot.Add(c.cut)), c.refresh)
 		if got := c.decided + p.settings.TimeoutCommit; got != c.next {
 			t.Errorf("%s: the next round starts at %v, want %v", c.name, got, c.next)
 		}
-		if stale := p.stale(slot, slot.Add(time.Minute)); stale == c.refresh {
-			t.Errorf("%s: a minute-old block time counts as stale: %v", c.name, stale)
+	}
+}
+
+func TestAVoterKeepsThePaceWhateverTheProposerDoes(t *testing.T) {
+	const ms = time.Millisecond
+	slot := time.Unix(1_800_000_000, 0)
+	for _, c := range []struct {
+		name string
+		// All count from the slot. The block before was taken up at before.
+		before, arrived, stamped, wait, next time.Duration
+	}{
+		{"on time", -990 * ms, 10 * ms, 0, 0, time.Second},
+		{"large and slow", -200 * ms, 900 * ms, 0, 0, time.Second},
+		{"soon after a slow one", -100 * ms, 10 * ms, 0, 0, time.Second},
+		{"early, with a stamp from the future", -990 * ms, -950 * ms, time.Hour, 700 * ms, time.Second},
+		{"early, with a stamp from the past", -990 * ms, -950 * ms, -time.Hour, 700 * ms, time.Second},
+		{"on time, with a stamp from the past", -990 * ms, 10 * ms, -time.Hour, 0, time.Second},
+		{"this node is a slot late", -1250 * ms, -990 * ms, -time.Second, 490 * ms, 0},
+		{"this node's clock was set back", time.Hour, -time.Hour, 0, 750 * ms, -time.Hour + 2*time.Second},
+	} {
+		p := pacer{interval: time.Second, settings: config.DefaultConsensusConfig(), next: slot, before: slot.Add(c.before)}
+		wait := p.consider(slot.Add(c.arrived))
+		decided := slot.Add(c.arrived + wait + 20*ms)
+		p.decided(decided, p.cutAt(decided, slot.Add(c.stamped)), false)
+		if next := p.next.Sub(slot); wait != c.wait || next != c.next {
+			t.Errorf("%s: it waits %v and plans %v, want %v and %v", c.name, wait, next, c.wait, c.next)
 		}
 	}
 }

@@ -1,0 +1,72 @@
+package comet_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/rpc"
+)
+
+func (c *cluster) skew(node int, by time.Duration) {
+	c.firstAnswer(node)
+	n := c.ledger.Nodes[node]
+	link, err := rpc.NewClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: c.key(c.layout.AdminKey(c.ledger.Name))})
+	c.check(err)
+	defer link.Close()
+	c.until("a clock is moved", func() bool {
+		_, err := simv1connect.NewControlServiceClient(link.Client).SkewClock(c.ctx, &simv1.SkewClockRequest{OffsetMs: by.Milliseconds()})
+		return err == nil
+	})
+}
+
+// R3: block time decides deadlines, so it must stay among the clocks that are right.
+func TestOneWrongClockMovesNeitherThePaceNorBlockTime(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			const interval, count = 250 * time.Millisecond, 24
+			c := newCluster(t, 4, func(node int, cfg *comet.Config) {
+				if cfg.AllowFaults, cfg.Interval = true, interval; node == 3 {
+					cfg.MoveClock(skew)
+				}
+			})
+			c.skew(3, skew)
+			began := time.Now()
+			first := c.save(0)
+			blocks := c.blocks(0, first, first+count)
+			// A busy machine only makes blocks slower.
+			if took := time.Since(began); took < (count-1)*interval {
+				t.Errorf("%d blocks of %v came in %v", count, interval, took)
+			}
+			for i, block := range blocks[2:] {
+				// A block's time is when the one before it was agreed.
+				if at := time.UnixMilli(block.GetTimeUnixMs()); at.Before(began.Add(time.Duration(i-1)*interval)) || at.After(time.Now()) {
+					t.Errorf("block %d has the time %v, and block %d came after %v", block.GetHeight(), at, first, began)
+				}
+			}
+		})
+	}
+}
+
+// R3: a proposer whose clock is behind cannot see that block time is stale, so the others must.
+func TestAProposerWithASlowClockSavesNoCallAtAStaleTime(t *testing.T) {
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.AllowFaults, cfg.EmptyBlocks = true, false })
+	c.save(0)
+	// A call takes four blocks, so the same validator has the first turn after each idle spell.
+	for _, slow := range c.all() {
+		c.skew(slow, -time.Hour)
+		c.awaitStuckVote(0)
+		idle := time.Now()
+		c.until("the ledger's time is stale", func() bool { return time.Since(idle) > 2*time.Second })
+		sent := time.Now()
+		height := c.save(0)
+		if saved := c.blocks(0, height, height)[0].GetTimeUnixMs(); saved < sent.UnixMilli() {
+			t.Fatalf("a call sent at %d was saved at %d", sent.UnixMilli(), saved)
+		}
+		c.skew(slow, 0)
+	}
+}
