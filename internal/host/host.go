@@ -84,10 +84,11 @@ type Host struct {
 	counts  counts
 
 	// Each has a lock of its own, so that publishing never waits for admission.
-	chain   chain
-	feed    feed
-	intake  intake
-	streams streams
+	chain    chain
+	feed     feed
+	intake   intake
+	streams  streams
+	prompter prompter
 	// readers are the goroutines that receive from Carry streams.
 	readers sync.WaitGroup
 }

@@ -28,6 +28,7 @@ type outbox struct {
 	cursors   []*ledgerv1.Cursor
 	forecasts []forecast
 	echo      uint64
+	sweep     bool
 	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
 	keptHeads, keptCursors int
 	// shed counts the bodies lost since the writer last asked.
@@ -116,6 +117,12 @@ func (b *outbox) setEcho(echo uint64) {
 	b.echo = echo
 }
 
+func (b *outbox) prompt() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sweep = true
+}
+
 // congested tells the stream's reader to wait for drained, which is what bounds the answers.
 func (b *outbox) congested() bool {
 	b.mu.Lock()
@@ -127,11 +134,12 @@ func (b *outbox) congested() bool {
 func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 {
+	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
 	response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil
+	response.Sweep, b.sweep = b.sweep, false
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
 	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)

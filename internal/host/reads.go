@@ -10,6 +10,8 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/rpc"
 )
 
 const (
@@ -74,7 +76,9 @@ func listLimit(asked uint32) int {
 	return int(min(asked, maxReadItems))
 }
 
-func (s service) Survey(_ context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+func (s service) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+	caller, _ := rpc.Caller(ctx)
+	s.prompter.surveyed(registry.Key(caller))
 	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
 		response := &ledgerv1.SurveyResponse{}
 		for _, peer := range r.Registry().Peers {

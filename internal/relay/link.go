@@ -145,6 +145,12 @@ func (l *link) setStream(s *stream) {
 }
 
 func (l *link) dispatch(response *ledgerv1.CarryResponse) {
+	if response.GetSweep() {
+		select {
+		case l.relay.prompts <- l.name:
+		case <-l.ctx.Done():
+		}
+	}
 	links := l.relay.view.Load().links
 	for _, forecast := range response.GetForecasts() {
 		if destination := links[forecast.GetPeer()]; destination != nil {

@@ -66,6 +66,8 @@ type relay struct {
 	view    atomic.Pointer[view]
 	// hurry asks for an early sweep.
 	hurry chan struct{}
+	// prompts names each ledger that asks for one. Its receiver never blocks.
+	prompts chan string
 	// doubts are those of the last sweep to end.
 	doubts atomic.Pointer[sweep.Doubts]
 	// workers counts every goroutine but the tracks' timers.
@@ -97,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &relay{
-		config: config, start: time.Now(), hurry: make(chan struct{}, 1),
+		config: config, start: time.Now(), hurry: make(chan struct{}, 1), prompts: make(chan string),
 		tracks: map[ends]*track{}, units: map[rank.Unit][]*track{},
 	}
 	r.view.Store(&view{roster: rank.NewRoster(nil)})

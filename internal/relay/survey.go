@@ -22,33 +22,61 @@ const (
 	maxNap = 10 * time.Second
 )
 
-// sweepForEver starts a round at each of this relay's turns.
+// sweepForEver starts a round at each of this relay's turns, and when the ledgers prompt it.
 func (r *relay) sweepForEver(ctx context.Context) {
-	var hurriedAt, mayHurryAt time.Duration
-	for {
+	var (
+		hurriedAt, mayHurryAt time.Duration
+		prompts               sweep.Prompts
+	)
+	start := func() {
+		hurriedAt = 0
+		prompts.Swept(r.now())
+		if v := r.view.Load(); v.place >= 0 {
+			r.workers.Go(func() { r.sweep(ctx, v) })
+		}
+	}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// due means that the timer is set for a round, and not for the end of a nap.
+	var due bool
+	plan := func() {
 		wait := r.untilTurn()
 		if hurriedAt != 0 {
 			wait = min(wait, hurriedAt-r.now())
 		}
-		timer := time.NewTimer(min(wait, maxNap))
+		due = wait <= maxNap
+		timer.Reset(min(wait, maxNap))
+	}
+	for plan(); ; {
 		select {
 		case <-ctx.Done():
-			timer.Stop()
 			return
+		case ledger := <-r.prompts:
+			if prompts.Add(r.now(), ledger, r.view.Load().reached()) {
+				start()
+				plan()
+			}
 		case <-r.hurry:
-			timer.Stop()
 			if now := r.now(); now >= mayHurryAt {
 				hurriedAt, mayHurryAt = now+rand.N(hurryWithin), now+sweep.Period(r.view.Load().roster.Len())
+				plan()
 			}
 		case <-timer.C:
-			if v := r.view.Load(); wait <= maxNap && v.place >= 0 {
-				r.workers.Go(func() { r.sweep(ctx, v) })
+			if due {
+				start()
 			}
-			if wait <= maxNap {
-				hurriedAt = 0
-			}
+			plan()
 		}
 	}
+}
+
+func (v *view) reached() (ledgers int) {
+	for _, l := range v.links {
+		if l.stream.Load() != nil {
+			ledgers++
+		}
+	}
+	return ledgers
 }
 
 // untilTurn also sweeps for the relays whose routes this one has adopted: if

@@ -501,7 +501,9 @@ type CarryResponse struct {
 	// For the routes watched with INTEREST_DELIVERIES, if the engine can tell.
 	Forecasts []*Forecast `protobuf:"bytes,4,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
 	// With each echo. As in SubmitResponse.
-	CutsInUs      []int64 `protobuf:"varint,5,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
+	CutsInUs []int64 `protobuf:"varint,5,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
+	// No relay has surveyed this node for a while, and this one is asked to sweep.
+	Sweep         bool `protobuf:"varint,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *CarryResponse) GetCutsInUs() []int64 {
 		return x.CutsInUs
 	}
 	return nil
+}
+
+func (x *CarryResponse) GetSweep() bool {
+	if x != nil {
+		return x.Sweep
+	}
+	return false
 }
 
 // Head is the last attested segment of an outgoing route.
@@ -2489,14 +2498,15 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vAttestation\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation\"\xda\x01\n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\"\xf0\x01\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x04R\x04echo\x127\n" +
 	"\tforecasts\x18\x04 \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12\x1c\n" +
 	"\n" +
-	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\"\xb8\x01\n" +
+	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
+	"\x05sweep\x18\x06 \x01(\bR\x05sweep\"\xb8\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +

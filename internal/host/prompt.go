@@ -1,0 +1,88 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/relay/sweep"
+)
+
+// A prompter asks relays to sweep when none has for a while (R16).
+type prompter struct {
+	mu     sync.Mutex
+	relays map[registry.Key]*sweeper
+	// timer starts the next wave. It runs only while a relay is connected.
+	timer *time.Timer
+	// surveys counts those by connected relays, and prompted the relays asked since the last.
+	surveys  uint64
+	prompted int
+}
+
+// A sweeper is a connected relay.
+type sweeper struct {
+	key      registry.Key
+	outboxes []*outbox
+	// survey is the number of its last, or zero.
+	survey uint64
+}
+
+// join adds a relay's stream, until leave is called.
+func (p *prompter) join(key registry.Key, box *outbox) (leave func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.relays) == 0 {
+		p.relays, p.prompted, p.timer = map[registry.Key]*sweeper{}, 0, time.AfterFunc(sweep.Silence, p.wave)
+	}
+	s := cmp.Or(p.relays[key], &sweeper{key: key})
+	p.relays[key], s.outboxes = s, append(s.outboxes, box)
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if s.outboxes = slices.DeleteFunc(s.outboxes, func(other *outbox) bool { return other == box }); len(s.outboxes) == 0 {
+			delete(p.relays, key)
+		}
+		if len(p.relays) == 0 {
+			p.timer.Stop()
+		}
+	}
+}
+
+// surveyed ignores the ledger's members, who look and carry nothing.
+func (p *prompter) surveyed(key registry.Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.relays[key]; s != nil {
+		p.surveys++
+		s.survey, p.prompted = p.surveys, 0
+		p.timer.Reset(sweep.Silence)
+	}
+}
+
+// wave takes those who swept last first. They are the likeliest to be alive, and the same on every ledger.
+func (p *prompter) wave() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.relays) == 0 {
+		return
+	}
+	order := slices.SortedFunc(maps.Values(p.relays), func(a, b *sweeper) int {
+		return cmp.Or(cmp.Compare(b.survey, a.survey), bytes.Compare(a.key[:], b.key[:]))
+	})
+	upTo := sweep.Wave(p.prompted, len(order))
+	for _, s := range order[min(p.prompted, upTo):upTo] {
+		for _, box := range s.outboxes {
+			box.prompt()
+			box.wake()
+		}
+	}
+	wait := sweep.WaveInterval
+	if p.prompted = upTo; upTo == len(order) {
+		p.prompted, wait = 0, sweep.Silence
+	}
+	p.timer.Reset(wait)
+}

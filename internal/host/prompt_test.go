@@ -1,0 +1,48 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/relay/sweep"
+)
+
+func TestPromptsSpreadUntilARelaySweeps_R16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p prompter
+		boxes := make([]*outbox, 5)
+		for i := range boxes {
+			boxes[i] = newOutbox()
+			defer p.join(registry.Key{byte(i)}, boxes[i])()
+		}
+		after := func(wait time.Duration, want ...int) {
+			t.Helper()
+			time.Sleep(wait)
+			synctest.Wait()
+			var got []int
+			for i, box := range boxes {
+				if response, _ := box.next(); response.GetSweep() {
+					got = append(got, i)
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("relays %v were prompted, want %v", got, want)
+			}
+		}
+		for range 5 {
+			after(time.Second)
+			p.surveyed(registry.Key{3})
+		}
+		after(time.Second)
+		p.surveyed(registry.Key{'a', 'd', 'm', 'i', 'n'})
+		after(sweep.Silence-time.Second, 3)
+		after(sweep.WaveInterval, 0, 1)
+		after(sweep.WaveInterval, 2, 4)
+		after(sweep.Silence, 3)
+		p.surveyed(registry.Key{4})
+		after(sweep.Silence, 4)
+	})
+}
