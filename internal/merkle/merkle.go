@@ -45,8 +45,9 @@ func (b *Builder) leafHash(leaf []byte) Hash {
 }
 
 // Add appends a leaf.
-func (b *Builder) Add(leaf []byte) {
-	peak := b.leafHash(leaf)
+func (b *Builder) Add(leaf []byte) { b.addNode(b.leafHash(leaf)) }
+
+func (b *Builder) addNode(peak Hash) {
 	for carry := b.count; carry&1 == 1; carry >>= 1 {
 		last := len(b.peaks) - 1
 		peak = nodeHash(&b.peaks[last], &peak)

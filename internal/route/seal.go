@@ -48,12 +48,7 @@ func ReadCursor(r *codec.Reader) Cursor { return Cursor{Segment: r.Uint(), Link:
 // HashRecords finds the Merkle root of a run of byte strings, such as a segment's body, and
 // returns the last of them.
 func HashRecords(builder *merkle.Builder, body []byte) (root Hash, last []byte, err error) {
-	r := codec.NewReader(body)
-	for r.Len() > 0 {
-		last = r.Bytes()
-		builder.Add(last)
-	}
-	return builder.Finish(), last, r.Err()
+	return builder.HashRecords(body)
 }
 
 // Seal is what a block commits to for one segment.
