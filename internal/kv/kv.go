@@ -4,6 +4,8 @@
 // because a broker that went on would compute a wrong block.
 package kv
 
+import "iter"
+
 // Reader reads one consistent state.
 type Reader interface {
 	// Get returns nil if the key is absent. The value never changes afterwards, and the caller
@@ -17,6 +19,12 @@ type Store interface {
 	// Set keeps value, which is not empty and which the caller never changes again. It does not keep key.
 	Set(key, value []byte)
 	Delete(key []byte)
+}
+
+// Prefetcher is a Store that reads many keys together for less than it reads them one by one.
+type Prefetcher interface {
+	// Prefetch says which keys are about to be read. It changes no answer, and does not keep the keys.
+	Prefetch(keys iter.Seq[[]byte])
 }
 
 // Failure is the panic of a store that cannot read. The broker never takes it for a contract's panic.

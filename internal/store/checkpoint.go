@@ -15,10 +15,10 @@ func (s *Store) drawTarget() {
 // fullness is 1 or more once the active generation should be closed.
 func (s *Store) fullness() float64 {
 	g := s.epoch.active
-	weight := float64(g.weight)
+	weight, blocks := float64(g.weight), float64(len(g.blocks))
 	return max(
-		min(weight/float64(s.target), float64(len(g.blocks))/minGenerationBlocks),
-		weight/float64(heavyGenerationFactor*s.options.GenerationBytes))
+		min(weight/float64(s.target), blocks/minGenerationBlocks),
+		min(weight/float64(heavyGenerationFactor*s.options.GenerationBytes), blocks/minHeavyGenerationBlocks))
 }
 
 // rotateIfFull lets the active generation take the place of the previous, once that is checkpointed.
@@ -30,7 +30,7 @@ func (s *Store) rotateIfFull() error {
 	select {
 	case <-s.checkpointing:
 	default:
-		if full.weight < stallGenerationFactor*s.options.GenerationBytes {
+		if full.weight < stallGenerationFactor*s.options.GenerationBytes || len(full.blocks) <= minHeavyGenerationBlocks {
 			return nil
 		}
 		<-s.checkpointing

@@ -24,6 +24,7 @@ type workspace struct {
 	slots   []draftSlot
 	entries []entry
 	keys    []byte
+	wished  wishes
 }
 
 type draftSlot struct{ tag, entry uint32 }
@@ -32,7 +33,7 @@ type entry struct {
 	value         []byte
 	tag           uint32
 	keyAt, keyLen uint32
-	// written is false for an entry that only remembers a read from the tables.
+	// written is false for an entry that only remembers a read.
 	written bool
 	// fresh means that the parent is known to lack the key, so deleting it needs no record.
 	fresh bool
@@ -123,12 +124,17 @@ func (d *Draft) Seal() {
 		panic(kv.Failure{Err: fmt.Errorf("block %d writes %d bytes, and the limit is 4 GiB", d.Height(), size)})
 	}
 	l := newLayer(make([]byte, 0, size), keys)
+	group := make([]layerSlot, 0, groupKeys)
 	for i := range w.entries {
 		if e := &w.entries[i]; e.changes() {
-			l.insert(layerSlot{e.tag, uint32(len(l.writes))})
-			l.writes = appendWrite(l.writes, w.key(e), e.value)
+			group = append(group, layerSlot{e.tag, uint32(len(l.writes))})
+			if l.writes = appendWrite(l.writes, w.key(e), e.value); len(group) == groupKeys {
+				l.insert(group)
+				group = group[:0]
+			}
 		}
 	}
+	l.insert(group)
 	s := d.store
 	s.mu.Lock()
 	s.pending = append(slices.Clip(s.pending), l)

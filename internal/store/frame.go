@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
@@ -29,12 +31,8 @@ func (s salt) checksum(parts ...[]byte) uint32 {
 
 // putHeader fills in the header of a frame whose body is the parts, joined.
 func (s salt) putHeader(header []byte, height uint64, parts ...[]byte) {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
 	binary.BigEndian.PutUint64(header, height)
-	binary.BigEndian.PutUint64(header[8:], uint64(length))
+	binary.BigEndian.PutUint64(header[8:], uint64(sizeOf(parts)))
 	binary.BigEndian.PutUint32(header[16:], s.checksum(parts...))
 	binary.BigEndian.PutUint32(header[20:], s.checksum(header[:20]))
 }
@@ -58,14 +56,33 @@ func (s salt) body(data []byte, height uint64) (body []byte, ok bool) {
 	return body, binary.BigEndian.Uint32(data[16:]) == s.checksum(body)
 }
 
-// encoder encodes records in one buffer, so long as they are of a usual size.
+// encoder encodes records without copying their large sections.
 type encoder struct{ buffer []byte }
 
-// encode returns the record after some bytes for the caller to fill. They last until the next call.
-func (e *encoder) encode(reserved int, record *ledgerv1.Block) ([]byte, error) {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...), record)
-	if cap(encoded) <= keptBufferBytes {
-		e.buffer = encoded
+// encode returns the record in parts, of which the first starts with some bytes for the caller to fill.
+// They last until the next call.
+func (e *encoder) encode(reserved int, record *ledgerv1.Block) (parts [][]byte, err error) {
+	parts = make([][]byte, 1)
+	rest := new(ledgerv1.Block).ProtoReflect()
+	record.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if field.Kind() != protoreflect.BytesKind || field.IsList() || len(value.Bytes()) < uncopiedBytes {
+			rest.Set(field, value)
+			return true
+		}
+		head := protowire.AppendTag(nil, field.Number(), protowire.BytesType)
+		parts = append(parts, protowire.AppendVarint(head, uint64(len(value.Bytes()))), value.Bytes())
+		return true
+	})
+	parts[0], err = proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...), rest.Interface())
+	if cap(parts[0]) <= keptBufferBytes {
+		e.buffer = parts[0]
 	}
-	return encoded, err
+	return parts, err
+}
+
+func sizeOf(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
 }

@@ -18,15 +18,14 @@ type generation struct {
 	older  []version
 }
 
+// position locates a write in a generation.
+type position struct{ block, at uint32 }
+
 type version struct {
-	tag      uint32
-	block    uint32 // in blocks
-	at       uint32
+	tag uint32
+	position
 	previous uint32 // one more than a position in older, or 0
 }
-
-// slotsPerLock bounds how long add keeps readers out.
-const slotsPerLock = 2048
 
 func newGeneration(base uint64) *generation {
 	return &generation{base: base, slots: make([]version, 1)}
@@ -46,7 +45,7 @@ func (g *generation) get(tag uint32, key []byte, height uint64) (value []byte, f
 		v = g.older[v.previous-1]
 	}
 	if found = v.tag != 0 && v.block < visible; found {
-		_, value, _ = writeAt(g.blocks[v.block], v.at)
+		_, value = g.write(v.position)
 	}
 	g.mu.RUnlock()
 	return value, found
@@ -61,11 +60,26 @@ func (g *generation) slot(tag uint32, key []byte) *version {
 			return v
 		}
 		if v.tag == tag {
-			if k, _, _ := writeAt(g.blocks[v.block], v.at); string(k) == string(key) {
+			if k, _ := g.write(v.position); string(k) == string(key) {
 				return v
 			}
 		}
 	}
+}
+
+// tagged returns the first slot with a tag, whatever its key, or else the empty one that the tag would take.
+func (g *generation) tagged(tag uint32) *version {
+	mask := uint32(len(g.slots) - 1)
+	i := tag & mask
+	for g.slots[i].tag != 0 && g.slots[i].tag != tag {
+		i = (i + 1) & mask
+	}
+	return &g.slots[i]
+}
+
+func (g *generation) write(p position) (key, value []byte) {
+	key, value, _ = writeAt(g.blocks[p.block], p.at)
+	return key, value
 }
 
 // add takes in the next block. No reader is at that height yet, so it may go in piece by piece.
@@ -78,15 +92,14 @@ func (g *generation) add(l *layer, loggedBytes int) {
 	g.blocks = append(g.blocks, l.writes)
 	g.mu.Unlock()
 
-	for piece := range slices.Chunk(l.slots, slotsPerLock) {
-		g.mu.Lock()
+	var m matcher
+	for piece := range slices.Chunk(l.slots, 2*groupKeys) {
 		for _, write := range piece {
-			if write.tag == 0 {
-				continue
-			}
-			key, _, _ := writeAt(l.writes, write.at)
-			slot := g.slot(write.tag, key)
-			newest := version{tag: write.tag, block: block, at: write.at}
+			m.add(write.tag, position{block, write.at})
+		}
+		g.mu.Lock()
+		m.match(g, g, func(tag uint32, write position, slot *version) {
+			newest := version{tag: tag, position: write}
 			if slot.tag == 0 {
 				g.keys++
 			} else {
@@ -94,9 +107,44 @@ func (g *generation) add(l *layer, loggedBytes int) {
 				newest.previous = uint32(len(g.older))
 			}
 			*slot = newest
-		}
+		})
 		g.mu.Unlock()
 	}
+}
+
+// matcher looks up a group of one generation's writes in the index of another, or of the same.
+type matcher struct {
+	tags           []uint32
+	writes, likely []position
+}
+
+// add ignores an empty slot.
+func (m *matcher) add(tag uint32, write position) {
+	if tag != 0 {
+		m.tags, m.writes = append(m.tags, tag), append(m.writes, write)
+	}
+}
+
+// match empties the group, and visits each write with its key's slot, or the empty one that it would take.
+// A write's own bytes are read only if its tag is in the index.
+func (m *matcher) match(from, in *generation, visit func(tag uint32, write position, slot *version)) {
+	in.warm(m.tags)
+	m.likely = m.likely[:0]
+	for i, tag := range m.tags {
+		if in.tagged(tag).tag != 0 {
+			m.likely = append(m.likely, m.writes[i])
+		}
+	}
+	from.warmWrites(m.likely)
+	for i, tag := range m.tags {
+		slot := in.tagged(tag)
+		if slot.tag != 0 {
+			key, _ := from.write(m.writes[i])
+			slot = in.slot(tag, key)
+		}
+		visit(tag, m.writes[i], slot)
+	}
+	m.tags, m.writes = m.tags[:0], m.writes[:0]
 }
 
 // slotsWithRoom returns the slots, or a larger copy if more keys would fill over three quarters of them.
@@ -122,22 +170,20 @@ func (g *generation) slotsWithRoom(more int) []version {
 // height returns the height of its last block. It is for the writer, or for a finished generation.
 func (g *generation) height() uint64 { return g.base + uint64(len(g.blocks)) }
 
-// position locates a write in a generation.
-type position struct{ block, at uint32 }
-
 // without returns the last write to each key of a finished generation that another does not hold.
 func (g *generation) without(other *generation) []position {
 	writes := make([]position, 0, g.keys)
-	for piece := range slices.Chunk(g.slots, slotsPerLock) {
-		other.mu.RLock()
+	var m matcher
+	for piece := range slices.Chunk(g.slots, 2*groupKeys) {
 		for _, v := range piece {
-			if v.tag == 0 {
-				continue
-			}
-			if key, _, _ := writeAt(g.blocks[v.block], v.at); other.slot(v.tag, key).tag == 0 {
-				writes = append(writes, position{v.block, v.at})
-			}
+			m.add(v.tag, v.position)
 		}
+		other.mu.RLock()
+		m.match(g, other, func(_ uint32, write position, slot *version) {
+			if slot.tag == 0 {
+				writes = append(writes, write)
+			}
+		})
 		other.mu.RUnlock()
 	}
 	return writes

@@ -21,7 +21,7 @@ const (
 // history keeps every attested record as a frame, and beside it the offset at which each ends.
 // Both are synced only before log files are deleted, since the log holds the same records.
 type history struct {
-	salt            salt
+	writer
 	frames, offsets vfs.File
 	height          atomic.Uint64
 	end             atomic.Int64
@@ -37,7 +37,7 @@ func openHistory(dir directory, salt salt) (*history, error) {
 	if err != nil {
 		return nil, errors.Join(err, frames.Close())
 	}
-	return &history{salt: salt, frames: frames, offsets: offsets}, nil
+	return &history{writer: writer{dir: dir, salt: salt}, frames: frames, offsets: offsets}, nil
 }
 
 // recover finds the end of the history, which is known to be synced up to a height. Whatever
@@ -78,15 +78,15 @@ func (h *history) recover(synced uint64) error {
 }
 
 func (h *history) append(record *ledgerv1.Block) error {
-	frame, err := h.encoder.encode(frameHeaderBytes, record)
+	parts, err := h.encoder.encode(frameHeaderBytes, record)
 	if err != nil {
 		return err
 	}
-	h.salt.putHeader(frame, record.GetHeight(), frame[frameHeaderBytes:])
-	if _, err := h.frames.WriteAt(frame, h.end.Load()); err != nil {
+	size, err := h.write(historyName, h.frames, h.end.Load(), record.GetHeight(), parts)
+	if err != nil {
 		return err
 	}
-	return h.advance(len(frame))
+	return h.advance(size)
 }
 
 // advance makes the frame at the end readable.

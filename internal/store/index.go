@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 )
 
 // A block's writes are one byte string, the same in memory and in the log: for each key, the
@@ -65,19 +66,22 @@ func readLayer(writes []byte) *layer {
 		at = next
 	}
 	l := newLayer(writes, len(found))
-	for _, slot := range found {
-		l.insert(slot)
+	for group := range slices.Chunk(found, groupKeys) {
+		l.insert(group)
 	}
 	return l
 }
 
-func (l *layer) insert(slot layerSlot) {
+func (l *layer) insert(group []layerSlot) {
+	l.warmSlots(group)
 	mask := uint32(len(l.slots) - 1)
-	i := slot.tag & mask
-	for l.slots[i].tag != 0 {
-		i = (i + 1) & mask
+	for _, slot := range group {
+		i := slot.tag & mask
+		for l.slots[i].tag != 0 {
+			i = (i + 1) & mask
+		}
+		l.slots[i] = slot
 	}
-	l.slots[i] = slot
 }
 
 func (l *layer) get(tag uint32, key []byte) (value []byte, found bool) {

@@ -9,6 +9,8 @@ const (
 	// large, unless it reaches heavyGenerationFactor times its usual weight.
 	minGenerationBlocks   = 8
 	heavyGenerationFactor = 6
+	// minHeavyGenerationBlocks lets a call that takes the least time settle in memory, whatever the weight.
+	minHeavyGenerationBlocks = 2
 
 	// checkpointFullness is how full the active generation is when the one before is checkpointed.
 	// The later that is, the more of its keys have been written again and can be left out.
@@ -26,6 +28,13 @@ const (
 	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
 	maxWritesBytes = 1<<32 - 1
 
+	// uncopiedBytes is the size from which a record's section is worth a write of its own.
+	uncopiedBytes = 64 << 10
+	// directBytes is the size from which a part of a frame is written past the page cache, through a
+	// buffer of directBufferBytes. pageBytes is the largest page of the usual systems.
+	directBytes       = 1 << 20
+	directBufferBytes = 2 << 20
+	pageBytes         = 64 << 10
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 

@@ -18,8 +18,8 @@ const logPrefix = "log-"
 // for its first height and counts only up to the first height of the next, so a torn tail is cut
 // by starting a new file, and nothing that was synced is ever rewritten.
 type blockLog struct {
-	dir     directory
-	salt    salt
+	writer
+	name    string
 	file    vfs.File
 	size    int64
 	encoder encoder
@@ -42,27 +42,24 @@ func (l *blockLog) start(first uint64) error {
 	if err != nil {
 		return err
 	}
-	l.file, l.size = file, 0
+	l.name, l.file, l.size = logName(first), file, 0
 	return l.dir.sync()
 }
 
 // append writes and syncs one block, and returns the size of its frame.
 func (l *blockLog) append(record *ledgerv1.Block, writes []byte) (int, error) {
 	const recordAt = frameHeaderBytes + 4
-	front, err := l.encoder.encode(recordAt, record)
+	parts, err := l.encoder.encode(recordAt, record)
 	if err != nil {
 		return 0, err
 	}
-	binary.BigEndian.PutUint32(front[frameHeaderBytes:], uint32(len(front)-recordAt))
-	l.salt.putHeader(front, record.GetHeight(), front[frameHeaderBytes:], writes)
-	// Unlike WriteAt, a vfs.File's Write may change its argument, and writes stays in the cache.
-	for _, part := range [][]byte{front, writes} {
-		if _, err := l.file.WriteAt(part, l.size); err != nil {
-			return 0, err
-		}
-		l.size += int64(len(part))
+	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt))
+	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), append(parts, writes))
+	if err != nil {
+		return 0, err
 	}
-	return len(front) + len(writes), l.file.SyncData()
+	l.size += int64(size)
+	return size, l.file.SyncData()
 }
 
 func (l *blockLog) close() error {

@@ -28,7 +28,7 @@ func Open(path string, options Options) (*Store, error) {
 	s := &Store{
 		options:       options,
 		lock:          lock,
-		log:           &blockLog{dir: dir},
+		log:           &blockLog{writer: writer{dir: dir}},
 		spare:         newWorkspace(0),
 		checkpointing: make(chan struct{}),
 		failed:        make(chan struct{}),

@@ -64,9 +64,8 @@ func (s *Snapshot) fromMemory(tag uint32, key []byte) (value []byte, found bool)
 	return s.epoch.previous.get(tag, key, active.base)
 }
 
-func (s *Snapshot) fromTables(key []byte) []byte {
-	value, err := s.epoch.tables.get(key)
-	if err != nil {
+func (s *Snapshot) fromTables(key []byte) (value []byte) {
+	if err := s.epoch.tables.read(func(c *cursor) { value = c.get(key) }); err != nil {
 		panic(kv.Failure{Err: err})
 	}
 	return value

@@ -13,17 +13,25 @@ import (
 func (g *generation) sortedWithout(other *generation) iter.Seq2[[]byte, []byte] {
 	writes := g.without(other)
 	// The keys are scattered over megabytes of values. Sorting looks at each many times, so they are copied together.
-	list := keyList{ends: make([]int, 1, len(writes)+1), keys: make([]byte, 0, len(writes)*usualKeyBytes)}
-	for _, w := range writes {
-		key, _, _ := writeAt(g.blocks[w.block], w.at)
-		list.keys = append(list.keys, key...)
-		list.ends = append(list.ends, len(list.keys))
+	list := keyList{ends: make([]int, 0, len(writes)), keys: make([]byte, 0, len(writes)*usualKeyBytes)}
+	for key := range g.each(writes) {
+		list.add(key)
 	}
-	order := list.order()
+	sorted := make([]position, len(writes))
+	for to, from := range list.order() {
+		sorted[to] = writes[from]
+	}
+	return g.each(sorted)
+}
+
+func (g *generation) each(writes []position) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for _, i := range order {
-			if key, value, _ := writeAt(g.blocks[writes[i].block], writes[i].at); !yield(key, value) {
-				return
+		for group := range slices.Chunk(writes, groupKeys) {
+			g.warmWrites(group)
+			for _, p := range group {
+				if !yield(g.write(p)) {
+					return
+				}
 			}
 		}
 	}
@@ -31,21 +39,32 @@ func (g *generation) sortedWithout(other *generation) iter.Seq2[[]byte, []byte] 
 
 const usualKeyBytes = 40
 
-// keyList is distinct keys, end to end.
+// keyList is keys, end to end.
 type keyList struct {
 	keys []byte
-	ends []int // key i is keys[ends[i]:ends[i+1]]
+	ends []int
 	mask uint64
 }
 
-func (l *keyList) key(word uint64) []byte {
-	i := word & l.mask
-	return l.keys[l.ends[i]:l.ends[i+1]]
+func (l *keyList) add(key []byte) {
+	l.keys = append(l.keys, key...)
+	l.ends = append(l.ends, len(l.keys))
 }
 
-// order returns the keys' positions, in key order.
+func (l *keyList) reset() { l.keys, l.ends = l.keys[:0], l.ends[:0] }
+
+func (l *keyList) key(i int) []byte {
+	if i == 0 {
+		return l.keys[:l.ends[0]]
+	}
+	return l.keys[l.ends[i-1]:l.ends[i]]
+}
+
+func (l *keyList) keyOf(word uint64) []byte { return l.key(int(word & l.mask)) }
+
+// order returns the positions of distinct keys, in key order.
 func (l *keyList) order() []uint64 {
-	words := make([]uint64, len(l.ends)-1)
+	words := make([]uint64, len(l.ends))
 	for i := range words {
 		words[i] = uint64(i)
 	}
@@ -62,12 +81,12 @@ func (l *keyList) order() []uint64 {
 func (l *keyList) sort(words []uint64, depth int) {
 	const fewKeys, maxDepth = 4, 512
 	if len(words) <= fewKeys || depth > maxDepth {
-		slices.SortFunc(words, func(a, b uint64) int { return bytes.Compare(l.key(a), l.key(b)) })
+		slices.SortFunc(words, func(a, b uint64) int { return bytes.Compare(l.keyOf(a), l.keyOf(b)) })
 		return
 	}
 	for i, word := range words {
 		var next [8]byte
-		if key := l.key(word); len(key) > depth {
+		if key := l.keyOf(word); len(key) > depth {
 			copy(next[:], key[depth:])
 		}
 		words[i] = binary.BigEndian.Uint64(next[:])&^l.mask | word&l.mask

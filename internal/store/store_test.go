@@ -42,6 +42,9 @@ func TestAgreesWithAMap(t *testing.T) {
 			d, want := s.Begin(), maps.Clone(chain[len(chain)-1])
 			for range rapid.IntRange(0, 20).Draw(t, "operations") {
 				key := scriptKey(rapid.IntRange(0, 15).Draw(t, "key"))
+				if rapid.Bool().Draw(t, "prefetch") {
+					d.Prefetch(slices.Values(rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 2*groupKeys), scriptKey), 0, 2*groupKeys).Draw(t, "wished")))
+				}
 				switch value := rapid.SliceOfN(rapid.Byte(), 0, 2).Draw(t, "value"); len(value) {
 				case 0:
 					d.Delete(key)
@@ -193,6 +196,7 @@ func TestDigestDependsOnTheWritesAlone(t *testing.T) {
 		"in order":    func(d *Draft) { d.Set(a, b); d.Delete(b) },
 		"reversed":    func(d *Draft) { d.Delete(b); d.Set(a, b) },
 		"overwritten": func(d *Draft) { d.Set(a, c); d.Set(b, c); d.Set(a, b); d.Delete(b) },
+		"prefetched":  func(d *Draft) { d.Prefetch(slices.Values([][]byte{c, b})); d.Set(a, b); d.Delete(b) },
 		"after reads": func(d *Draft) { d.Get(c); d.Get(b); d.Set(a, b); d.Delete(b) },
 	} {
 		if got := digest(write); got != want {

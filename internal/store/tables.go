@@ -35,6 +35,8 @@ type tables struct {
 	db      *pebble.DB
 	options *pebble.Options
 	staging directory
+	// large marks the kinds of key, told by their first byte, that the last checkpoint had many of.
+	large [256]bool
 }
 
 func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*tables, error) {
@@ -131,12 +133,16 @@ func (t *tables) ingest(height uint64, writes iter.Seq2[[]byte, []byte]) error {
 		return err
 	}
 	err := table.Set([]byte(heightKey), binary.BigEndian.AppendUint64(nil, height))
-	stored := []byte{statePrefix}
+	stored := []byte{statePrefix, 0}
+	var sizes [256]int
 	for key, value := range writes {
 		if err != nil {
 			break
 		}
-		if table.Raw().EstimatedSize() >= tableBytes {
+		last, kind := kindOf(stored[1:]), kindOf(key)
+		sizes[kind] += len(key) + len(value)
+		// In tables of its own, a kind whose keys rise overlaps nothing, and is never compacted.
+		if table.Raw().EstimatedSize() >= tableBytes || kind != last && (t.large[kind] || t.large[last]) {
 			if err := table.Close(); err != nil {
 				return err
 			}
@@ -153,7 +159,17 @@ func (t *tables) ingest(height uint64, writes iter.Seq2[[]byte, []byte]) error {
 	if err := errors.Join(err, table.Close()); err != nil {
 		return err
 	}
+	for kind, size := range sizes {
+		t.large[kind] = size >= tableBytes/4
+	}
 	return t.db.Ingest(context.Background(), paths)
+}
+
+func kindOf(key []byte) byte {
+	if len(key) == 0 {
+		return 0
+	}
+	return key[0]
 }
 
 // pinnedTables reads the tables as they were at one moment.
@@ -170,6 +186,7 @@ type pinnedTables struct {
 type cursor struct {
 	iterator *pebble.Iterator
 	key      []byte
+	err      error
 }
 
 func (t *tables) pin() (*pinnedTables, error) {
@@ -177,20 +194,29 @@ func (t *tables) pin() (*pinnedTables, error) {
 	return &pinnedTables{origin: origin}, err
 }
 
-func (p *pinnedTables) get(key []byte) ([]byte, error) {
+// read lends a cursor. If it fails, what the cursor found must not be used.
+func (p *pinnedTables) read(use func(*cursor)) error {
 	c, err := p.take()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var value []byte
+	if use(c); c.err != nil {
+		_ = c.iterator.Close() // it would return the same error
+		return classify(c.err)
+	}
+	return p.put(c)
+}
+
+func (c *cursor) get(key []byte) (value []byte) {
+	if c.err != nil {
+		return nil
+	}
 	c.key = append(c.key[:1], key...)
 	if c.iterator.SeekPrefixGE(c.key) {
 		value = slices.Clone(c.iterator.Value())
 	}
-	if c.iterator.Error() != nil {
-		return nil, classify(c.iterator.Close())
-	}
-	return value, p.put(c)
+	c.err = c.iterator.Error()
+	return value
 }
 
 func (p *pinnedTables) take() (*cursor, error) {
@@ -215,7 +241,7 @@ func (p *pinnedTables) put(c *cursor) error {
 	return nil
 }
 
-// close has no error to report: an iterator returns only those that get has seen.
+// close has no error to report: an iterator returns only those that read has seen.
 func (p *pinnedTables) close() {
 	for _, c := range p.idle {
 		_ = c.iterator.Close()

@@ -1,0 +1,84 @@
+package store
+
+// A load from main memory takes 150 ns when the next step depends on it, and 12 ns among others that
+// do not depend on each other. The indexes are far larger than the processor's caches, so work on many
+// keys goes in groups: these functions load what a group will need, and the work then finds it cached.
+//
+// Their results mean nothing. They are returned, and never inlined, so that the loads are compiled.
+
+// groupKeys keeps what a group loads within the first-level cache.
+const groupKeys = 64
+
+const cacheLineBytes = 64
+
+// warmWrite loads the start of a write, which usually holds all of it.
+func warmWrite(writes []byte, at uint32) uint32 {
+	return uint32(writes[at]) + uint32(writes[min(int(at)+cacheLineBytes, len(writes)-1)])
+}
+
+//go:noinline
+func (w *workspace) warm(tags []uint32) (sum uint32) {
+	mask := uint32(len(w.slots) - 1)
+	for _, tag := range tags {
+		sum += w.slots[tag&mask].tag
+	}
+	return sum
+}
+
+//go:noinline
+func (l *layer) warmSlots(group []layerSlot) (sum uint32) {
+	mask := uint32(len(l.slots) - 1)
+	for _, write := range group {
+		sum += l.slots[write.tag&mask].tag
+	}
+	return sum
+}
+
+//go:noinline
+func (l *layer) warm(tags []uint32) (sum uint32) {
+	mask := uint32(len(l.slots) - 1)
+	for _, tag := range tags {
+		sum += l.slots[tag&mask].tag
+	}
+	for _, tag := range tags {
+		if slot := l.slots[tag&mask]; slot.tag == tag {
+			sum += warmWrite(l.writes, slot.at)
+		}
+	}
+	return sum
+}
+
+// warm needs the lock, unless the caller is the writer.
+//
+//go:noinline
+func (g *generation) warm(tags []uint32) (sum uint32) { //nolint:unparam // see above
+	mask := uint32(len(g.slots) - 1)
+	for _, tag := range tags {
+		sum += g.slots[tag&mask].tag
+	}
+	for _, tag := range tags {
+		if v := g.tagged(tag); v.tag != 0 {
+			sum += warmWrite(g.blocks[v.block], v.at)
+		}
+	}
+	return sum
+}
+
+//go:noinline
+func (g *generation) warmWrites(group []position) (sum uint32) { //nolint:unparam // see above
+	for _, p := range group {
+		sum += warmWrite(g.blocks[p.block], p.at)
+	}
+	return sum
+}
+
+func (s *Snapshot) warm(tags []uint32) {
+	for _, l := range s.pending {
+		l.warm(tags)
+	}
+	for _, g := range [...]*generation{s.epoch.active, s.epoch.previous} {
+		g.mu.RLock()
+		g.warm(tags)
+		g.mu.RUnlock()
+	}
+}
