@@ -148,6 +148,7 @@ func (l *ledger) cut() {
 		err := draft.Apply(tx)
 		if turnedDown = turnedDown || err != nil; err == nil {
 			b.txs = append(b.txs, tx)
+			workAhead(draft, b.env)
 		}
 		return err
 	}
@@ -184,6 +185,13 @@ func (l *ledger) cut() {
 	})
 }
 
+// workAhead makes every third block as a busy simulated ledger does.
+func workAhead(draft *broker.Block, env broker.Env) {
+	if env.Height%3 == 0 {
+		draft.WorkAhead()
+	}
+}
+
 // replay makes the block again as another validator would, from the transactions that it took. So a
 // transaction that was turned down must have changed nothing (promise 4).
 func (l *ledger) replay(parent, b *block) {
@@ -191,6 +199,7 @@ func (l *ledger) replay(parent, b *block) {
 	draft := l.broker.Begin(state, b.env)
 	for _, tx := range b.txs {
 		l.must(draft.Apply(tx))
+		workAhead(draft, b.env)
 	}
 	output := draft.End()
 	if !maps.EqualFunc(state, b.state, bytes.Equal) || !reflect.DeepEqual(output, b.Output) {

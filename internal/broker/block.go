@@ -74,6 +74,8 @@ type Block struct {
 	rotation *route.TrustRoot
 	// produced counts the bytes of the results and payloads that handlers made.
 	produced int
+	// workedAhead counts the steps of queued work that were taken before End.
+	workedAhead int
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
 
@@ -83,7 +85,7 @@ type Block struct {
 
 // Begin starts a block on a store that has had Genesis.
 func (b *Broker) Begin(store kv.Store, env Env) *Block {
-	memory := scratches.Get().(*scratch)
+	memory := b.takeScratch()
 	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
 	block.agenda = block.readAgenda()
 	block.handler.block = block
@@ -98,7 +100,7 @@ func (b *Block) set(key, value []byte) {
 // Room is how many more operations the block takes. Waiting calls and receipts that can move have a
 // claim on up to half of it, so deliveries should be applied first.
 func (b *Block) Room() int {
-	return max(0, b.env.Steps-int(min(b.agenda.backlog-b.agenda.blocked, uint64(b.env.Steps/2)))-b.stats.Steps)
+	return max(0, b.env.Steps-int(min(b.agenda.backlog-b.agenda.blocked, uint64(max(0, b.env.Steps/2-b.workedAhead))))-b.stats.Steps)
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
@@ -129,6 +131,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 
 	b.results = emptied(b.results)
 	for i := range batch.Ops {
+		b.prefetchOps(batch.Ops, i)
 		var result event.Result
 		switch op := &batch.Ops[i]; op.Kind {
 		case txn.Send:
@@ -200,7 +203,9 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
-	out.Events, out.Stats, b.scratch = b.release(), b.stats, nil
+	out.Events, out.Stats = b.release(), b.stats
+	b.broker.keepScratch(b.scratch, b.stats.Steps)
+	b.scratch = nil
 	return out
 }
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/kv"
@@ -44,6 +45,8 @@ type Broker struct {
 	mu sync.Mutex
 	// decoded remembers a few registries by the hash of their encoding.
 	decoded map[route.Hash]*settings
+
+	spare atomic.Pointer[scratch]
 }
 
 const rememberedRegistries = 8

@@ -116,6 +116,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 	for made.Segment < min(ack.Segment, r.head.Segment) {
 		record := b.segmentRecord(r, made.Segment+1)
 		made, b.intake.ackedCalls = record.head, record.sealedCalls
+		b.prefetchTally(r, record.tally)
 		for tally := codec.NewReader(record.tally); tally.Len() > 0; {
 			freed := release{b.pair(r, false, route.ReadPair(&tally)), tally.Uint(), tally.Uint()}
 			mustDecode("tally", tally.Err())
@@ -137,6 +138,7 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 	if uint64(len(body)) > terms.SegmentBytes {
 		return errors.New("it is over the size in the terms")
 	}
+	b.prefetchSegment(r, body)
 	for reader := codec.NewReader(body); reader.Len() > 0; {
 		message := route.ReadMessage(&reader)
 		if err := reader.Err(); err != nil {

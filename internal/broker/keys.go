@@ -66,6 +66,11 @@ func (k *keys) named(tag byte, service, name string) []byte {
 	return k.buffer
 }
 
+func (k *keys) share(peer string, source bool, service string) []byte {
+	k.buffer = append(codec.AppendBool(peerKey(k.buffer[:0], tagUsage, peer), source), service...)
+	return k.buffer
+}
+
 // mustDecode stops the ledger if one of the broker's own records is missing or damaged.
 func mustDecode(what string, err error) {
 	if err != nil {

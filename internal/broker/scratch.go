@@ -2,7 +2,6 @@ package broker
 
 import (
 	"bytes"
-	"sync"
 
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/merkle"
@@ -17,23 +16,44 @@ type scratch struct {
 	// arrivals are the messages of all the block's deliveries.
 	arrivals []arrival
 	releases []release
-	// outgoing has the slices that routes collect their fresh messages in.
-	outgoing [][]outgoing
+	// outgoing has the slice that each peer's route collected its fresh messages in.
+	outgoing map[string][]outgoing
 	results  []event.Result
 	events   event.Block
 	hasher   merkle.Builder
 	// value is where a record is encoded before it is kept.
 	value []byte
+
+	mostSteps, smallBlocks int
 }
 
-var scratches = sync.Pool{New: func() any { return &scratch{cache: newCache()} }}
+// A scratch is let go once oversizedBlocks in a row have found it oversizedFactor times too large.
+const oversizedFactor, oversizedBlocks = 16, 16
+
+func (b *Broker) takeScratch() *scratch {
+	if s := b.spare.Swap(nil); s != nil {
+		return s
+	}
+	return &scratch{cache: newCache(), outgoing: map[string][]outgoing{}}
+}
+
+// keepScratch is no sync.Pool, which a ledger that collects garbage twice in a block would find empty.
+func (b *Broker) keepScratch(s *scratch, steps int) {
+	s.mostSteps = max(s.mostSteps, steps)
+	if s.smallBlocks++; steps >= s.mostSteps/oversizedFactor {
+		s.smallBlocks = 0
+	}
+	if s.smallBlocks < oversizedBlocks {
+		b.spare.Store(s)
+	}
+}
 
 func emptied[T any](items []T) []T {
 	clear(items)
 	return items[:0]
 }
 
-// release returns the block's events, and gives the scratch to a later block.
+// release returns the block's events, and empties the scratch.
 func (s *scratch) release() (events event.Block) {
 	for _, section := range [...][2]*[]byte{
 		{&events.Results, &s.events.Results}, {&events.Outcomes, &s.events.Outcomes}, {&events.Verdicts, &s.events.Verdicts},
@@ -43,9 +63,11 @@ func (s *scratch) release() (events event.Block) {
 			*kept, *used = bytes.Clone(*used), (*used)[:0]
 		}
 	}
-	for _, r := range s.routes {
-		if r.fresh != nil {
-			s.outgoing = append(s.outgoing, emptied(r.fresh))
+	for peer, r := range s.routes {
+		if cap(r.fresh) > oversizedFactor*(len(r.fresh)+64) {
+			delete(s.outgoing, peer)
+		} else if r.fresh != nil {
+			s.outgoing[peer] = emptied(r.fresh)
 		}
 	}
 	clear(s.routes)
@@ -55,7 +77,6 @@ func (s *scratch) release() (events event.Block) {
 	s.shareSlab.reset()
 	s.dirtyPairs, s.dirtyShares, s.arrivals = emptied(s.dirtyPairs), emptied(s.dirtyShares), emptied(s.arrivals)
 	s.releases, s.results = emptied(s.releases), emptied(s.results)
-	scratches.Put(s)
 	return events
 }
 

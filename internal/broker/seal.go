@@ -31,8 +31,8 @@ func (o *outgoing) size() uint64 {
 
 func (b *Block) emit(o outgoing) {
 	r := o.pair.routes
-	if last := len(b.outgoing) - 1; r.fresh == nil && last >= 0 {
-		r.fresh, b.outgoing = b.outgoing[last], b.outgoing[:last]
+	if r.fresh == nil {
+		r.fresh = b.outgoing[r.peer.Name]
 	}
 	r.fresh = append(r.fresh, o)
 	b.touch(o.pair)

@@ -24,24 +24,24 @@ func (u *usage) read(r *codec.Reader) {
 // share is one service's usage of a route, at one of its ends.
 type share struct {
 	usage
-	id    []byte
+	key   []byte
 	dirty bool
 }
 
 func (s *state) share(r *peerRoutes, source bool, service string) *share {
-	s.id = append(codec.AppendBool(append(s.id[:0], r.id...), source), service...)
-	found := s.decoded.shares[string(s.id)]
+	key := s.keys.share(r.peer.Name, source, service)
+	found := s.decoded.shares[string(key)]
 	if found != nil {
 		return found
 	}
 	found = s.decoded.shareSlab.take()
-	found.id = s.arena.clone(s.id)
-	if stored := s.reader.Get(s.keys.plain(tagUsage, found.id)); stored != nil {
+	found.key = s.arena.clone(key)
+	if stored := s.reader.Get(key); stored != nil {
 		reader := codec.NewReader(stored)
 		found.read(&reader)
 		mustDecode("usage", reader.Done())
 	}
-	s.decoded.shares[codec.Text(found.id)] = found
+	s.decoded.shares[codec.Text(found.key)] = found
 	return found
 }
 
@@ -76,10 +76,9 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 }
 
 func (b *Block) saveShare(s *share) {
-	key := b.keys.plain(tagUsage, s.id)
 	if s.usage == (usage{}) {
-		b.store.Delete(key)
+		b.store.Delete(s.key)
 		return
 	}
-	b.set(key, s.append(b.value[:0]))
+	b.set(s.key, s.append(b.value[:0]))
 }

@@ -55,6 +55,15 @@ func (b *Block) workReady() {
 	})
 }
 
+// WorkAhead does queued work before End, for an engine that fills a block over time. It takes three quarters
+// of the work's claim on the block at most, so that what arrives last still has turns (R9).
+func (b *Block) WorkAhead() {
+	whole, before := b.env, b.stats.Steps
+	b.env.Steps, b.env.Bytes = min(whole.Steps, before+whole.Steps*3/8-b.workedAhead), whole.Bytes/2
+	b.workReady()
+	b.env, b.workedAhead = whole, b.workedAhead+b.stats.Steps-before
+}
+
 // inTurn goes round the routes for as long as they want turns and the block has them. It returns
 // those that want more, in the order in which the next block should go on.
 func (b *Block) inTurn(round []*peerRoutes, turns int, take func(*peerRoutes) (more bool)) []*peerRoutes {
