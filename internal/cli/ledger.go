@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/headroom"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -20,6 +21,7 @@ func (a *app) ledgerCommand() *cobra.Command {
 		if err := keepName(p); err != nil {
 			return err
 		}
+		headroom.Limit()
 		if p.Ledger.Engine == netfile.Comet {
 			return afterLedger(runComet(ctx, p, allowFaults))
 		}

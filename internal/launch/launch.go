@@ -75,7 +75,8 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(threads))
 	}
-	if os.Getenv("GOGC") == "" {
+	// A ledger sets its own, from the size of its heap.
+	if os.Getenv("GOGC") == "" && role != netfile.RoleLedger {
 		env = append(env, "GOGC="+strconv.Itoa(collect))
 	}
 	return env
