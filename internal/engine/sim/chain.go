@@ -28,8 +28,11 @@ type chain struct {
 	root   route.TrustRoot // attests the next block
 	timeMs int64           // the latest block time so far, that of discarded blocks included
 	due    bool            // the broker has work for the next block
-	halted bool
-	skew   time.Duration
+	// next is the open block, if there is one, and lastSteps the size of the block before it.
+	next             *opened
+	lastSteps        int
+	halted, dropping bool
+	skew             time.Duration
 
 	waiting *queue
 }
@@ -150,6 +153,7 @@ func (c *chain) resume() error {
 
 func (c *chain) close() error {
 	var err error
+	c.abandonNext()
 	if c.host != nil {
 		c.host.Close()
 	}

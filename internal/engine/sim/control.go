@@ -41,9 +41,7 @@ func (c *control) Halt(ctx context.Context, request *simv1.HaltRequest) (*simv1.
 	if err := c.permit(ctx); err != nil {
 		return nil, err
 	}
-	c.chain.making.Lock()
-	defer c.chain.making.Unlock()
-	c.chain.halted = request.GetHalted()
+	c.chain.disturb(func() { c.chain.halted = request.GetHalted() })
 	c.chain.Logger.Info("fault: halt", "halted", request.GetHalted())
 	return &simv1.HaltResponse{}, nil
 }
@@ -56,10 +54,9 @@ func (c *control) SkewClock(ctx context.Context, request *simv1.SkewClockRequest
 	if limit := maxSkew.Milliseconds(); offset < -limit || offset > limit {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms", maxSkew, offset)
 	}
-	c.chain.making.Lock()
-	defer c.chain.making.Unlock()
-	c.chain.skew = time.Duration(offset) * time.Millisecond
-	c.chain.Logger.Info("fault: clock skew", "offset", c.chain.skew)
+	skew := time.Duration(offset) * time.Millisecond
+	c.chain.disturb(func() { c.chain.skew = skew })
+	c.chain.Logger.Info("fault: clock skew", "offset", skew)
 	return &simv1.SkewClockResponse{}, nil
 }
 
@@ -91,7 +88,7 @@ func (c *control) DropTransactions(ctx context.Context, request *simv1.DropTrans
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.faults.DropShare = request.GetShare()
-	c.chain.host.SetFaults(c.faults)
+	c.chain.setFaults(c.faults)
 	c.chain.Logger.Info("fault: dropped transactions", "share", request.GetShare())
 	return &simv1.DropTransactionsResponse{}, nil
 }

@@ -23,7 +23,7 @@ const (
 // latest slot that it missed, and is then on schedule again.
 func (c *chain) cutBlocks(ctx context.Context) error {
 	slot := c.Schedule.After(time.Now())
-	for sleepUntil(ctx, c.Schedule.At(slot)) {
+	for c.await(ctx, c.Schedule.At(slot)) {
 		now := time.Now()
 		next := c.Schedule.After(now)
 		// Otherwise the wall clock was set back during the sleep, and the plan moves with it.
@@ -59,28 +59,27 @@ func (c *chain) hold(ctx context.Context, planned time.Time) time.Duration {
 func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 	c.making.Lock()
 	defer c.making.Unlock()
+	defer c.abandonNext()
 	switch {
 	case c.halted:
 		return false
 	case !c.EmptyBlocks && !c.due && !c.host.Backlogged():
+		c.lastSteps = 0
 		return true
 	case c.waiting.full():
 		c.metrics.missedSlots.Inc()
 		return false
 	}
-	c.timeMs = max(c.timeMs, planned.Add(c.skew).UnixMilli())
-	blockTime := time.UnixMilli(c.timeMs)
-	b := &block{root: c.root, plannedFinalAt: planned.Add(c.Finality), finalAt: planned.Add(held + c.Finality)}
+	o := c.blockFor(planned)
+	c.fill(o, c.BlockSteps, c.BlockBytes)
+	output, height := o.execution.End(), o.draft.Height()
+	o.draft.Seal()
 
-	draft := c.store.Begin()
-	defer draft.Abandon()
-	height := draft.Height()
-	execution := c.broker.Begin(draft, c.env(height, blockTime))
-	c.host.Fill(host.Into(execution, func(tx *txn.Tx) { b.txs = append(b.txs, tx) }))
-	output := execution.End()
-	draft.Seal()
-
-	b.record, b.segments = host.Record(height, blockTime, planned, output), output.Segments
+	b := &block{
+		record: host.Record(height, o.time, planned, output), segments: output.Segments, txs: o.txs, root: c.root,
+		plannedFinalAt: planned.Add(c.Finality), finalAt: planned.Add(held + c.Finality),
+	}
+	c.timeMs, c.lastSteps = o.time.UnixMilli(), output.Stats.Steps
 	c.due = output.Due
 	if output.Rotation != nil {
 		c.root = *output.Rotation // R14: this block is the last that the old validators sign
@@ -115,6 +114,7 @@ func (c *chain) reorg(depth int, drop float64, random *rand.Rand) (blocks, dropp
 	if len(discarded) == 0 {
 		return 0, 0
 	}
+	c.abandonNext()
 	c.store.Discard(len(discarded))
 	c.root, c.due = discarded[0].root, true
 	var orphans []*txn.Tx

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// A large block takes longer to execute than its finality allows. So after one, the ledger opens the next
+// at once, with the time that its slot will have, and applies transactions as they arrive. The cut adds the
+// last of them and ends the block.
+const (
+	// aheadFromSteps take about a tenth of a second.
+	aheadFromSteps = 40_000
+	// aheadPasses over the mempool are made in an interval.
+	aheadPasses = 32
+)
+
+// opened is a block that takes transactions. They stay in the mempool, so it can be abandoned at no loss.
+type opened struct {
+	planned, time time.Time
+	draft         *store.Draft
+	execution     *broker.Block
+
+	txs          []*txn.Tx
+	has          map[*txn.Tx]bool
+	steps, bytes int
+}
+
+// await sleeps until a slot, and works ahead on its block if the last was large. It reports false if ctx ended first.
+func (c *chain) await(ctx context.Context, planned time.Time) bool {
+	now := time.Now()
+	due, pause := now.Add(planned.Sub(now)), c.Schedule.Interval/aheadPasses
+	for time.Until(due) > pause && c.workAhead(planned) {
+		if !sleepUntil(ctx, time.Now().Add(min(pause, time.Until(due)-pause))) {
+			return false
+		}
+	}
+	return sleepUntil(ctx, due)
+}
+
+// workAhead fills up to half of a slot's block. The other half is shared out at the cut, where deliveries go
+// first, so one that arrives late still finds the room that it has a claim on (R9).
+func (c *chain) workAhead(planned time.Time) (worked bool) {
+	c.making.Lock()
+	defer c.making.Unlock()
+	// The fault that drops transactions draws at each offer, and would draw many times for each.
+	if c.lastSteps < aheadFromSteps || c.halted || c.dropping {
+		return false
+	}
+	o := c.blockFor(planned)
+	c.fill(o, c.BlockSteps/2, c.BlockBytes/2)
+	o.execution.WorkAhead()
+	return true
+}
+
+// blockFor returns the slot's open block.
+func (c *chain) blockFor(planned time.Time) *opened {
+	if c.next != nil && c.next.planned.Equal(planned) {
+		return c.next
+	}
+	c.abandonNext()
+	// Set first, so that the draft is abandoned even if the state cannot be read.
+	c.next = &opened{
+		planned: planned, time: time.UnixMilli(max(c.timeMs, planned.Add(c.skew).UnixMilli())),
+		draft: c.store.Begin(), has: map[*txn.Tx]bool{},
+	}
+	c.next.execution = c.broker.Begin(c.next.draft, c.env(c.next.draft.Height(), c.next.time))
+	return c.next
+}
+
+// fill adds what the block lacks of the mempool, up to so many operations and bytes in all.
+func (c *chain) fill(o *opened, steps, bytes int) {
+	apply := host.Into(o.execution, func(tx *txn.Tx) {
+		o.txs, o.has[tx] = append(o.txs, tx), true
+		o.steps, o.bytes = o.steps+tx.Steps(), o.bytes+len(tx.Raw)
+	})
+	c.host.Fill(func(tx *txn.Tx) host.Fate {
+		switch {
+		case o.has[tx]:
+			return host.Taken
+		case o.steps+tx.Steps() > steps || o.bytes+len(tx.Raw) > bytes:
+			return host.NoRoom
+		}
+		return apply(tx)
+	})
+}
+
+// abandonNext forgets the open block, if there is one.
+func (c *chain) abandonNext() {
+	if c.next != nil {
+		c.next.draft.Abandon()
+		c.next = nil
+	}
+}
+
+// disturb applies a fault that the open block may not agree with.
+func (c *chain) disturb(change func()) {
+	c.making.Lock()
+	defer c.making.Unlock()
+	c.abandonNext()
+	change()
+}
+
+func (c *chain) setFaults(faults host.Faults) {
+	c.disturb(func() {
+		c.dropping = faults.DropShare > 0
+		c.host.SetFaults(faults)
+	})
+}
