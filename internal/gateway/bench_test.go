@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -46,20 +43,9 @@ func eachSize(b *testing.B, run func(*bed)) {
 	}
 }
 
-var cpuSeconds = regexp.MustCompile(`(?m)^process_cpu_seconds_total (.+)$`)
-
 // measure times run, and reports the rate and what it cost one gateway.
 func (d *bed) measure(gateway string, run func()) {
-	cpu := func() float64 {
-		res, err := http.Get("http://" + d.Process(gateway).Telemetry() + "/metrics")
-		d.Check(err)
-		defer res.Body.Close()
-		page, err := io.ReadAll(res.Body)
-		d.Check(err)
-		seconds, err := strconv.ParseFloat(string(cpuSeconds.FindSubmatch(page)[1]), 64)
-		d.Check(err)
-		return seconds
-	}
+	cpu := func() float64 { return metric(d.Net, gateway, "process_cpu_seconds_total") }
 	before := cpu()
 	d.b.ResetTimer()
 	run()

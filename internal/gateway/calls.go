@@ -95,19 +95,21 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	if call == nil {
 		return nil, fail(invalid("the request has no call"))
 	}
-	e := appendSends(nil, grantOf(ctx), call)[0]
+	entries := appendSends(nil, grantOf(ctx), call)
+	service, encoding := entries[0].op.Service, encodingOf(call.Text, call.Json)
+	call.Payload, call.Text, call.Json = nil, "", nil // As in CallBatch, and this wait may take days.
 	var outcome <-chan settled
 	if req.Wait {
 		var stop func()
-		outcome, stop = g.waiters.watch(e.op.Service, call.Key)
+		outcome, stop = g.waiters.watch(service, call.Key)
 		defer stop()
 	}
-	r := g.submit(ctx, e)[0]
+	r := g.submit(ctx, entries...)[0]
 	if r.failure != nil {
 		return nil, failKey(r.failure, call.Key)
 	}
 	res := &ferryv1.CallResponse{
-		Pair:  &ferryv1.Pair{From: g.name + "/" + e.op.Service, To: call.To, Lane: call.Lane},
+		Pair:  &ferryv1.Pair{From: g.name + "/" + service, To: call.To, Lane: call.Lane},
 		Index: r.index, Height: r.height, Duplicate: r.code == event.Known,
 	}
 	if !req.Wait {
@@ -115,13 +117,12 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 
 	res.Outcome = &ferryv1.Outcome{Pair: res.Pair}
-	encoding := encodingOf(call.Text, call.Json)
 	unseen := func() error {
 		return failKey(retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, fmt.Sprintf(
 			"the call is saved as index %d, but the wait for its outcome was cut short; send it again unchanged", r.index)), call.Key)
 	}
 	if res.Duplicate {
-		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.op.Service, Key: call.Key}, r.height)
+		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: service, Key: call.Key}, r.height)
 		if failure != nil {
 			return nil, unseen()
 		}

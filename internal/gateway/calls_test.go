@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -177,5 +180,28 @@ func TestStreamAnswersEveryCallBeforeItEnds(t *testing.T) {
 	}
 	if len(fates) != len(calls) {
 		t.Errorf("%d answers for %d calls", len(fates), len(calls))
+	}
+}
+
+// A call may wait days for its outcome, and by then it counts against none of the gateway's limits.
+func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
+	n, port := start(t)
+	const count, gateway = 200, "port.gateway0"
+	ctx, cancel := context.WithCancel(n.Ctx)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer cancel()
+	text := strings.Repeat("x", txn.MaxPayloadBytes)
+	for i := range count {
+		call := &ferryv1.Call{From: "echo", To: "bank/desk", Key: strconv.Itoa(i), Text: text}
+		waiting.Go(func() { _, _ = port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true}) })
+	}
+	n.Until("the calls are saved", func() bool { return metric(n, gateway, `ferry_gateway_operations_total{answer="done"}`) == count })
+	for range 2 { // pooled buffers last one collection
+		telemetry(n, gateway, "/debug/pprof/heap?gc=1")
+	}
+	heap, open := metric(n, gateway, "go_memstats_heap_alloc_bytes"), metric(n, gateway, "ferry_gateway_open_requests")
+	if heap > count*txn.MaxPayloadBytes/2 || open != count {
+		t.Errorf("%.0f waiting requests keep %.0f MiB", open, heap/(1<<20))
 	}
 }

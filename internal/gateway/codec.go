@@ -32,5 +32,6 @@ func unmarshalJSON(encoded []byte, message proto.Message) error {
 
 func newBinaryCodec() *rpc.BinaryCodec {
 	// A JSON object takes three levels of messages.
-	return &rpc.BinaryCodec{Decode: rpc.Bounded(maxRequestItems, proto.UnmarshalOptions{RecursionLimit: envelopeDepth + 3*maxJSONDepth})}
+	options := proto.UnmarshalOptions{RecursionLimit: envelopeDepth + 3*maxJSONDepth, DiscardUnknown: true}
+	return &rpc.BinaryCodec{Decode: rpc.Bounded(maxRequestItems, options)}
 }

@@ -3,6 +3,10 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -80,6 +84,23 @@ func wantFailure(t *testing.T, err error, code connect.Code, cause ferryv1.Cause
 		t.Fatalf("got detail %v (%v), want %v and %v", failure, err, cause, retry)
 	}
 	return failure
+}
+
+// telemetry returns a page of a process's telemetry.
+func telemetry(n *testnet.Net, process, path string) []byte {
+	res, err := http.Get("http://" + n.Process(process).Telemetry() + path)
+	n.Check(err)
+	defer res.Body.Close()
+	page, err := io.ReadAll(res.Body)
+	n.Check(err)
+	return page
+}
+
+func metric(n *testnet.Net, process, name string) float64 {
+	line := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindSubmatch(telemetry(n, process, "/metrics"))
+	value, err := strconv.ParseFloat(string(line[1]), 64)
+	n.Check(err)
+	return value
 }
 
 // drain returns the error that ends a stream.

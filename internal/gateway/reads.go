@@ -67,6 +67,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
 		}
 		if unsettled(res.Call) {
+			res.Call = nil // The wait may be long, and must not keep a result.
 			select {
 			case o := <-outcome:
 				res.Call, res.Height, failure = g.lookup(ctx, ref, o.height)
