@@ -157,8 +157,8 @@ func newPending(call Call) (*Pending, error) {
 		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and does not start with %q", txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
 	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
-	case p.size() > maxRequestBytes:
-		problem = fmt.Sprintf("a call of %d bytes is too large", p.size())
+	case p.size()+len(call.After) > maxRequestBytes:
+		problem = fmt.Sprintf("a call of %d bytes is too large", p.size()+len(call.After))
 	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.After):
 		problem = "names and keys must be UTF-8"
 	default:

@@ -288,3 +288,19 @@ func TestACallIsFoundByItsIndex(t *testing.T) {
 		t.Errorf("after a call settled at height %d, the gateway says %v", sent.SettledHeight, info)
 	}
 }
+
+func TestAnOversizedAfterFailsOnlyItsOwnCall(t *testing.T) {
+	n, port := start(t)
+	_, err := n.Control("port").Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
+	n.Check(err)
+	neighbour, err := port.NewSender().Send(n.Ctx, echo("shares the stream"))
+	n.Check(err)
+	call := echo("bad")
+	call.After = strings.Repeat("k", 9<<20)
+	_, err = port.Send(n.Ctx, call)
+	wantRefusal(t, err, ferryv1.Cause_CAUSE_INVALID)
+	_, err = n.Control("port").Halt(n.Ctx, &simv1.HaltRequest{})
+	n.Check(err)
+	_, err = neighbour.Wait(n.Ctx)
+	n.Check(err)
+}
