@@ -93,10 +93,7 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 // Dial returns a client of a ledger that holds the given key.
 func (t *Testbed) Dial(number int, key ed25519.PrivateKey) (*ledger.Client, error) {
 	l := &t.Network.Ledgers[number]
-	config := ledger.Config{Network: t.Network.Name, Name: l.Name, Key: key, Logger: slog.New(slog.DiscardHandler)}
-	for _, node := range l.Nodes {
-		config.Nodes = append(config.Nodes, ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
-	}
+	config := ledger.Config{Network: t.Network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Logger: slog.New(slog.DiscardHandler)}
 	return ledger.Dial(config)
 }
 

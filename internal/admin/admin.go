@@ -52,10 +52,7 @@ func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*
 }
 
 func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
-	config := ledger.Config{Network: network.Name, Name: l.Name, Key: key, Ping: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
-	for _, node := range l.Nodes {
-		config.Nodes = append(config.Nodes, ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
-	}
+	config := ledger.Config{Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
 	client, err := ledger.Dial(config)
 	if err != nil {
 		return nil, err

@@ -18,16 +18,12 @@ func (a *app) gatewayCommand() *cobra.Command {
 func runGateway(ctx context.Context, p *process) error {
 	go threads.Fit(ctx)
 	l := p.Ledger
-	var nodes []ledger.Node
-	for _, node := range l.Nodes {
-		nodes = append(nodes, ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
-	}
 	finality := l.Finality()
 	if l.Engine == netfile.Comet {
 		finality = l.Interval() // a block is attested by the next
 	}
 	return gateway.Run(ctx, gateway.Config{
-		Network: p.Network.Name, Ledger: l.Name, Nodes: nodes, Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
+		Network: p.Network.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l), Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
 		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), finality),
 		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})

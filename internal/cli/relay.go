@@ -90,9 +90,7 @@ func topologyOf(network *netfile.Network) relay.Topology {
 		topology.Roster = append(topology.Roster, r.Name)
 	}
 	for _, l := range network.Ledgers {
-		for _, node := range l.Nodes {
-			topology.Ledgers[l.Name] = append(topology.Ledgers[l.Name], ledger.Node{Name: node.Name, Address: node.Address, Key: node.Key})
-		}
+		topology.Ledgers[l.Name] = ledger.NodesOf(&l)
 	}
 	return topology
 }

@@ -23,6 +23,7 @@ import (
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/rpc"
 )
 
@@ -32,6 +33,14 @@ type Node struct {
 	// Address is host:port.
 	Address string
 	Key     identity.PublicKey
+}
+
+// NodesOf returns the nodes that a network file lists for a ledger.
+func NodesOf(l *netfile.Ledger) (nodes []Node) {
+	for _, node := range l.Nodes {
+		nodes = append(nodes, Node{Name: node.Name, Address: node.Address, Key: node.Key})
+	}
+	return nodes
 }
 
 // Config describes a client.

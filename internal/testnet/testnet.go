@@ -136,10 +136,9 @@ func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
 // Admin makes a change, and returns the height at which it took effect.
 func (n *Net) Admin(name string, change registry.Change) uint64 {
 	n.t.Helper()
-	node := n.Network.Ledger(name).Nodes[0]
 	c, err := ledger.Dial(ledger.Config{
 		Network: n.Network.Name, Name: name, Key: n.adminKey(name), Logger: slog.New(slog.DiscardHandler),
-		Nodes: []ledger.Node{{Name: node.Name, Address: node.Address, Key: node.Key}},
+		Nodes: ledger.NodesOf(n.Network.Ledger(name)),
 	})
 	n.Check(err)
 	defer c.Close()
