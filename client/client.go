@@ -169,3 +169,30 @@ func ask[Request, Response any](ctx context.Context, c *Client, req Request,
 	})
 	return res, err
 }
+
+type responses[Response any] interface {
+	Receive() (Response, error)
+	Close() error
+}
+
+// follow opens a stream, and passes its responses to handle until either fails. An error from handle
+// also ends the retries.
+func follow[Request, Response any, Stream responses[Response]](ctx context.Context, a *attempt, req Request,
+	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error), handle func(Response) error,
+) error {
+	stream, err := method(a, ctx, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		res, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		a.answered()
+		if err := handle(res); err != nil {
+			return halt{err}
+		}
+	}
+}

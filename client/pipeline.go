@@ -258,7 +258,7 @@ func (l *pipeline) run() {
 		err := ErrClosed
 		select {
 		case <-l.wake:
-			err = l.client.retry(ctx, l.carry)
+			err = l.client.retry(ctx, l.stream)
 		case <-ctx.Done():
 		}
 		l.failAll(err, false)

@@ -80,22 +80,14 @@ func (c *Client) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest) ite
 	return func(yield func(*ferryv1.OutcomesResponse, error) bool) {
 		cursor, live, broke := req.GetCursor(), req.GetLive(), false
 		err := c.retry(ctx, func(ctx context.Context, a *attempt) error {
-			stream, err := a.Outcomes(ctx, &ferryv1.OutcomesRequest{Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live})
-			if err != nil {
-				return err
-			}
-			defer stream.Close()
-			for {
-				res, err := stream.Receive()
-				if err != nil {
-					return err
-				}
-				a.answered()
+			rest := &ferryv1.OutcomesRequest{Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live}
+			return follow(ctx, a, rest, service.Outcomes, func(res *ferryv1.OutcomesResponse) error {
 				cursor, live = res.Cursor, false
 				if broke = !yield(res, nil); broke {
-					return nil
+					return context.Canceled
 				}
-			}
+				return nil
+			})
 		})
 		if !broke {
 			yield(nil, err)

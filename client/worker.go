@@ -88,21 +88,7 @@ func nameOf(pair *ferryv1.Pair) pairName {
 }
 
 func (w *work) followVerdicts(ctx context.Context, a *attempt) error {
-	stream, err := a.Verdicts(ctx, &ferryv1.VerdictsRequest{Service: w.Service, Cursor: w.cursor})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for {
-		res, err := stream.Receive()
-		if err != nil {
-			return err
-		}
-		a.answered()
-		if err := w.commit(res); err != nil {
-			return halt{fmt.Errorf("committing block %d: %w", res.Height, err)}
-		}
-	}
+	return follow(ctx, a, &ferryv1.VerdictsRequest{Service: w.Service, Cursor: w.cursor}, service.Verdicts, w.commit)
 }
 
 func (w *work) commit(res *ferryv1.VerdictsResponse) error {
@@ -110,7 +96,7 @@ func (w *work) commit(res *ferryv1.VerdictsResponse) error {
 	defer w.mu.Unlock()
 	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
 		if err := w.Commit(w.ctx, res.Decisions, res.Cursor); err != nil {
-			return err
+			return fmt.Errorf("committing block %d: %w", res.Height, err)
 		}
 		w.Cursor = res.Cursor
 	}
@@ -131,25 +117,12 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		seen++
 	}
 	w.mu.Unlock()
-	stream, err := a.Offers(ctx, &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for {
-		res, err := stream.Receive()
-		if err != nil {
-			return err
-		}
-		a.answered()
-		if err := w.answer(res.Runs); err != nil {
-			return halt{err}
-		}
-	}
+	return follow(ctx, a, &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}, service.Offers, w.answer)
 }
 
 // answer votes on the runs, and sends the votes in requests of bounded size.
-func (w *work) answer(runs []*ferryv1.Run) error {
+func (w *work) answer(res *ferryv1.OffersResponse) error {
+	runs := res.Runs
 	req, size := &ferryv1.VoteRequest{}, 0
 	for _, run := range runs {
 		votes, err := w.vote(run)

@@ -17,10 +17,10 @@ type flight struct {
 	attempt int
 }
 
-// carrier is one stream's share of the pipeline's work.
-type carrier struct {
+// callStream is one stream's share of the pipeline's work.
+type callStream struct {
 	*pipeline
-	stream   ferryv1connect.GatewayServiceCallStreamClientStream
+	wire     ferryv1connect.GatewayServiceCallStreamClientStream
 	patience time.Duration
 	pace     pace.Stream
 
@@ -32,8 +32,8 @@ type carrier struct {
 	silence *time.Timer
 }
 
-// carry sends the pipeline's calls to one gateway until that fails.
-func (l *pipeline) carry(ctx context.Context, a *attempt) (err error) {
+// stream sends the pipeline's calls to one gateway until that fails.
+func (l *pipeline) stream(ctx context.Context, a *attempt) (err error) {
 	defer func() { l.rewind(err) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -48,7 +48,7 @@ func (l *pipeline) carry(ctx context.Context, a *attempt) (err error) {
 	}
 	a.answered()
 
-	c := &carrier{pipeline: l, stream: stream, patience: a.patience, flights: map[uint64]flight{}}
+	c := &callStream{pipeline: l, wire: stream, patience: a.patience, flights: map[uint64]flight{}}
 	c.silence = time.AfterFunc(a.patience, func() { cancel(errSilent) })
 	c.silence.Stop()
 	defer c.silence.Stop()
@@ -66,7 +66,7 @@ func (l *pipeline) carry(ctx context.Context, a *attempt) (err error) {
 	return err
 }
 
-func (c *carrier) send(ctx context.Context) {
+func (c *callStream) send(ctx context.Context) {
 	// What an earlier stream left unanswered goes at once.
 	for more := true; ctx.Err() == nil; {
 		if !more {
@@ -94,14 +94,14 @@ func (c *carrier) send(ctx context.Context) {
 			c.sent++
 		}
 		c.mu.Unlock()
-		if c.stream.Send(req) != nil {
+		if c.wire.Send(req) != nil {
 			return // Receive reports why.
 		}
 	}
 }
 
 // hold waits for more calls to share a request, while that costs none of them its block.
-func (c *carrier) hold(ctx context.Context) {
+func (c *callStream) hold(ctx context.Context) {
 	if hold, _ := c.pace.Hold(time.Now()); hold > 0 {
 		select {
 		case <-time.After(hold):
@@ -111,9 +111,9 @@ func (c *carrier) hold(ctx context.Context) {
 	}
 }
 
-func (c *carrier) receive() error {
+func (c *callStream) receive() error {
 	for {
-		res, err := c.stream.Receive()
+		res, err := c.wire.Receive()
 		if err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (c *carrier) receive() error {
 }
 
 // settle returns an error if the answers show that another gateway would do better.
-func (c *carrier) settle(answers []*ferryv1.Answer) (err error) {
+func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trouble = nil
