@@ -9,92 +9,17 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/txn"
 )
-
-// appCommand completes a command whose first argument is a service, and that acts as an app would:
-// through a gateway, with a token.
-func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	tokenFile := cmd.Flags().String("token-file", "", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
-	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
-	cmd.GroupID = GroupInspect
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
-		ledger, _, err := findService(network, args[0])
-		if err != nil {
-			return err
-		}
-		token := os.Getenv("FERRY_TOKEN")
-		if token == "" || *tokenFile != "" {
-			if token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
-				return WithNext(err, "give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
-			}
-		}
-		c, err := client.Open(a.layout().File, ledger.Name, token)
-		if err != nil {
-			return WithNext(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
-		}
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
-		defer cancel()
-		if err := reach(ctx, ledger.Gateways, token); connect.CodeOf(err) == connect.CodeUnauthenticated {
-			return WithNext(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
-		} else if err != nil {
-			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
-		}
-		return run(ctx, c, args)
-	}
-	return cmd
-}
-
-// reach returns nil as soon as one gateway takes the token. The client would wait patiently for that,
-// which suits an app but not a person who has forgotten `ferry up`.
-func reach(ctx context.Context, gateways []netfile.Gateway, token string) error {
-	ctx, cancel := context.WithTimeout(ctx, inspect.ReadTimeout)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-	answers := make(chan error, len(gateways))
-	for _, gateway := range gateways {
-		asking.Go(func() {
-			link, err := client.Dial(client.Gateway{Address: gateway.Address, Key: gateway.Key[:]}, token)
-			if err == nil {
-				defer link.Close()
-				_, err = link.Info(ctx, &ferryv1.InfoRequest{})
-			}
-			// A gateway that has only just started, or has lost its ledger, may serve before the wait ends.
-			// Only its own errors have details.
-			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnavailable && len(failure.Details()) > 0 {
-				err = nil
-			}
-			answers <- err
-		})
-	}
-	var failures []error
-	for range gateways {
-		err := <-answers
-		if err == nil {
-			return nil
-		}
-		failures = append(failures, err)
-	}
-	return errors.Join(failures...)
-}
 
 func (a *app) callCommand() *cobra.Command {
 	var call client.Call
@@ -237,37 +162,4 @@ func writeCall(w io.Writer, call inspect.Call) {
 	if call.Verdict != "" {
 		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "), call.Result)
 	}
-}
-
-func (a *app) queryCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "query SERVICE [INPUT]", Short: "Read a service's finalized state through its contract", Args: Arguments(1, 2)}
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		output, err := c.Query(ctx, args[0], []byte(strings.Join(args[1:], "")))
-		if err != nil {
-			return WithNext(err, "check that the service's contract has a Query handler, and what input it takes")
-		}
-		return Print(cmd, map[string]any{"output": inspect.Data(output)}, func(w io.Writer) { fmt.Fprintln(w, inspect.Data(output).Printable()) })
-	})
-}
-
-func (a *app) cancelCommand() *cobra.Command {
-	return a.keyCommand("cancel", "Ask the destination to roll a call back if it is still undecided", (*client.Client).Cancel)
-}
-
-func (a *app) withdrawCommand() *cobra.Command {
-	return a.keyCommand("withdraw", "Bar a key for ever, unless a call is already saved under it", (*client.Client).Withdraw)
-}
-
-func (a *app) keyCommand(verb, short string, do func(*client.Client, context.Context, string, string) (*ferryv1.CallStatus, error)) *cobra.Command {
-	cmd := &cobra.Command{Use: verb + " FROM KEY", Short: short, Args: Arguments(2, 2)}
-	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[1]) }
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		status, err := do(c, ctx, args[0], args[1])
-		if errors.As(err, new(*client.Refusal)) {
-			return WithNext(err, "see which service has that key with `ferry trace%s %s`", a.pathFlags(), quote(args[1]))
-		} else if err != nil {
-			return WithNext(err, "it is safe to run this again; `ferry trace%s %s` shows the call", a.pathFlags(), quote(args[1]))
-		}
-		return printCall(cmd, status, false)
-	})
 }

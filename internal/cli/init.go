@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -52,7 +53,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	for _, name := range ledgers {
 		ledger := f.ledger
 		ledger.Name = name
-		ledger.Services = []netfile.Service{{Name: "echo", Contract: "echo", Callers: []string{"*"}}}
+		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
 	}
 	for _, flag := range f.services {
@@ -76,7 +77,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 }
 
 func (a *app) contractNames() []string {
-	return append([]string{"echo", "worker"}, slices.Sorted(maps.Keys(a.Contracts))...)
+	return append([]string{broker.Echo, broker.Worker}, slices.Sorted(maps.Keys(a.Contracts))...)
 }
 
 func (a *app) initCommand() *cobra.Command {

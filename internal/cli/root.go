@@ -1,4 +1,4 @@
-// Package cli is the ferry command line. Each command has a file of its name.
+// Package cli is the ferry command line. Each command has a file of its name, or its twin's.
 //
 // A command's result goes to standard output through one function, as text or, with --json, as one
 // object. Progress and logs go to standard error. A failure leaves through Main alone, which says what

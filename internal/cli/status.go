@@ -17,27 +17,6 @@ import (
 // listed is how many routes, pairs or findings of a kind are shown as text. JSON has them all.
 const listed = 10
 
-// inspectCommand completes a command that reads ledgers with the admin keys that are here.
-func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error) *cobra.Command {
-	cmd.GroupID = GroupInspect
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
-		in, err := inspect.Open(network, a.layout())
-		if err == nil {
-			defer in.Close()
-			err = run(in, network, args)
-		}
-		if errors.Is(err, inspect.ErrNoAdminKey) {
-			return WithNext(err, "only a ledger's admin can read it: name the keys directory with --keys")
-		}
-		return err
-	}
-	return cmd
-}
-
 func (a *app) statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status [FROM TO]",
@@ -91,10 +70,6 @@ func (a *app) statusCommand() *cobra.Command {
 			writeUnread(w, s.Ledgers)
 		})
 	})
-}
-
-func (a *app) unread(err error) error {
-	return WithNext(err, "start the network with `ferry up%s`, or see what is wrong with `ferry doctor%[1]s`", a.pathFlags())
 }
 
 func ledgerState(l *inspect.Ledger) string {

@@ -2,92 +2,13 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"math"
-	"slices"
-	"strings"
-	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/rpc"
 	"tidewater.example/ferry/internal/txn"
 )
-
-// addressOf splits `ledger/service`. The operation's own validation refuses bad names.
-func addressOf(name string) contract.Address {
-	ledger, service, _ := strings.Cut(name, "/")
-	return contract.Address{Ledger: ledger, Service: service}
-}
-
-// check refuses an operation that would spoil its whole batch.
-func (e *entry) check(lane uint32) {
-	e.op.Lane = uint8(lane)
-	if e.failure != nil {
-		return
-	}
-	if lane > math.MaxUint8 {
-		e.failure = invalid("lane %d is not between 0 and 255", lane)
-	} else if err := e.op.Validate(); err != nil {
-		e.failure = invalid("%v", err)
-	}
-}
-
-// appendSends makes the entries for calls.
-func appendSends(entries []entry, t *grant, calls ...*ferryv1.Call) []entry {
-	entries = slices.Grow(entries, len(calls))
-	for _, call := range calls {
-		entries = append(entries, entry{op: txn.Op{
-			Kind: txn.Send, Key: call.Key, After: call.After, Peer: addressOf(call.To),
-			Timeout: time.Duration(call.TimeoutMs) * time.Millisecond,
-		}})
-		e := &entries[len(entries)-1]
-		if e.op.Service, e.failure = t.service(call.From); e.failure == nil {
-			e.op.Body, e.failure = bodyOf(call.Payload, call.Text, call.Json)
-		}
-		e.check(call.Lane)
-	}
-	return entries
-}
-
-func (g *gateway) enqueue(box *mailbox, first uint64, entries []entry) {
-	if refused := g.queue.add(box, first, entries); refused > 0 {
-		g.metrics.refusedByGateway.Add(float64(refused))
-	}
-}
-
-// submit returns a reply for each entry, in order.
-func (g *gateway) submit(ctx context.Context, entries ...entry) []reply {
-	box, count := newMailbox(), len(entries)
-	// The request may have been long in arriving.
-	if grantOf(ctx).ended() != nil {
-		for i := range entries {
-			entries[i].failure = unavailable("the token has changed; send the request again")
-		}
-	}
-	g.enqueue(box, 0, entries)
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	return box.collect(ctx, count)
-}
-
-func answersOf(replies []reply) []*ferryv1.Answer {
-	slab, answers := make([]ferryv1.Answer, len(replies)), make([]*ferryv1.Answer, len(replies))
-	for i := range replies {
-		r, a := &replies[i], &slab[i]
-		a.Position, a.Fate, a.Index, a.Height, a.Duplicate, a.Failure = r.position, r.fate(), r.index, r.height, r.code == event.Known, r.failure
-		answers[i] = a
-	}
-	return answers
-}
 
 // Call implements the API.
 func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.CallResponse, error) {
@@ -148,106 +69,6 @@ func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) 
 	entries := appendSends(nil, grantOf(ctx), req.Calls...)
 	req.Calls = nil // Payloads count against the limits only as batches, so the wait must not keep them.
 	return &ferryv1.CallBatchResponse{Answers: answersOf(g.submit(ctx, entries...))}, nil
-}
-
-// callStream is one app's stream of calls.
-type callStream struct {
-	*gateway
-	stream ferryv1connect.GatewayServiceCallStreamServerStream
-	box    *mailbox
-	// drained is signalled when answers have been sent.
-	drained chan struct{}
-	// total is the number of calls once the app has sent its last, and -1 until then.
-	total    atomic.Int64
-	wantPlan atomic.Bool
-}
-
-// CallStream implements the API.
-func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamServerStream) error {
-	if err := stream.Send(&ferryv1.CallStreamResponse{}); err != nil {
-		return err
-	}
-	s := &callStream{gateway: g, stream: stream, box: newMailbox(), drained: make(chan struct{}, 1)}
-	s.total.Store(-1)
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.receive(running) })
-	group.Go(func() error {
-		err := s.answer(running)
-		if err != nil {
-			interrupt(ctx)
-		}
-		return err
-	})
-	err := group.Wait()
-	if err != nil && ctx.Err() != nil && grantOf(ctx).ended() == nil {
-		return fail(unanswered("the gateway is stopping"))
-	}
-	return err
-}
-
-func (s *callStream) receive(ctx context.Context) error {
-	t := grantOf(ctx)
-	var entries []entry
-	doze := dozer{queue: s.queue}
-	for position := uint64(0); ; {
-		req, err := s.stream.Receive()
-		if errors.Is(err, io.EOF) {
-			s.total.Store(int64(position))
-			s.box.signal()
-			return nil
-		}
-		if err = errors.Join(t.ended(), err); err != nil {
-			return err
-		}
-		rpc.Doze(ctx, doze.received(time.Now(), req.WantPlan))
-		if req.WantPlan {
-			s.wantPlan.Store(true)
-			s.box.signal()
-		}
-		for calls := range slices.Chunk(req.Calls, maxBatchOps) {
-			entries = appendSends(entries[:0], t, calls...)
-			s.enqueue(s.box, position, entries)
-			clear(entries)
-			position += uint64(len(calls))
-		}
-		for s.box.size() > maxUnsentAnswers {
-			select {
-			case <-s.drained:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	}
-}
-
-func (s *callStream) answer(ctx context.Context) error {
-	for answered := int64(0); answered != s.total.Load(); {
-		select {
-		case <-s.box.wake:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if s.wantPlan.Swap(false) {
-			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.queue.tell()}); err != nil {
-				return err
-			}
-		}
-		for replies := s.box.take(); len(replies) > 0; {
-			count := 0
-			for size := 0; count < len(replies) && size < responseBytes; count++ {
-				size += eventOverheadBytes + len(replies[count].failure.GetMessage())
-			}
-			if err := s.stream.Send(&ferryv1.CallStreamResponse{Answers: answersOf(replies[:count])}); err != nil {
-				return err
-			}
-			replies, answered = replies[count:], answered+int64(count)
-		}
-		select {
-		case s.drained <- struct{}{}:
-		default:
-		}
-	}
-	return nil
 }
 
 // change submits a Withdraw or Cancel, and returns the call's record as of its block.

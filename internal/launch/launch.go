@@ -69,7 +69,7 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 		threads, collect = max(1, min(4, cores/count)), 50
 	}
 	if role == netfile.RoleGateway {
-		// A gateway's work is a chain of hand-offs, and with a second thread most of them wake it.
+		// With a single thread a gateway need not even watch whether it should use more.
 		threads = max(1, cores/count)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -11,10 +11,7 @@ const (
 	defaultBlockMiB   = 32
 )
 
-// SetDefaults fills in every parameter and term that is zero.
-func (l *Ledger) SetDefaults() { l.setDefaults() }
-
-// setDefaults also returns the fields that it filled in.
+// setDefaults fills in every parameter and term that is zero, and returns their names.
 func (l *Ledger) setDefaults() (filled []string) {
 	fill(&filled, "engine", &l.Engine, Sim)
 	fill(&filled, "block_ms", &l.BlockMS, defaultBlockMS)

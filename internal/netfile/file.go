@@ -8,7 +8,6 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
@@ -86,17 +85,4 @@ func writePublic(path string, content []byte) error {
 		return err
 	}
 	return os.Rename(file.Name(), path)
-}
-
-// WriteCertificate writes the certificate of a gateway whose key is here.
-func (l Layout) WriteCertificate(gateway Gateway) error {
-	key, err := identity.LoadKeyFor(l.ProcessKey(gateway.Name), gateway.Key)
-	if err != nil {
-		return err
-	}
-	certificate, err := identity.CertificatePEM(key, hostOf(gateway.Address))
-	if err != nil {
-		return err
-	}
-	return writePublic(l.Certificate(gateway.Name), certificate)
 }

@@ -89,7 +89,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 
 func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	l := plan.Ledger
-	l.SetDefaults()
+	l.setDefaults()
 	l.Seed = cmp.Or(l.Seed, rand.Int64N(1<<53))
 	l.GenesisUnixMS = cmp.Or(l.GenesisUnixMS, time.Now().UnixMilli())
 	l.Admin = s.key(s.layout.AdminKey(l.Name))

@@ -41,3 +41,16 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 func keyFile(dir string, key identity.PublicKey) string {
 	return filepath.Join(dir, key.String()+".key")
 }
+
+// WriteCertificate writes the certificate of a gateway whose key is here.
+func (l Layout) WriteCertificate(gateway Gateway) error {
+	key, err := identity.LoadKeyFor(l.ProcessKey(gateway.Name), gateway.Key)
+	if err != nil {
+		return err
+	}
+	certificate, err := identity.CertificatePEM(key, hostOf(gateway.Address))
+	if err != nil {
+		return err
+	}
+	return writePublic(l.Certificate(gateway.Name), certificate)
+}

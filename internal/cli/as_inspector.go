@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// inspectCommand completes a command that reads ledgers with the admin keys that are here.
+func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error) *cobra.Command {
+	cmd.GroupID = GroupInspect
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		in, err := inspect.Open(network, a.layout())
+		if err == nil {
+			defer in.Close()
+			err = run(in, network, args)
+		}
+		if errors.Is(err, inspect.ErrNoAdminKey) {
+			return WithNext(err, "only a ledger's admin can read it: name the keys directory with --keys")
+		}
+		return err
+	}
+	return cmd
+}
+
+func (a *app) unread(err error) error {
+	return WithNext(err, "start the network with `ferry up%s`, or see what is wrong with `ferry doctor%[1]s`", a.pathFlags())
+}
