@@ -23,11 +23,11 @@ func WriteSecret(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close(), syncDir(filepath.Dir(path)))
+	return errors.Join(err, file.Sync(), file.Close(), SyncDir(filepath.Dir(path)))
 }
 
-// syncDir keeps a new file's name through a loss of power. Windows cannot sync a directory.
-func syncDir(path string) error {
+// SyncDir keeps a new file's name through a loss of power. Windows cannot sync a directory.
+func SyncDir(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil
 	}

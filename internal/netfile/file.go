@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
@@ -84,5 +85,8 @@ func writePublic(path string, content []byte) error {
 	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return identity.SyncDir(filepath.Dir(path))
 }
