@@ -80,7 +80,7 @@ type Call struct {
 	Index uint64
 	// Key is known on the source only. The call's Outcome carries it again.
 	Key string
-	// Payload must not be changed.
+	// Payload is a copy, valid until the handler returns.
 	Payload  []byte
 	Deadline time.Time
 	// Waited is, in Execute, the block time since the call was first answered with ErrNotReady.
@@ -94,7 +94,7 @@ type Outcome struct {
 	Key   string
 	// Reason is Executed, or why the call was rolled back.
 	Reason Reason
-	// Result is what Execute returned, or text that explains the rollback. It must not be changed.
+	// Result is what Execute returned, or text that explains the rollback. It is a copy, like Call.Payload.
 	Result []byte
 }
 

@@ -3,10 +3,13 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/registry"
 )
 
@@ -35,4 +38,17 @@ func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicK
 // Rotate hands the ledger to new validators (R14). Their nodes must have the private keys already.
 func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (uint64, error) {
 	return a.Admin(ctx, registry.Change{Rotate: new(a.network.TrustRoot(a.Ledger, validators))})
+}
+
+// Reseal has the present validators attest all that waits for a peer. The height is zero if they already do.
+func (a *Admin) Reseal(ctx context.Context, peer string) (last uint64, _ error) {
+	for {
+		height, err := a.Admin(ctx, registry.Change{Reseal: peer})
+		if refused, ok := errors.AsType[*ledger.RefusedError](err); ok && refused.Code == event.TooLate {
+			return last, nil
+		} else if err != nil {
+			return 0, err
+		}
+		last = height
+	}
 }

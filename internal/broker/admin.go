@@ -24,6 +24,10 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		}
 	case change.BareThaw != "":
 		err = b.thaw(change.BareThaw)
+	case change.Trust != nil:
+		err = b.trust(change.Trust, field)
+	case change.Reseal != "":
+		return b.askReseal(change.Reseal)
 	case change.Waive != nil:
 		err = b.waive(change.Waive)
 	case change.Rotate != nil:
@@ -57,12 +61,30 @@ func (b *Block) register(change registry.Change, field string) error {
 		}
 		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
 		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
-			b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
-			b.endPardon(peer.Name)
+			b.replaceRoot(peer)
 		}
 	}
 	b.setRegistry(next, field)
 	return nil
+}
+
+func (b *Block) trust(t *registry.Trust, field string) error {
+	registered := b.settings.peers[t.Peer]
+	if registered == nil {
+		return fmt.Errorf("%.80q is not a peer", t.Peer)
+	}
+	peer := *registered
+	peer.Root = t.Root
+	err := b.register(registry.Change{SetPeer: &peer}, field)
+	if err == nil {
+		b.replaceRoot(&peer)
+	}
+	return err
+}
+
+func (b *Block) replaceRoot(peer *registry.Peer) {
+	b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+	b.endPardon(peer.Name)
 }
 
 func (b *Block) setRegistry(next *registry.Registry, field string) {

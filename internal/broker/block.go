@@ -50,7 +50,8 @@ type Stats struct {
 
 // Output is what a block made.
 type Output struct {
-	// Segments are in order within each route. Statements[i] is the seal of Segments[i]; claims follow the seals.
+	// Segments are in order within each route. Statements[i] is the seal of Segments[i]; any seals of older
+	// segments follow, and then the claims.
 	Segments   []Sealed
 	Statements [][]byte
 	Events     event.Block
@@ -70,8 +71,9 @@ type Block struct {
 	nowMs  int64
 	agenda agenda
 
-	stats    Stats
-	rotation *route.TrustRoot
+	stats     Stats
+	rotation  *route.TrustRoot
+	resealing []*peerRoutes
 	// produced counts the bytes of the results and payloads that handlers made.
 	produced int
 	// workedAhead counts the steps of queued work that were taken before End.
@@ -181,6 +183,9 @@ func (b *Block) End() Output {
 			b.saveQueue(&r.unsealed)
 			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 		}
+	}
+	for _, r := range b.resealing {
+		b.reseal(r, &out)
 	}
 	for _, p := range b.dirtyPairs {
 		b.savePair(p)

@@ -94,7 +94,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m mark) rul
 	h := b.open(service.Name, true)
 	failed := h.run(func() (err error) {
 		result, err = service.handlers.Execute(h, contract.Call{
-			Pair: b.addresses(p), Index: call.Index, Payload: call.Body,
+			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
 			Deadline: time.UnixMilli(call.DeadlineMs).UTC(), Waited: b.waited(p),
 		})
 		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ type handlerContext struct {
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
 	logsFrom int
 	keysFrom uint64
+	// lent is the run's copy of its payload or result.
+	lent []byte
 	// inBroker is left set by a panic in the broker or the store, even if the contract recovers it.
 	inBroker bool
 }
@@ -64,6 +67,16 @@ func (b *Block) open(service string, queued bool) *handlerContext {
 	}
 	clear(h.latest)
 	return h
+}
+
+// lend copies bytes for one run. The original is what gets sealed, retried and proven, and a handler
+// that decoded or sorted it in place would change that.
+func (h *handlerContext) lend(original []byte) []byte {
+	if len(original) == 0 {
+		return original
+	}
+	h.lent = append(h.lent[:0], original...)
+	return slices.Clip(h.lent)
 }
 
 // guard runs contract code, and returns nil if it succeeded.
@@ -201,5 +214,6 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		return contract.Call{}, errors.New(refusal.Detail)
 	}
 	b.brokerKeys++
+	call.Payload = request.Payload
 	return call, nil
 }

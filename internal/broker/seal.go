@@ -114,6 +114,11 @@ type segmentRecord struct {
 	tally []byte
 }
 
+func (s *segmentRecord) append(out []byte) []byte {
+	out = codec.AppendUints(append(s.head.Append(out), s.previous[:]...), s.height, s.position, s.sealedCalls, uint64(s.cutMs))
+	return append(codec.AppendBool(out, s.rotation), s.tally...)
+}
+
 // segmentRecord returns the record of a segment from acked+1 to head.
 func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 	in := codec.NewReader(s.reader.Get(s.keys.numbered(tagSegment, r.id, number)))
@@ -134,9 +139,11 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 	previous := r.head.Link
 	r.head, r.owedMessages, r.owedBytes, r.dirty = r.head.Next(root), 0, 0, true
 
-	record := append(r.head.Append(b.value[:0]), previous[:]...)
-	record = codec.AppendUints(record, b.env.Height, uint64(len(out.Statements)), r.sealedCalls, uint64(b.nowMs))
-	record = codec.AppendBool(record, len(last) > 0 && route.Kind(last[0]) == route.Rotation)
+	kept := segmentRecord{
+		head: r.head, previous: previous, height: b.env.Height, position: uint64(len(out.Statements)), sealedCalls: r.sealedCalls,
+		cutMs: b.nowMs, rotation: len(last) > 0 && route.Kind(last[0]) == route.Rotation,
+	}
+	record := kept.append(b.value[:0])
 	for i := range messages {
 		if o := &messages[i]; o.message.Kind == route.Receipt {
 			record = codec.AppendUints(o.message.Pair.Append(record), o.callBytes, uint64(len(o.message.Body)))
@@ -147,8 +154,12 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 		b.store.Set(b.keys.numbered(tagBody, r.id, r.head.Segment), body)
 	}
 
-	config := &b.broker.config
-	seal := route.Seal{Network: config.Network, Source: config.Ledger, Destination: r.peer.Name, Head: r.head, Ack: r.cursor}
+	seal := b.sealOf(r, r.head)
 	out.Segments = append(out.Segments, Sealed{seal, previous, body})
 	out.Statements = append(out.Statements, seal.Statement())
+}
+
+func (b *Block) sealOf(r *peerRoutes, head route.Cursor) route.Seal {
+	config := &b.broker.config
+	return route.Seal{Network: config.Network, Source: config.Ledger, Destination: r.peer.Name, Head: head, Ack: r.cursor}
 }

@@ -46,7 +46,10 @@ func (b *Block) send(op *txn.Op) event.Result {
 	}
 	if service.handlers.Send == nil {
 		h.commit()
-	} else if failed := h.run(func() error { return service.handlers.Send(h, call) }); failed != nil {
+	} else if failed := h.run(func() error {
+		call.Payload = h.lend(call.Payload)
+		return service.handlers.Send(h, call)
+	}); failed != nil {
 		result := event.Result{Code: event.Declined, Detail: failed.text}
 		if failed.notReady {
 			result.RetryAfter = b.retryAfter()

@@ -20,7 +20,7 @@ func (b *Block) settle(p *pair) bool {
 	}
 	if handler != nil && !m.waived {
 		h := b.open(p.name.From, true)
-		outcome := contract.Outcome{Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Result: receipt.Body}
+		outcome := contract.Outcome{Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Result: h.lend(receipt.Body)}
 		if failed := h.run(func() error { return handler(h, outcome) }); failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)
 			return false

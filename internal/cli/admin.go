@@ -50,7 +50,7 @@ func (a *app) adminCommand() *cobra.Command {
 		group("service", "Add services and set their stall limits", a.serviceAddCommand(), a.serviceSetCommand()),
 		group("caller", "Say who may call a service", a.callerAddCommand(), a.callerRemoveCommand()),
 		group("token", "Let apps act as services", a.tokenCreateCommand(), a.tokenRemoveCommand()),
-		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand()),
+		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(), a.peerResealCommand()),
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
 		a.rotateCommand(),

@@ -117,12 +117,25 @@ A planned rotation needs none of this: it travels on the route.`,
 		if err != nil {
 			return err
 		}
+		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`", peer.Name, args[0])
 		return s.on(args[0], "replace the trust root of "+peer.Name, func(client *admin.Admin) (uint64, error) {
-			return client.EditPeer(ctx, peer.Name, func(registered *registry.Peer) error {
-				registered.Root = s.network.TrustRoot(peer, validators)
-				return nil
-			})
+			return client.Admin(ctx, registry.Change{Trust: &registry.Trust{Peer: peer.Name, Root: s.network.TrustRoot(peer, validators)}})
 		})
+	})
+}
+
+func (a *app) peerResealCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reseal LEDGER PEER",
+		Short: "Have the present validators attest all that waits for a peer",
+		Long: `Have the present validators attest all that waits for a peer.
+
+Run it once that peer has named them with "peer trust". It no longer takes what the former validators attested,
+and until it names the present ones it takes nothing that is resealed.`,
+		Args: Arguments(2, 2),
+	}
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		return s.on(args[0], "reseal the route to "+args[1], func(client *admin.Admin) (uint64, error) { return client.Reseal(ctx, args[1]) })
 	})
 }
 

@@ -29,10 +29,20 @@ type Change struct {
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
-	Thaw   *Thaw            `json:"thaw_and_pardon,omitempty"`
+	Trust  *Trust           `json:"trust,omitempty"`
+	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the
+	// segments that wait for it, and the answer is event.TooLate once they have attested all.
+	Reseal string `json:"reseal,omitempty"`
+	Thaw   *Thaw  `json:"thaw_and_pardon,omitempty"`
 	// BareThaw names a peer to thaw with no pardon. Nothing sends it, but a node that replays its ledger may meet it.
 	BareThaw string  `json:"thaw,omitempty"`
 	Waive    *Waiver `json:"waive,omitempty"`
+}
+
+// Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.
+type Trust struct {
+	Peer string          `json:"peer"`
+	Root route.TrustRoot `json:"root"`
 }
 
 // Thaw takes deliveries from a frozen peer again, and pardons all that it has attested so far (R15).
