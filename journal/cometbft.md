@@ -66,6 +66,9 @@ mended accidents only. So voters now keep an early proposal waiting, and hold th
 proposal's arrival. A voter that waited only for its slot would stay a slot late for ever once it had slipped, so it also
 never waits past three quarters of an interval after the last proposal.
 
+That first rule mixed times with and without a monotonic reading. When the audit stepped every clock back by 40 s, each
+voter waited 40 s. The pacer now reads the wall clock alone, and no wait is over an interval and a quarter.
+
 Block time itself held, being a median. But the same test found a way round it: a proposer whose clock was behind did not
 see that block time was stale after an idle spell, and saved calls at the old time, with deadlines that much earlier.
 Voters now refuse such a block. That judgement is not deterministic, and could deadlock against a lock if it were repeated,

@@ -83,7 +83,8 @@ type Config struct {
 	clockError time.Duration
 }
 
-func (c *Config) now() time.Time { return time.Now().Add(c.clockError) }
+// now has no monotonic reading. Stamps have none, and after a step of the clock times with and without one disagree.
+func (c *Config) now() time.Time { return time.Now().Add(c.clockError).Round(0) }
 
 func (c *Config) self() Node {
 	key := identity.Public(c.Key)

@@ -30,21 +30,21 @@ func (p *pacer) untilCut(now time.Time) time.Duration {
 // consider returns how long to keep a proposal waiting, which is not at all unless it is early. The
 // quarter allows for clocks that differ. The second bound lets a node that is a slot late catch up.
 func (p *pacer) consider(now time.Time) time.Duration {
-	due := earlier(p.next, earlier(p.before, now).Add(p.interval))
-	wait := max(due.Add(-p.interval/4).Sub(now), 0)
+	due := earlier(p.next, p.before.Add(p.interval))
+	wait := max(min(due.Sub(now), p.interval), p.interval/4) - p.interval/4
 	p.considered = now.Add(wait)
 	return wait
 }
 
 // cutAt corrects the stamp of a block that was decided just now, since it is only the proposer's word.
 func (p *pacer) cutAt(now, stamped time.Time) time.Time {
-	if p.considered.IsZero() {
-		return earlier(stamped, now)
+	if !p.considered.IsZero() {
+		if stamped.Before(p.next) {
+			stamped = p.next
+		}
+		stamped = earlier(stamped, p.considered)
 	}
-	if stamped.Before(p.next) {
-		stamped = p.next
-	}
-	return earlier(stamped, p.considered)
+	return earlier(stamped, now)
 }
 
 // decided plans the block after the one that was decided just now. It follows a refresh at once.

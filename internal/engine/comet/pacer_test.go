@@ -61,3 +61,20 @@ func TestAVoterKeepsThePaceWhateverTheProposerDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatStepsBackDelaysNoBlockForLong(t *testing.T) {
+	if now := new(Config).now(); now != now.Round(0) { //nolint:staticcheck,revive // only == sees a monotonic reading
+		t.Error("the pacer's clock has a monotonic reading, which would not step with it")
+	}
+	slot := time.Unix(1_800_000_000, 0)
+	stepped := slot.Add(-40 * time.Second)
+	for when, arrived := range map[string]time.Time{"before the proposal": stepped, "before the decision": slot} {
+		p := pacer{interval: time.Second, settings: config.DefaultConsensusConfig(), next: slot, before: slot.Add(-time.Second)}
+		wait := p.consider(arrived)
+		decided := stepped.Add(wait)
+		p.decided(decided, p.cutAt(decided, slot), false)
+		if wait >= time.Second || p.settings.TimeoutCommit > 1250*time.Millisecond {
+			t.Errorf("a step %s: it waits %v to vote, and %v for the next round", when, wait, p.settings.TimeoutCommit)
+		}
+	}
+}
