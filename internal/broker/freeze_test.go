@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/broker/brokertest"
+	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
@@ -150,4 +152,22 @@ func TestR15AHistoryWithABareThawReplaysAlike(t *testing.T) {
 		fmt.Fprintf(digest, "%x=%x,", key, f.b.State[key])
 	}
 	f.equal(fmt.Sprintf("%x", digest.Sum(nil)[:8]), "e692dce1d1890c68")
+}
+
+// A thaw is up to people. An app is not told to retry until then, but work that was taken waits for it.
+func TestR15AFreezeRefusesAppsForGoodAndHoldsHandlers(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.stalling = true
+	f.a.Do(f.calls(0, "stall+back")...)
+	f.b.Receive(f.a)
+	f.freezes(f.lie(route.Cursor{}, gap))
+	f.stalling = false
+	toA := f.calls(0, "ok")[0]
+	toA.Peer.Ledger = "a"
+	refusal := f.b.Do(toA)[0]
+	f.equal([]any{refusal.Code, refusal.RetryAfter}, []any{event.PeerFrozen, time.Duration(0)})
+	f.equal(f.pair(f.b, 0).Hold, ferryv1.Hold_HOLD_NOT_READY)
+	f.thaw(0)
+	f.roundTrip()
+	f.reasons(contract.Executed)
 }

@@ -208,7 +208,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	call, refusal := h.reserve(&op)
 	h.inBroker = before
 	switch {
-	case refusal.RetryAfter > 0:
+	case refusal.RetryAfter > 0 || refusal.Code == event.PeerFrozen:
 		return contract.Call{}, fmt.Errorf("%w: %s", contract.ErrNotReady, refusal.Detail)
 	case refusal.Code.Refusal():
 		return contract.Call{}, errors.New(refusal.Detail)

@@ -9,11 +9,8 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// A full window clears at the pace of blocks, and a freeze at the pace of people.
-const (
-	retryAfterBlocks = 3
-	retryAfterFrozen = time.Minute
-)
+// retryAfterBlocks is short, because a full window clears at the pace of blocks.
+const retryAfterBlocks = 3
 
 // send is a call that has its index and its slots, but is not saved until its handler succeeds (R2).
 type send struct {
@@ -82,7 +79,7 @@ func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
 	case size > routes.peer.Send.PayloadBytes:
 		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size, op.Peer.Ledger, routes.peer.Send.PayloadBytes)
 	case routes.frozen != "":
-		return contract.Call{}, event.Result{Code: event.PeerFrozen, RetryAfter: retryAfterFrozen, Detail: op.Peer.Ledger + " is frozen: " + routes.frozen}
+		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + routes.frozen}
 	}
 	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
 	if op.After != "" && b.keyed(op.Service, op.After).pair != p {
