@@ -71,7 +71,7 @@ func (c *carry) expect(forecasts []*ledgerv1.Forecast) error {
 // to be final by then, and never past cut + limit. It reports whether it waited. It receives from Arrived.
 func (h *Host) AwaitForecast(ctx context.Context, cut time.Time, limit time.Duration) (waited bool) {
 	// The later bound allows for a forecast's own time on the way.
-	from, to := cut.Add(-limit), cut.Add(limit/5)
+	from, to := cut.Add(-limit), cut.Add(limit/4)
 	ctx, cancel := context.WithDeadline(ctx, cut.Add(limit))
 	defer cancel()
 	for ; ctx.Err() == nil && h.intake.lacks(from, to); waited = true {

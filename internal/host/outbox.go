@@ -138,7 +138,9 @@ func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
-	response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil
+	if response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil; len(response.Forecasts) > 0 {
+		return response, shed // In a large response they would arrive late, and so tell a later time.
+	}
 	response.Sweep, b.sweep = b.sweep, false
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)

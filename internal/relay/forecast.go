@@ -21,21 +21,25 @@ type forecast struct {
 	final   time.Duration
 }
 
-// cuts holds, for each of a ledger's next blocks, the last moment at which to send for it.
-// It is empty if the ledger has no plan.
-type cuts []time.Duration
+// cuts is a ledger's plan: for each of its next blocks, the last moment at which to send for it.
+type cuts struct {
+	earliest []time.Duration
+	// doubt is how much later each may really be: the round trip of the request that brought them.
+	doubt time.Duration
+}
 
-func (c *cuts) learn(sent time.Duration, cutsInMicros []int64) {
-	*c = (*c)[:0]
+func (c *cuts) learn(sent, received time.Duration, cutsInMicros []int64) {
+	c.earliest, c.doubt = c.earliest[:0], received-sent
 	for _, micros := range cutsInMicros {
-		*c = append(*c, sent+time.Duration(micros)*time.Microsecond)
+		c.earliest = append(c.earliest, sent+time.Duration(micros)*time.Microsecond)
 	}
 }
 
-// mayBeClose is also true beyond the end of the plan, which the answer to the forecast then renews.
-func (c cuts) mayBeClose(sending time.Duration) bool {
-	next, _ := slices.BinarySearch(c, sending-closeAfter)
-	return len(c) > 0 && (next == len(c) || c[next] <= sending+closeBefore)
+// mayBeClose is false for a ledger with no plan. It is true beyond the end of one, which the answer to
+// the forecast then renews.
+func (c *cuts) mayBeClose(sending time.Duration) bool {
+	next, _ := slices.BinarySearch(c.earliest, sending-closeAfter-c.doubt)
+	return len(c.earliest) > 0 && (next == len(c.earliest) || c.earliest[next] <= sending+closeBefore)
 }
 
 // forecast passes a source's forecast on, if it could decide a block. The stream may be nil.

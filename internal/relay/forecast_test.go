@@ -33,3 +33,11 @@ func TestOnlyForecastsThatCouldDecideABlockArePassedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatCameSlowlyHidesNoCut(t *testing.T) {
+	var c cuts
+	c.learn(0, 50*time.Millisecond, []int64{1_000_000, 2_000_000})
+	if !c.mayBeClose(1050 * time.Millisecond) {
+		t.Error("the cut may be as late as the answer was")
+	}
+}

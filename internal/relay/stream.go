@@ -143,7 +143,7 @@ func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
 	s.giveUpAt = 0
 	if echo > 0 && echo <= now {
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
-		s.cuts.learn(echo, cutsInMicros)
+		s.cuts.learn(echo, now, cutsInMicros)
 	} else if s.clock.due(now) {
 		s.probing = true
 		s.queued(0)
@@ -182,7 +182,9 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	}
 	s.probing = false
 	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now())}
-	request.Forecasts = s.takeForecasts()
+	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
+		return request // In a large request they would arrive late, and so tell a later time.
+	}
 	count, bytes, last := 0, 0, previewOffer
 	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes && s.offers[count].kind >= last; count++ {
 		o := s.offers[count]
