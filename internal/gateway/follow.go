@@ -80,7 +80,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		results := block.Results
 		block.Results = nil
 		g.feed.publish(block)
-		if err := g.submitter.settle(block.Height, results); err != nil {
+		if err := g.submitter.settle(block, results); err != nil {
 			return err
 		}
 		return g.waiters.wake(block)

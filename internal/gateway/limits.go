@@ -7,8 +7,8 @@ type Limits struct {
 	Calls, Bytes int
 	// RetryAfter is what a refusal for want of room advises.
 	RetryAfter time.Duration
-	// Overdue is the wait for a finalized block beyond which the ledger is behind. Zero means never.
-	Overdue time.Duration
+	// Interval and Finality are the ledger's, for the throttle. Without an interval there is none.
+	Interval, Finality time.Duration
 }
 
 // LimitsFor sizes a gateway for a ledger's block capacity, block interval and finality delay. It holds
@@ -22,7 +22,8 @@ func LimitsFor(blockSteps, blockBytes int, interval, finality time.Duration) Lim
 		Calls:      min(blockSteps*blocks, maxHeldCalls),
 		Bytes:      min(max(blockBytes*blocks, 2*maxRequestBytes), maxHeldBytes),
 		RetryAfter: interval,
-		Overdue:    finality + interval + max(interval/4, 500*time.Millisecond),
+		Interval:   interval,
+		Finality:   finality,
 	}
 }
 

@@ -26,6 +26,7 @@ func newMetrics(q *queue, f *feed, registerer prometheus.Registerer) *metrics {
 	gauge("held_calls", "Operations accepted and not yet in a finalized block.", func() int { held, _ := q.state(); return held.calls })
 	gauge("held_bytes", "Bytes of the held operations.", func() int { held, _ := q.state(); return held.bytes })
 	gauge("held_calls_limit", "The most operations that may be held.", func() int { return q.limits.Calls })
+	gauge("throttle_calls", "The lower limit on calls while the ledger is overloaded, or else 0.", q.throttled)
 	gauge("held_bytes_limit", "The most bytes that may be held.", func() int { return q.limits.Bytes })
 	gauge("ledger_unreachable", "1 while calls are refused because the ledger cannot be reached.", func() int {
 		if _, outage := q.state(); outage {

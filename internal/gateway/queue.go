@@ -38,8 +38,10 @@ type queue struct {
 	due     time.Time
 	plan    pace.Plan
 	// held counts operations from admission until their block, and shares does so for each service.
-	held     usage
-	shares   map[string]*usage
+	held   usage
+	shares map[string]*usage
+	// holders counts the services that hold any.
+	holders  int
 	throttle throttle
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
@@ -48,7 +50,7 @@ type queue struct {
 }
 
 func newQueue(limits Limits) *queue {
-	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}, throttle: throttle{calls: limits.Calls}}
+	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}, throttle: throttle{interval: limits.Interval, finality: limits.Finality}}
 	q.alarm.Stop()
 	return q
 }
@@ -74,10 +76,14 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 	if waiting == 0 {
 		q.tickets = slices.Grow(q.tickets, len(entries))
 	}
-	var full *ferryv1.Failure
+	var full, behind *ferryv1.Failure
 	for i := range entries {
 		e, position := &entries[i], first+uint64(i)
 		size, share := e.op.MaxSize(), q.shares[e.op.Service]
+		var own usage
+		if share != nil {
+			own = *share
+		}
 		failure := e.failure
 		switch {
 		case failure != nil:
@@ -85,11 +91,17 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 			failure = q.outage
 		case size > q.batchBytes:
 			failure = invalid("%d bytes is more than a transaction of this ledger holds", size)
-		case !q.room(share, size):
+		case !q.room(own, size):
 			if full == nil {
 				full = q.full()
 			}
 			failure = full
+		// Votes, cancels and withdrawals finish work that the ledger has, so only calls are throttled.
+		case e.op.Kind == txn.Send && !q.throttle.admits(own.calls, q.held.calls, q.holders):
+			if behind == nil {
+				behind = q.behind()
+			}
+			failure = behind
 		}
 		if failure != nil {
 			refusals = append(refusals, reply{position: position, failure: failure})
@@ -131,24 +143,22 @@ func (q *queue) tell() *ferryv1.Plan {
 
 // room lets a service hold no more than is free. One that floods gets half, two get a third each, and
 // there is always room for a service that holds little.
-func (q *queue) room(share *usage, size int) bool {
-	var own usage
-	if share != nil {
-		own = *share
-	}
-	calls := q.throttle.calls
-	if own.calls < smallShare {
-		calls = q.limits.Calls
-	}
-	return own.calls+1 <= calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
+func (q *queue) room(own usage, size int) bool {
+	return own.calls+1 <= q.limits.Calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
 }
 
 func (q *queue) full() *ferryv1.Failure {
 	return retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, q.limits.RetryAfter, fmt.Sprintf(
-		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.throttle.calls, q.limits.Bytes))
+		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.limits.Calls, q.limits.Bytes))
+}
+
+func (q *queue) behind() *ferryv1.Failure {
+	return retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, q.limits.RetryAfter, fmt.Sprintf(
+		"the ledger is overloaded: the limit is %d calls until their block", q.throttle.calls))
 }
 
 func (q *queue) charge(share *usage, calls, bytes int) {
+	q.holders += min(share.calls+calls, 1) - min(share.calls, 1)
 	share.calls, share.bytes = share.calls+calls, share.bytes+bytes
 	q.held.calls, q.held.bytes = q.held.calls+calls, q.held.bytes+bytes
 }
@@ -166,11 +176,18 @@ func (q *queue) release(tickets []ticket) {
 	}
 }
 
-// answered notes a block that answered so many operations, the newest of which had waited so long.
-func (q *queue) answered(operations int, waited time.Duration) {
+// finalized shows the throttle a block.
+func (q *queue) finalized(p pulse) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.throttle.observe(q.limits, waited, q.held.calls+operations)
+	q.throttle.observe(p)
+}
+
+// throttled returns the throttle's limit, or zero while it is open.
+func (q *queue) throttled() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.throttle.calls
 }
 
 // take returns the waiting operations if they are due. The queue reuses spare for the next ones.

@@ -44,28 +44,6 @@ func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
 	}
 }
 
-func TestALedgerThatStaysBehindThrottlesAllButSmallServicesR8(t *testing.T) {
-	limits := LimitsFor(200_000, 256<<20, time.Second, time.Second)
-	q, box := testQueue(limits), newMailbox()
-	refused := func(service string, count int) int { return q.add(box, 0, sends(service, count, 1)) }
-	refused("busy", 50_000)
-	for _, waited := range []time.Duration{time.Minute, time.Minute, time.Second, time.Minute, time.Minute} {
-		if q.answered(1, waited); refused("busy", 100) != 0 {
-			t.Fatal("a hiccup caused refusals")
-		}
-	}
-	q.answered(1, time.Minute)
-	if busy, small := refused("busy", 100), refused("small", smallShare); busy != 100 || small != 0 {
-		t.Fatalf("refused %d calls of the busy service and %d of the small one", busy, small)
-	}
-	for range 20 {
-		q.answered(1, time.Second)
-	}
-	if refused("busy", 100_000) != 0 {
-		t.Fatal("the throttle stayed closed")
-	}
-}
-
 // plannedLedger admits batches after a delay, and cuts a block each second of a test's fake time.
 type plannedLedger struct {
 	start    time.Time

@@ -207,8 +207,8 @@ func (s *submitter) abandon(why string) {
 	}
 }
 
-// settle answers the operations of this session's batches in a finalized block.
-func (s *submitter) settle(height uint64, section []byte) error {
+// settle answers the operations of this session's batches in a finalized block, whose results are section.
+func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 	var touched []*mailbox
 	defer func() {
 		for _, box := range touched {
@@ -216,17 +216,13 @@ func (s *submitter) settle(height uint64, section []byte) error {
 		}
 	}()
 	var replies []reply
-	var newest time.Time
-	answered := 0
+	height, answered := block.Height, 0
 	for results, err := range event.Results(section) {
 		if err != nil {
 			return fmt.Errorf("results of block %d: %w", height, err)
 		}
-		closed := s.close(&results)
-		tickets := closed.tickets
-		if len(tickets) > 0 {
-			newest, answered = closed.signed, answered+len(tickets)
-		}
+		tickets := s.close(&results).tickets
+		answered += len(tickets)
 		s.queue.release(tickets)
 		replies = slices.Grow(replies, len(tickets))
 		refused := 0
@@ -243,10 +239,21 @@ func (s *submitter) settle(height uint64, section []byte) error {
 		s.metrics.done.Add(float64(len(tickets) - refused))
 		s.metrics.refusedByLedger.Add(float64(refused))
 	}
-	if answered > 0 {
-		s.queue.answered(answered, time.Since(newest))
-	}
+	s.queue.finalized(pulse{
+		at: time.Now(), busy: time.Duration(block.BusyUs) * time.Microsecond, stepsPerSecond: float64(block.StepsPerS),
+		operations: answered, oldest: s.oldest(),
+	})
 	return nil
+}
+
+// oldest returns how long the first unanswered batch has waited.
+func (s *submitter) oldest() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.open) == 0 {
+		return 0
+	}
+	return time.Since(s.open[0].signed)
 }
 
 // close returns the batch that the results answer, which is empty unless they are this session's next.

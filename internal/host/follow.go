@@ -115,6 +115,7 @@ func (wanted *sections) of(block *ledgerv1.Block) *ledgerv1.Block {
 	}
 	part := &ledgerv1.Block{
 		Height: block.GetHeight(), TimeUnixMs: block.GetTimeUnixMs(), CutUnixUs: block.GetCutUnixUs(),
+		BusyUs: block.GetBusyUs(), StepsPerS: block.GetStepsPerS(),
 		Steps: block.GetSteps(), TransactionBytes: block.GetTransactionBytes(), ProofBytes: block.GetProofBytes(),
 		Results:     pick(ledgerv1.Section_SECTION_RESULTS, block.GetResults()),
 		Outcomes:    pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetOutcomes()),

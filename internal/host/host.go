@@ -57,6 +57,8 @@ type Config struct {
 	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
 	Blocks                 Blocks
+	// Interval, if set, is the time between blocks, to which [Host.Took] then fits them.
+	Interval time.Duration
 	// Cuts, if set, returns when the next few blocks will be cut.
 	Cuts func(now time.Time) []time.Time
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
@@ -89,6 +91,7 @@ type Host struct {
 	intake   intake
 	streams  streams
 	prompter prompter
+	budget   budget
 	// readers are the goroutines that receive from Carry streams.
 	readers sync.WaitGroup
 }

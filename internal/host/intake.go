@@ -56,6 +56,7 @@ func (h *Host) Fill(take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
 		return
 	}
+	take = h.budget.bound(take)
 	dropShare := h.faults.Load().DropShare
 	failed := plan.Fill(func(tx *txn.Tx) Fate {
 		if rand.Float64() < dropShare {

@@ -175,6 +175,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	}
 	draft.Seal()
 	a.host.Executed(a.disk.store.Tip())
+	a.host.Took(block.record, time.Since(published))
 	if a.signer.status().answers {
 		a.metrics.decided.Observe(decided.Sub(cut).Seconds())
 	}

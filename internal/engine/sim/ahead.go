@@ -29,6 +29,7 @@ type opened struct {
 	txs          []*txn.Tx
 	has          map[*txn.Tx]bool
 	steps, bytes int
+	worked       time.Duration
 }
 
 // await sleeps until a slot, and works ahead on its block if the last was large. It reports false if ctx ended first.
@@ -52,9 +53,10 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 	if c.lastSteps < aheadFromSteps || c.halted || c.dropping {
 		return false
 	}
-	o := c.blockFor(planned)
+	began, o := time.Now(), c.blockFor(planned)
 	c.fill(o, c.BlockSteps/2, c.BlockBytes/2)
 	o.execution.WorkAhead()
+	o.worked += time.Since(began)
 	return true
 }
 

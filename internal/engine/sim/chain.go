@@ -89,7 +89,7 @@ func (c *chain) open() (err error) {
 	}
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
-		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes,
+		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Cuts: c.nextCuts, Logger: c.Logger, Metrics: c.Metrics,
 	})
 	if err != nil {

@@ -70,7 +70,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 		c.metrics.missedSlots.Inc()
 		return false
 	}
-	o := c.blockFor(planned)
+	began, o := time.Now(), c.blockFor(planned)
 	c.fill(o, c.BlockSteps, c.BlockBytes)
 	output, height := o.execution.End(), o.draft.Height()
 	o.draft.Seal()
@@ -85,6 +85,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 		c.root = *output.Rotation // R14: this block is the last that the old validators sign
 	}
 	c.host.Executed(c.store.Tip())
+	c.host.Took(b.record, o.worked+time.Since(began))
 	c.waiting.push(b)
 	c.metrics.executed.Observe(time.Since(planned).Seconds())
 	return false

@@ -22,11 +22,14 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 	defer alarm.close()
 	// slowest is the longest recent preparation. It fades by a sixteenth with each block.
 	var slowest time.Duration
+	// lastTwo are the latest preparations. The quicker leaves out a single stall.
+	var lastTwo [2]time.Duration
 	for {
 		b := c.waiting.takeOldest(ctx, min(usualLead, c.Finality/2)+2*slowest)
 		if b == nil {
 			return nil
 		}
+		b.record.BusyUs = max(b.record.BusyUs, min(lastTwo[0], lastTwo[1]).Microseconds())
 		start := time.Now()
 		if err := c.commit(b); err != nil {
 			return err
@@ -36,7 +39,7 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
 		}
 		took := time.Since(start)
-		slowest = max(took, slowest-slowest/16)
+		slowest, lastTwo = max(took, slowest-slowest/16), [2]time.Duration{lastTwo[1], took}
 		c.metrics.prepared.Observe(took.Seconds())
 
 		// The block is irreversible, so even a ledger that is stopping publishes it.

@@ -1276,8 +1276,12 @@ type Block struct {
 	// Bytes of its transactions, and the part of them that is proof.
 	TransactionBytes uint64 `protobuf:"varint,13,opt,name=transaction_bytes,json=transactionBytes,proto3" json:"transaction_bytes,omitempty"`
 	ProofBytes       uint64 `protobuf:"varint,14,opt,name=proof_bytes,json=proofBytes,proto3" json:"proof_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How long this node took to execute it, or takes to store a block if that is longer.
+	BusyUs int64 `protobuf:"varint,15,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
+	// The node's speed of execution as of this block.
+	StepsPerS     uint64 `protobuf:"varint,16,opt,name=steps_per_s,json=stepsPerS,proto3" json:"steps_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -1404,6 +1408,20 @@ func (x *Block) GetTransactionBytes() uint64 {
 func (x *Block) GetProofBytes() uint64 {
 	if x != nil {
 		return x.ProofBytes
+	}
+	return 0
+}
+
+func (x *Block) GetBusyUs() int64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
+}
+
+func (x *Block) GetStepsPerS() uint64 {
+	if x != nil {
+		return x.StepsPerS
 	}
 	return 0
 }
@@ -2558,7 +2576,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x05block\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x02 \x03(\x03R\bcutsInUs\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x9f\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xd8\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2578,7 +2596,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05steps\x18\f \x01(\x04R\x05steps\x12+\n" +
 	"\x11transaction_bytes\x18\r \x01(\x04R\x10transactionBytes\x12\x1f\n" +
 	"\vproof_bytes\x18\x0e \x01(\x04R\n" +
-	"proofBytes\"\r\n" +
+	"proofBytes\x12\x17\n" +
+	"\abusy_us\x18\x0f \x01(\x03R\x06busyUs\x12\x1e\n" +
+	"\vsteps_per_s\x18\x10 \x01(\x04R\tstepsPerS\"\r\n" +
 	"\vInfoRequest\"\xfa\x02\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +

@@ -1,0 +1,73 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/txn"
+)
+
+const (
+	// leastOverrun, or a quarter of the interval if that is more, is how much longer than the interval a
+	// block may run. A shorter budget would leave an overloaded ledger idle between its blocks.
+	leastOverrun = 250 * time.Millisecond
+	// batchParts gives batches one part in so many of a budget even when deliveries have used it up.
+	batchParts = 8
+	// maxSlowdown is the most that one block lowers the known speed. More is likely to have been a pause.
+	maxSlowdown = 3
+	// leastSteps keeps routes moving when the time goes on work that takes no step, such as asking held pairs again.
+	leastSteps = 2048
+)
+
+// budget keeps a block to the steps that this node can execute in about an interval. Otherwise a block
+// that runs long leaves a larger one to follow, and so on, until blocks take tens of seconds and gigabytes.
+// With it the excess waits in the mempool, and deliveries, which come first, go ahead of new calls.
+type budget struct {
+	mu sync.Mutex
+	// steps is zero while blocks are quick.
+	steps int
+	// speed is in steps a second.
+	speed float64
+}
+
+// Took reports how long a block took to execute, and notes that in its record.
+func (h *Host) Took(record *ledgerv1.Block, took time.Duration) {
+	record.BusyUs = took.Microseconds()
+	record.StepsPerS = uint64(h.budget.learn(h.config.Interval, record.GetSteps(), took))
+}
+
+func (b *budget) learn(interval time.Duration, steps uint64, took time.Duration) (speed float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.steps = 0; steps > 0 {
+		b.speed = max(float64(steps)/max(took, time.Microsecond).Seconds(), b.speed/maxSlowdown)
+	}
+	if allowed := interval + max(interval/4, leastOverrun); interval > 0 && took >= allowed/3 {
+		b.steps = max(leastSteps, int(b.speed*allowed.Seconds()))
+	}
+	return b.speed
+}
+
+// bound wraps the argument of one Fill.
+func (b *budget) bound(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
+	b.mu.Lock()
+	steps := b.steps
+	b.mu.Unlock()
+	if steps == 0 {
+		return take
+	}
+	var delivered, batched int
+	return func(tx *txn.Tx) Fate {
+		if delivered+batched >= steps && (tx.Delivery != nil || batched > steps/batchParts) {
+			return NoRoom
+		}
+		fate := take(tx)
+		if fate == Taken {
+			if batched += tx.Steps(); tx.Delivery != nil {
+				delivered += tx.Delivery.Messages()
+			}
+		}
+		return fate
+	}
+}
