@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/relay"
+	"tidewater.example/ferry/internal/relay/rank"
 )
 
 // networkFilePoll is how often a relay looks for a change of the network file.
@@ -85,12 +86,15 @@ func sameVersion(a, b os.FileInfo) bool {
 }
 
 func topologyOf(network *netfile.Network) relay.Topology {
-	topology := relay.Topology{Ledgers: make(map[string][]ledger.Node, len(network.Ledgers))}
+	topology := relay.Topology{
+		Ledgers: map[string][]ledger.Node{},
+		Sites:   rank.Sites{Relays: map[string]string{}, Ledgers: map[string]string{}},
+	}
 	for _, r := range network.Relays {
-		topology.Roster = append(topology.Roster, r.Name)
+		topology.Roster, topology.Sites.Relays[r.Name] = append(topology.Roster, r.Name), r.Site
 	}
 	for _, l := range network.Ledgers {
-		topology.Ledgers[l.Name] = ledger.NodesOf(&l)
+		topology.Ledgers[l.Name], topology.Sites.Ledgers[l.Name] = ledger.NodesOf(&l), l.Site
 	}
 	return topology
 }

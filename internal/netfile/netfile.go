@@ -33,6 +33,8 @@ type Network struct {
 type Ledger struct {
 	Name   string `toml:"name"`
 	Engine string `toml:"engine"`
+	// Site names the place where its nodes run. The relays there carry what it sends.
+	Site string `toml:"site,omitempty"`
 	// Joined is the edition of the file that first had the ledger: zero for founders. Its genesis is
 	// the network as of that edition, so no later change to the file alters it.
 	Joined int `toml:"joined,omitempty"`
@@ -85,6 +87,7 @@ type Relay struct {
 	Key  identity.PublicKey `toml:"key"`
 	// Host only says which machine's `ferry up --host` starts it.
 	Host   string `toml:"host,omitempty"`
+	Site   string `toml:"site,omitempty"`
 	Joined int    `toml:"joined,omitempty"`
 }
 

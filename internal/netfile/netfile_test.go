@@ -131,6 +131,7 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{bank.Gateways[0].Key.String(), network.Relays[0].Key.String(), "ledgers[1].gateways[0].key: "},
 		{bank.Validators[2].String(), bank.Validators[0].String(), "ledgers[1].validators[2]: "},
 		{bank.Nodes[0].Address, "0.0.0.0:7000", "ledgers[1].nodes[0].address: "},
+		{"engine = ", "site = 'Far East'\nengine = ", "ledgers[1].site: "},
 		{bank.Nodes[0].Address, "localhost", "ledgers[1].nodes[0].address: "},
 		{"callers = ['*']", "callers = ['port']", "ledgers[1].services[0].callers[0]: "},
 		{"services = ['*']", "services = ['nope']", `ledgers[1].tokens[0].services[0]: the ledger has no service "nope"`},

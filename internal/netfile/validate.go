@@ -71,6 +71,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 		at := fmt.Sprintf("relays[%d].", i)
 		c.name(at+"name", "process", relay.Name)
 		c.key(at+"key", relay.Key)
+		c.site(at+"site", relay.Site)
 		c.within(at+"joined", int64(relay.Joined), 0, maxEdition)
 		if relay.Host != "" && !validHost(relay.Host) {
 			c.addf(at+"host", "%.80q is not a host's name or IP", relay.Host)
@@ -80,6 +81,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 	for i := range n.Ledgers {
 		at, l := fmt.Sprintf("ledgers[%d].", i), &n.Ledgers[i]
 		c.name(at+"name", "ledger", l.Name)
+		c.site(at+"site", l.Site)
 		if c.blocks(at, l) {
 			c.terms(at+"terms.", l)
 		}
@@ -236,6 +238,12 @@ func (c *checker) name(field, scope, name string) {
 		c.addf(field, "is missing")
 	} else if c.add(field, CheckName(name)) {
 		c.unique(field, scope, name)
+	}
+}
+
+func (c *checker) site(field, name string) {
+	if name != "" {
+		c.add(field, CheckName(name))
 	}
 }
 

@@ -40,6 +40,7 @@ type Topology struct {
 	Roster []string
 	// Ledgers gives each ledger's nodes, by its name.
 	Ledgers map[string][]ledger.Node
+	Sites   rank.Sites
 }
 
 // Config describes a relay.
@@ -156,7 +157,7 @@ func (r *relay) awaitLinks(ctx context.Context) {
 func (r *relay) apply(ctx context.Context, topology Topology) error {
 	old := r.view.Load()
 	next := &view{
-		roster: rank.NewRoster(topology.Roster),
+		roster: rank.NewRoster(topology.Roster).In(topology.Sites),
 		place:  slices.Index(slices.Sorted(slices.Values(topology.Roster)), r.config.Name),
 		links:  make(map[string]*link, len(topology.Ledgers)),
 	}

@@ -259,6 +259,20 @@ func TestTopologyChanges(t *testing.T) {
 	})
 }
 
+// R16: a route moves to the relay in its source's site.
+func TestASiteMovesTheRoute(t *testing.T) {
+	n := newNetwork(t, 2, "a", "b")
+	order := n.order("b")
+	far, near := n.start(order[0]), n.start(order[1])
+	n.send("a", "b")
+	topology := n.topology()
+	topology.Sites = rank.Sites{Relays: map[string]string{order[1]: "north"}, Ledgers: map[string]string{"a": "north"}}
+	far.changes <- topology
+	near.changes <- topology
+	n.sendUntil(order[0], heads)
+	n.awaitInterest(order[1], deliveries)
+}
+
 func TestRelayMustBeOnTheRoster(t *testing.T) {
 	err := relay.Run(t.Context(), relay.Config{Name: "stranger", Topology: relay.Topology{Roster: []string{"relay-0"}}})
 	if err == nil || !strings.Contains(err.Error(), "roster") {

@@ -1,7 +1,7 @@
 // Package rank orders a roster's relays for each route by rendezvous hashing.
 //
-// Every relay computes the same order from names alone, so relays never talk
-// to each other. A relay that joins or leaves changes no other relays' order
+// Every relay computes the same order from the network file alone, so relays
+// never talk to each other. A relay that joins or leaves changes no other relays' order
 // among themselves, and a ledger that joins changes nothing at all.
 //
 // The unit that is ranked is a source with a group of its destinations. The
@@ -20,17 +20,24 @@ import (
 const groups = 4
 
 // A Unit stands for the routes that share one order of relays.
-type Unit uint64
+type Unit struct {
+	source string
+	seed   uint64
+}
 
 // Route returns the unit of the route from source to destination.
 func Route(source, destination string) Unit {
-	return Unit(mix(hash("source", source) + hash("destination", destination)%groups))
+	return Unit{source, mix(hash("source", source) + hash("destination", destination)%groups)}
 }
+
+// Sites says where relays and ledgers stand, by their names. Any of them may be left out.
+type Sites struct{ Relays, Ledgers map[string]string }
 
 // A Roster is an immutable set of relays.
 type Roster struct {
 	names []string // sorted
 	seeds map[string]uint64
+	sites Sites
 }
 
 // NewRoster returns the roster of the named relays, in whatever order they come.
@@ -44,6 +51,9 @@ func NewRoster(names []string) *Roster {
 	}
 	return r
 }
+
+// In returns the same roster, with the relays in a source's site ranked above all others for its units.
+func (r *Roster) In(sites Sites) *Roster { return &Roster{r.names, r.seeds, sites} }
 
 // Len returns the number of relays.
 func (r *Roster) Len() int { return len(r.names) }
@@ -60,13 +70,9 @@ func (r *Roster) Has(relay string) bool {
 // Rank returns the number of relays above this one for the unit: 0 for its
 // owner, and Len for a relay that is not on the roster.
 func (r *Roster) Rank(unit Unit, relay string) int {
-	seed, ok := r.seeds[relay]
-	if !ok {
-		return r.Len()
-	}
-	own, rank := score(unit, seed), 0
-	for _, other := range r.seeds {
-		if score(unit, other) > own {
+	own, rank := r.claim(unit, relay), 0
+	for _, other := range r.names {
+		if r.claim(unit, other).beats(own) {
 			rank++
 		}
 	}
@@ -76,9 +82,7 @@ func (r *Roster) Rank(unit Unit, relay string) int {
 // Above reports whether one relay ranks above another for the unit. A relay
 // that is not on the roster is below all that are.
 func (r *Roster) Above(unit Unit, higher, lower string) bool {
-	high, hasHigh := r.seeds[higher]
-	low, hasLow := r.seeds[lower]
-	return hasHigh && (!hasLow || score(unit, high) > score(unit, low))
+	return r.claim(unit, higher).beats(r.claim(unit, lower))
 }
 
 // Order returns the whole roster for the unit, owner first.
@@ -93,8 +97,33 @@ func (r *Roster) Order(unit Unit) []string {
 	return order
 }
 
-// score has no ties between distinct seeds, because mix is a bijection.
-func score(unit Unit, seed uint64) uint64 { return mix(uint64(unit) ^ seed) }
+// A claim is a relay's standing for one unit. Scores have no ties, because mix is a bijection.
+type claim struct {
+	class int
+	score uint64
+}
+
+const (
+	stranger = iota
+	listed
+	nearby
+)
+
+func (c claim) beats(other claim) bool {
+	return c.class > other.class || c.class == other.class && c.score > other.score
+}
+
+func (r *Roster) claim(unit Unit, relay string) claim {
+	seed, ok := r.seeds[relay]
+	if !ok {
+		return claim{class: stranger}
+	}
+	c := claim{listed, mix(unit.seed ^ seed)}
+	if site := r.sites.Ledgers[unit.source]; site != "" && site == r.sites.Relays[relay] {
+		c.class = nearby
+	}
+	return c
+}
 
 func hash(kind, name string) uint64 {
 	sum := sha256.Sum256([]byte("ferry/rank/" + kind + "\x00" + name))

@@ -28,6 +28,33 @@ func routes() []rank.Unit {
 	return units
 }
 
+func TestRelaysInTheSourcesSiteComeFirst(t *testing.T) {
+	plain := rank.NewRoster(names("relay-", 12))
+	placed := plain.In(rank.Sites{
+		Relays:  map[string]string{"relay-3": "north", "relay-7": "north", "relay-8": "south"},
+		Ledgers: map[string]string{"port": "north", "bank": "west"},
+	})
+	for _, destination := range names("port-", 20) {
+		unit := rank.Route("port", destination)
+		var near, far []string
+		for _, relay := range plain.Order(unit) {
+			if relay == "relay-3" || relay == "relay-7" {
+				near = append(near, relay)
+			} else {
+				far = append(far, relay)
+			}
+		}
+		if got := placed.Order(unit); !slices.Equal(got, append(near, far...)) || placed.Rank(unit, far[0]) != 2 {
+			t.Errorf("to %s the order is %v", destination, got)
+		}
+		for _, source := range []string{"bank", "nowhere"} {
+			if unit := rank.Route(source, destination); !slices.Equal(placed.Order(unit), plain.Order(unit)) {
+				t.Errorf("%s has no relay in its site, yet its order changed", source)
+			}
+		}
+	}
+}
+
 // R16: relays agree without talking, whichever way they ask and however the roster is written.
 func TestRankOrderAndAboveAgree(t *testing.T) {
 	relays := names("relay-", 12)
