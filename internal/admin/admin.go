@@ -17,6 +17,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
@@ -95,6 +96,35 @@ func (a *Admin) Set(ctx context.Context, change registry.Change) (uint64, error)
 	return a.Apply(ctx, func(*registry.Registry) (registry.Change, error) { return change, nil })
 }
 
+// unless makes a change that the registry does not show. A refusal counts for nothing if the ledger has it already.
+func (a *Admin) unless(ctx context.Context, change registry.Change, already func() bool) (uint64, error) {
+	height, err := a.Admin(ctx, change)
+	if errors.As(err, new(*ledger.RefusedError)) && already() {
+		return 0, nil
+	}
+	return height, err
+}
+
+// Waive skips one outcome's handler (R6). The height is zero if the outcome was applied under an earlier waiver.
+func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
+	return a.unless(ctx, registry.Change{Waive: &w}, func() bool {
+		pair := &ferryv1.Pair{From: a.Ledger.Name + "/" + w.From, To: w.Peer + "/" + w.To, Lane: uint32(w.Lane)}
+		found, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Pair: pair, Index: w.Index}}})
+		return err == nil && slices.ContainsFunc(found.GetCalls(), (*ferryv1.CallStatus).GetWaived)
+	})
+}
+
+// Remove makes a change that takes an entry off a list. If that is not on it, this fails unless it is
+// known to have been, so that a mistyped name never passes for a revocation.
+func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) (uint64, error) {
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		if _, err := r.With(change); known && errors.Is(err, registry.ErrNotRegistered) {
+			return registry.Change{}, nil
+		}
+		return change, nil
+	})
+}
+
 // EditService changes a service that the ledger has.
 func (a *Admin) EditService(ctx context.Context, name string, edit func(*registry.Service) error) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
@@ -137,10 +167,5 @@ func (a *Admin) AddRelay(ctx context.Context, relay netfile.Relay) (uint64, erro
 
 // RemoveRelay takes a relay's right to read and deliver away, if it has it.
 func (a *Admin) RemoveRelay(ctx context.Context, name string) (uint64, error) {
-	return a.Apply(ctx, func(r *registry.Registry) (change registry.Change, _ error) {
-		if slices.ContainsFunc(r.Relays, func(n registry.Node) bool { return n.Name == name }) {
-			change.RemoveRelay = name
-		}
-		return change, nil
-	})
+	return a.Remove(ctx, registry.Change{RemoveRelay: name}, true)
 }

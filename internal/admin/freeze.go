@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/proof"
 	"tidewater.example/ferry/internal/registry"
@@ -37,10 +39,14 @@ func (a *Admin) LastFreeze(ctx context.Context, peer string) (_ *proof.Evidence,
 }
 
 // Thaw takes deliveries from a frozen peer again. Nothing that it has attested so far freezes it any more.
+// The height is zero if it was thawed already.
 func (a *Admin) Thaw(ctx context.Context, peer string) (uint64, error) {
 	_, aheadMs, err := a.LastFreeze(ctx, peer)
 	if err != nil {
 		return 0, err
 	}
-	return a.Admin(ctx, registry.Change{Thaw: &registry.Thaw{Peer: peer, AheadMs: aheadMs}})
+	return a.unless(ctx, registry.Change{Thaw: &registry.Thaw{Peer: peer, AheadMs: aheadMs}}, func() bool {
+		now, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
+		return err == nil && slices.ContainsFunc(now.GetRoutes(), func(r *ferryv1.RouteStatus) bool { return r.GetPeer() == peer && r.GetFrozen() == "" })
+	})
 }

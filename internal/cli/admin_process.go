@@ -132,7 +132,9 @@ func (a *app) gatewayRemoveCommand() *cobra.Command {
 			return usageError{err}
 		}
 		if err := s.on(args[0], "remove gateway "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.Set(ctx, registry.Change{RemoveGateway: args[1]})
+			known := slices.ContainsFunc(client.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Name == args[1] }) ||
+				slices.ContainsFunc(client.Ledger.FormerGateways, func(f netfile.Former) bool { return f.Name == args[1] })
+			return client.Remove(ctx, registry.Change{RemoveGateway: args[1]}, known)
 		}); err != nil || !s.network.RemoveGateway(s.network.Ledger(args[0]), args[1]) {
 			return err
 		}

@@ -163,7 +163,8 @@ func (a *app) tokenRemoveCommand() *cobra.Command {
 			return usageError{err}
 		}
 		return s.on(args[0], "remove token "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.Set(ctx, registry.Change{RemoveToken: args[1]})
+			_, missing := os.Stat(s.layout().Token(args[0], args[1]))
+			return client.Remove(ctx, registry.Change{RemoveToken: args[1]}, missing == nil)
 		})
 	})
 }

@@ -138,3 +138,18 @@ func TestCometLedgerRotatesAndHalts(t *testing.T) {
 	o.Stop("bank.node2", "bank.node3")
 	o.Expect("doctor", 1, "ledger: bank", "bank.node2", "bank.node3")
 }
+
+// A removal that timed out may have taken effect, and is run again.
+func TestARemovalCanBeRepeatedButNotMistyped(t *testing.T) {
+	o := clitest.Running(t)
+	o.Eventually("admin show port", "SERVICE")
+	before, err := os.ReadFile(o.Layout.File)
+	o.Must(err)
+	for _, removal := range []string{"admin token remove port app", "admin gateway remove port port.gateway0"} {
+		o.Expect(removal+"x", 1, "is not registered")
+		o.Expect(removal, 0, "final at height")
+		o.Expect(removal, 0, "already so")
+	}
+	o.Must(os.WriteFile(o.Layout.File, before, 0o600))
+	o.Expect("admin gateway remove port port.gateway0", 0, "already so", "updated")
+}

@@ -35,7 +35,7 @@ The verdict stands. The handler never runs for that call, so what it would have 
 			return usageError{fmt.Errorf("%q is not an index", args[2])}
 		}
 		return s.on(source.Name, fmt.Sprintf("waive %s -> %s index %d", args[0], args[1], index), func(client *admin.Admin) (uint64, error) {
-			height, err := client.Admin(ctx, registry.Change{Waive: &registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index}})
+			height, err := client.Waive(ctx, registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index})
 			return height, WithNext(err, "see the pair's counters with `ferry status%s %s %s --lane %d`", s.pathFlags(), args[0], args[1], *lane)
 		})
 	})

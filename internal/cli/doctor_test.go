@@ -71,6 +71,7 @@ func TestFailingHandlerIsWaived(t *testing.T) {
 	o.Expect("admin waive port/books customs/echo 2", 1, "refused")
 	o.Expect("admin waive port/books customs/echo 1", 0, "final at height")
 	o.Eventually("trace k", "done settled", "handler waived")
+	o.Expect("admin waive port/books customs/echo 1", 0, "already so")
 	diagnoses(o, "")
 }
 
@@ -106,5 +107,6 @@ func TestFrozenRoute(t *testing.T) {
 	o.Expect("trace k", 0, "stage saved", "frozen route")
 	o.Stop("relay-0")
 	o.Expect("admin thaw customs port", 0, "final at height")
-	o.Expect("admin thaw customs port", 1, "not a frozen peer")
+	o.Expect("admin thaw customs port", 0, "already so")
+	o.Expect("admin thaw customs customs", 1, "not a frozen peer")
 }

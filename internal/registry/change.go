@@ -11,6 +11,9 @@ import (
 	"tidewater.example/ferry/internal/route"
 )
 
+// ErrNotRegistered refuses the removal of a name that is not on its list.
+var ErrNotRegistered = errors.New("is not registered")
+
 // Change is one act of an admin. Exactly one field is set.
 //
 // Peers and services are never removed, and no change touches a counter (R1).
@@ -153,7 +156,7 @@ func set[T entry](list []T, item T, checkReplaced func(old T) error) ([]T, error
 func remove[T entry](list []T, name string) ([]T, error) {
 	at := find(list, name)
 	if at < 0 {
-		return nil, fmt.Errorf("%.80q is not registered", name)
+		return nil, fmt.Errorf("%.80q %w", name, ErrNotRegistered)
 	}
 	return slices.Delete(slices.Clone(list), at, at+1), nil
 }
