@@ -113,25 +113,34 @@ func (d *Draft) Digest() [sha256.Size]byte {
 // Seal makes the draft the newest unfinalized block.
 func (d *Draft) Seal() {
 	w := d.work
-	keys, size := 0, 0
+	keys, size, packedSize := 0, 0, 0
 	for i := range w.entries {
 		if e := &w.entries[i]; e.changes() {
 			keys++
-			size += writeSize(int(e.keyLen), len(e.value))
+			n := writeSize(int(e.keyLen), len(e.value))
+			if size += n; len(e.value) < uncopiedBytes {
+				packedSize += n
+			}
 		}
 	}
 	if uint64(size) > maxWritesBytes {
 		panic(kv.Failure{Err: fmt.Errorf("block %d writes %d bytes, and the limit is 4 GiB", d.Height(), size)})
 	}
-	l := newLayer(make([]byte, 0, size), keys)
+	l := newLayer(make([]byte, 0, packedSize), keys)
 	group := make([]layerSlot, 0, groupKeys)
 	for i := range w.entries {
-		if e := &w.entries[i]; e.changes() {
-			group = append(group, layerSlot{e.tag, uint32(len(l.writes))})
-			if l.writes = appendWrite(l.writes, w.key(e), e.value); len(group) == groupKeys {
-				l.insert(group)
-				group = group[:0]
-			}
+		switch e := &w.entries[i]; {
+		case !e.changes():
+		case len(e.value) < uncopiedBytes:
+			group = append(group, layerSlot{e.tag, uint32(len(l.writes.packed))})
+			l.writes.packed = appendWrite(l.writes.packed, w.key(e), e.value)
+		default:
+			group = append(group, layerSlot{e.tag, uint32(packedSize + len(l.writes.large))})
+			l.writes.large = append(l.writes.large, newLargeWrite(w.key(e), e.value))
+		}
+		if len(group) == groupKeys {
+			l.insert(group)
+			group = group[:0]
 		}
 	}
 	l.insert(group)
@@ -182,6 +191,15 @@ func (w *workspace) slot(tag uint32, key []byte) *draftSlot {
 			return slot
 		}
 	}
+}
+
+func (w *workspace) hasTag(tag uint32) bool {
+	mask := uint32(len(w.slots) - 1)
+	i := tag & mask
+	for w.slots[i].tag != 0 && w.slots[i].tag != tag {
+		i = (i + 1) & mask
+	}
+	return w.slots[i].tag != 0
 }
 
 func (w *workspace) insert(slot *draftSlot, key []byte, e entry) {

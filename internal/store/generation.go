@@ -12,7 +12,7 @@ type generation struct {
 	weight int    // roughly its bytes in memory and in the log; for the writer alone
 
 	mu     sync.RWMutex
-	blocks [][]byte
+	blocks []writes
 	keys   int
 	slots  []version // the newest version of each key
 	older  []version
@@ -77,10 +77,7 @@ func (g *generation) tagged(tag uint32) *version {
 	return &g.slots[i]
 }
 
-func (g *generation) write(p position) (key, value []byte) {
-	key, value, _ = writeAt(g.blocks[p.block], p.at)
-	return key, value
-}
+func (g *generation) write(p position) (key, value []byte) { return g.blocks[p.block].at(p.at) }
 
 // add takes in the next block. No reader is at that height yet, so it may go in piece by piece.
 func (g *generation) add(l *layer, loggedBytes int) {

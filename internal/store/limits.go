@@ -28,9 +28,9 @@ const (
 	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
 	maxWritesBytes = 1<<32 - 1
 
-	// uncopiedBytes is the size from which a record's section is worth a write of its own.
+	// uncopiedBytes is the size from which a value, or a record's section, is referred to and not copied.
 	uncopiedBytes = 64 << 10
-	// directBytes is the size from which a part of a frame is written past the page cache, through a
+	// directBytes is the size from which a frame is written past the page cache, through a
 	// buffer of directBufferBytes. pageBytes is the largest page of the usual systems.
 	directBytes       = 1 << 20
 	directBufferBytes = 2 << 20

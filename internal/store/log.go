@@ -47,14 +47,14 @@ func (l *blockLog) start(first uint64) error {
 }
 
 // append writes and syncs one block, and returns the size of its frame.
-func (l *blockLog) append(record *ledgerv1.Block, writes []byte) (int, error) {
+func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) {
 	const recordAt = frameHeaderBytes + 4
 	parts, err := l.encoder.encode(recordAt, record)
 	if err != nil {
 		return 0, err
 	}
 	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt))
-	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), append(parts, writes))
+	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), append(parts, writes...))
 	if err != nil {
 		return 0, err
 	}

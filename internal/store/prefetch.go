@@ -13,6 +13,8 @@ type wishes struct {
 	// The group that has not been looked up yet.
 	tags []uint32
 	list keyList
+	// unread are the tags of the group that the draft has no entry for.
+	unread []uint32
 	// cold are the entries that memory had no answer for.
 	cold []uint32
 }
@@ -34,7 +36,13 @@ func (d *Draft) Prefetch(keys iter.Seq[[]byte]) {
 func (d *Draft) readMemory() {
 	w, wished := d.work, &d.work.wished
 	w.warm(wished.tags)
-	d.parent.warm(wished.tags)
+	wished.unread = wished.unread[:0]
+	for _, tag := range wished.tags {
+		if !w.hasTag(tag) {
+			wished.unread = append(wished.unread, tag)
+		}
+	}
+	d.parent.warm(wished.unread)
 	for i, tag := range wished.tags {
 		key := wished.list.key(i)
 		if slot := w.slot(tag, key); slot.tag == 0 {

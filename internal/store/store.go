@@ -115,7 +115,7 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	if err := s.rotateIfFull(); err != nil {
 		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
 	}
-	logged, err := s.log.append(record, pending[0].writes)
+	logged, err := s.log.append(record, pending[0].writes.parts())
 	if err != nil {
 		return s.fail(fmt.Errorf("write block %d: %w", next, err))
 	}

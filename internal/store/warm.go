@@ -11,9 +11,12 @@ const groupKeys = 64
 
 const cacheLineBytes = 64
 
-// warmWrite loads the start of a write, which usually holds all of it.
-func warmWrite(writes []byte, at uint32) uint32 {
-	return uint32(writes[at]) + uint32(writes[min(int(at)+cacheLineBytes, len(writes)-1)])
+// warm loads the start of a write, which usually holds all of it.
+func (w *writes) warm(at uint32) uint32 {
+	if int(at)+cacheLineBytes >= len(w.packed) {
+		return 0
+	}
+	return uint32(w.packed[at]) + uint32(w.packed[at+cacheLineBytes])
 }
 
 //go:noinline
@@ -42,7 +45,7 @@ func (l *layer) warm(tags []uint32) (sum uint32) {
 	}
 	for _, tag := range tags {
 		if slot := l.slots[tag&mask]; slot.tag == tag {
-			sum += warmWrite(l.writes, slot.at)
+			sum += l.writes.warm(slot.at)
 		}
 	}
 	return sum
@@ -58,7 +61,7 @@ func (g *generation) warm(tags []uint32) (sum uint32) { //nolint:unparam // see 
 	}
 	for _, tag := range tags {
 		if v := g.tagged(tag); v.tag != 0 {
-			sum += warmWrite(g.blocks[v.block], v.at)
+			sum += g.blocks[v.block].warm(v.at)
 		}
 	}
 	return sum
@@ -67,7 +70,7 @@ func (g *generation) warm(tags []uint32) (sum uint32) { //nolint:unparam // see 
 //go:noinline
 func (g *generation) warmWrites(group []position) (sum uint32) { //nolint:unparam // see above
 	for _, p := range group {
-		sum += warmWrite(g.blocks[p.block], p.at)
+		sum += g.blocks[p.block].warm(p.at)
 	}
 	return sum
 }

@@ -21,16 +21,27 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{GenerationBytes: 1 << 30})
 	var records []*ledgerv1.Block
-	for i, size := range []int{1, directBytes, uncopiedBytes, directBytes - 1, 2*directBufferBytes + pageBytes + 7, 10} {
+	for i, size := range []int{1, directBytes, uncopiedBytes - 1, directBytes/4 - 1, 2*directBufferBytes + pageBytes + 7, 10} {
 		record := &ledgerv1.Block{Height: uint64(i + 1), Outcomes: noise(size), Logs: noise(size + 1), Statements: [][]byte{noise(uncopiedBytes)}}
 		d := s.Begin()
 		d.Set(scriptKey(i), record.GetLogs())
+		d.Set(scriptKey(100+i), record.GetOutcomes())
 		d.Seal()
 		must(t, s.Commit(record))
 		if records = append(records, record); i < 3 {
 			must(t, s.Attest(record))
 		}
 	}
+	checkState := func() {
+		final := s.Final()
+		defer final.Release()
+		for i, want := range records {
+			if !bytes.Equal(final.Get(scriptKey(i)), want.GetLogs()) || !bytes.Equal(final.Get(scriptKey(100+i)), want.GetOutcomes()) {
+				t.Errorf("the writes of block %d came back changed", want.GetHeight())
+			}
+		}
+	}
+	checkState()
 	must(t, s.Close())
 
 	s = mustOpen(t, dir, Options{})
@@ -38,12 +49,11 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 	for _, record := range s.Unattested() {
 		must(t, s.Attest(record))
 	}
-	final := s.Final()
-	defer final.Release()
-	for i, want := range records {
+	checkState()
+	for _, want := range records {
 		got, err := s.Block(want.GetHeight())
 		must(t, err)
-		if !proto.Equal(got, want) || !bytes.Equal(final.Get(scriptKey(i)), want.GetLogs()) {
+		if !proto.Equal(got, want) {
 			t.Errorf("block %d came back changed", want.GetHeight())
 		}
 	}
