@@ -79,6 +79,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	r.dirty = true
 	b.takeAck(r, delivery.Seal.Ack)
 	for position := before; position < len(b.arrivals); position++ {
+		b.prefetchArrivals(b.arrivals[before:], position-before)
 		b.take(r, uint32(position))
 	}
 	for _, cursor := range checked.Cursors {

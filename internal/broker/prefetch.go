@@ -26,7 +26,6 @@ func (b *Block) prefetch(list func(wish)) {
 	}
 }
 
-// wishPair leaves the pair's id in b.id.
 func (b *Block) wishPair(want wish, source bool, peer string, name route.Pair) {
 	b.id = appendPairID(b.id[:0], source, peer, name)
 	if b.decoded.pairs[string(b.id)] != nil {
@@ -70,8 +69,19 @@ func (b *Block) prefetchSegment(r *peerRoutes, body []byte) {
 				b.wishPair(want, message.Kind == route.Receipt, r.peer.Name, message.Pair)
 				last = message
 			}
-			if message.Kind == route.Receipt {
-				want(b.keys.numbered(tagCall, b.id, message.Index))
+		}
+	})
+}
+
+// prefetchArrivals is called before each of a delivery's arrivals is taken, and acts once in a run.
+func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
+	if next%runSteps != 0 {
+		return
+	}
+	b.prefetch(func(want wish) {
+		for i := next; i < min(next+runSteps, len(arrivals)); i++ {
+			if a := &arrivals[i]; a.message.Kind == route.Receipt {
+				want(b.keys.numbered(tagCall, a.pair.id, a.message.Index))
 			}
 		}
 	})
