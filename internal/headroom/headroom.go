@@ -16,24 +16,26 @@ const (
 	// usualBytes of garbage are allowed, so long as that is between these shares of the live heap.
 	usualBytes             = 128 << 20
 	minPercent, maxPercent = 20, 200
+	// A goal falls by one part in fadeParts at each collection. If it followed the live heap down, the
+	// runtime would give back pages that the next block needs, and faulting them in costs more than collecting.
+	fadeParts = 128
 )
 
 // Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the
 // environment turns it off.
 var Limit = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		adjust(struct{}{})
+		adjust(0)
 	}
 })
 
-func adjust(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(percentFor(live[0].Value.Uint64()))
+func adjust(lastGoal uint64) {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	live := max(sample[0].Value.Uint64(), 1)
+	goal := max(live+usualBytes, lastGoal-lastGoal/fadeParts)
+	percent := min(maxPercent, max(minPercent, 100*(goal-live)/live))
+	debug.SetGCPercent(int(percent))
 	// Nothing refers to this object, so the next collection runs its cleanup.
-	runtime.AddCleanup(new(*byte), adjust, struct{}{})
-}
-
-func percentFor(liveBytes uint64) int {
-	return int(min(maxPercent, max(minPercent, 100*usualBytes/max(liveBytes, 1))))
+	runtime.AddCleanup(new(*byte), adjust, live+live*percent/100)
 }
