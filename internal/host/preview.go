@@ -16,8 +16,8 @@ import (
 const (
 	// minPreviewBytes is where the time saved is worth a second exchange.
 	minPreviewBytes = 48 << 10
-	// maxRoutePreviewBytes of one block fit a relay's queue. The rest is pushed whole.
-	maxRoutePreviewBytes = 8 << 20
+	// maxRoutePreviewBytes of one block fit a stream's outbox, and what the destination keeps. The rest is pushed whole.
+	maxRoutePreviewBytes = 28 << 20
 	// maxKeptPreviews and maxKeptPreviewBytes bound one stream's. The oldest make room.
 	maxKeptPreviews     = 1024
 	maxKeptPreviewBytes = 32 << 20
