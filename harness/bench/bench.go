@@ -48,7 +48,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 	}
 	defer func() { err = errors.Join(err, remove()) }()
 	layout, plan := netfile.In(dir), scenario.NewPlan(s)
-	if _, err := testbed.Generate(plan, layout, nil, 0); err != nil {
+	if _, err := testbed.Generate(plan, layout, testbed.Hosts{}); err != nil {
 		return nil, err
 	}
 	p := &part{Options: options, plan: plan, layout: layout, starts: true, team: new(team)}

@@ -59,7 +59,7 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().Int64Var(&c.seed, "seed", 0, "use this seed, not the file's")
-	command.Flags().StringSliceVar(&hosts, "hosts", nil, "the names or addresses of the machines that run the network")
+	command.Flags().StringSliceVar(&hosts, "hosts", nil, "the names or addresses of the machines that run the network, each with @SITE if they are far apart")
 	command.Flags().StringVar(&leader, "leader", "", "the `host` that gathers the record, checks and reports; it may be one apart (default the first of --hosts)")
 	command.Flags().IntVar(&basePort, "base-port", 7000, "the first port used on each host")
 	return command

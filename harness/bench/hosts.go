@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/report"
@@ -21,34 +22,43 @@ import (
 	"tidewater.example/ferry/internal/netfile"
 )
 
-// site is what Prepare leaves beside the network, for Join.
-type site struct {
+// prepared is what Prepare leaves beside the network, for Join.
+type prepared struct {
 	// Hosts has the leader first, which listens at Address.
 	Hosts   []string `json:"hosts"`
 	Address string   `json:"address"`
 }
 
-func sitePaths(layout netfile.Layout) (description, key string) {
+func preparedPaths(layout netfile.Layout) (description, key string) {
 	return filepath.Join(layout.Dir, "bench", "hosts.json"), filepath.Join(layout.Keys, "bench.key")
 }
 
 // Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
-// The leader need not be one of the hosts, and is the first if it is empty. It listens on basePort, and
-// nodes take the ports after that.
-func Prepare(s *scenario.Scenario, layout netfile.Layout, hosts []string, leader string, basePort int) error {
+// Each place is HOST or HOST@SITE. The leader need not be one of them, and is the first if it is empty.
+// It listens on basePort, and nodes take the ports after that.
+func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int) error {
+	var hosts []string
+	sites := map[string]string{}
+	for _, place := range places {
+		host, site, hasSite := strings.Cut(place, "@")
+		if err := netfile.CheckName(site); hasSite && err != nil {
+			return fmt.Errorf("the site of host %s: %w", host, err)
+		}
+		hosts, sites[host] = append(hosts, host), site
+	}
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return errors.New("--hosts needs a list of different names or addresses")
 	}
-	if _, err := testbed.Generate(scenario.NewPlan(s), layout, hosts, basePort+1); err != nil {
+	if _, err := testbed.Generate(scenario.NewPlan(s), layout, testbed.Hosts{Names: hosts, Sites: sites, BasePort: basePort + 1}); err != nil {
 		return err
 	}
-	descriptionPath, keyPath := sitePaths(layout)
+	descriptionPath, keyPath := preparedPaths(layout)
 	if _, err := identity.CreateKey(keyPath); err != nil {
 		return err
 	}
 	leader = cmp.Or(leader, hosts[0])
 	followers := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == leader })
-	description, err := json.Marshal(site{append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort))})
+	description, err := json.Marshal(prepared{append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort))})
 	if err != nil {
 		return err
 	}
@@ -79,17 +89,17 @@ func Join(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host
 }
 
 func meetTeam(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string) (*team, error) {
-	descriptionPath, keyPath := sitePaths(layout)
-	var prepared site
+	descriptionPath, keyPath := preparedPaths(layout)
+	var run prepared
 	description, err := os.ReadFile(descriptionPath)
 	if err == nil {
-		err = json.Unmarshal(description, &prepared)
+		err = json.Unmarshal(description, &run)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not from `ferry bench prepare`: %w", layout.Dir, err)
 	}
-	if !slices.Contains(prepared.Hosts, host) {
-		return nil, fmt.Errorf("--host %q is not one of the prepared hosts %s", host, fault.Some(prepared.Hosts))
+	if !slices.Contains(run.Hosts, host) {
+		return nil, fmt.Errorf("--host %q is not one of the prepared hosts %s", host, fault.Some(run.Hosts))
 	}
 	key, err := identity.LoadKey(keyPath)
 	if err != nil {
@@ -98,8 +108,8 @@ func meetTeam(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, 
 	ctx, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("not within %v", startPatience))
 	defer cancel()
 	digest := fmt.Sprintf("%x/%d", sha256.Sum256(s.Text), s.Seed)
-	if host == prepared.Hosts[0] {
-		return lead(ctx, prepared.Address, key, digest, prepared.Hosts[1:])
+	if host == run.Hosts[0] {
+		return lead(ctx, run.Address, key, digest, run.Hosts[1:])
 	}
-	return follow(ctx, prepared.Address, key, hello{host, digest})
+	return follow(ctx, run.Address, key, hello{host, digest})
 }

@@ -25,7 +25,7 @@ faults = [`+faults+`]`))
 		t.Fatal(err)
 	}
 	plan, layout := scenario.NewPlan(s), netfile.In(t.TempDir())
-	if _, err := testbed.Generate(plan, layout, nil, 0); err != nil {
+	if _, err := testbed.Generate(plan, layout, testbed.Hosts{}); err != nil {
 		t.Fatal(err)
 	}
 	bed, err := testbed.Open(plan, layout, "")

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/ferry/harness/proxy"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -59,7 +60,7 @@ func (e *episode) onLinks() bool { return e.Kind == scenario.Slow || e.Kind == s
 // may part them later.
 func (in *Injector) wire() error {
 	in.wiring = wiring{links: map[string]*link{}, files: map[string]string{}, written: map[string]view{in.bed.Layout.File: {relays: in.joined}}}
-	in.sites = dealSites(in.bed.Network, len(in.bed.Plan.Sites))
+	in.sites = testbed.ImitatedSites(in.bed.Plan.Scenario, in.bed.Network)
 	views, err := in.views()
 	if err = cmp.Or(err, checkDescriptors(views)); err != nil {
 		return err

@@ -33,7 +33,9 @@ func (c *checker) sites() {
 	names := map[string]bool{}
 	for i, site := range c.Sites {
 		path := fmt.Sprintf("sites[%d].", i)
-		c.unique(path+"name", site.Name, names)
+		if c.unique(path+"name", site.Name, names); site.Name != "" && !groupName.MatchString(site.Name) {
+			c.fail(path+"name", "%q must be 1 to 40 of a-z, 0-9, '.', '_' and '-'", site.Name)
+		}
 		if len(site.RoundTripMS) != i {
 			c.fail(path+"round_trip_ms", "needs one for each earlier site, so %d and not %d", i, len(site.RoundTripMS))
 		}

@@ -12,9 +12,16 @@ import (
 // fullFile is the network with the relays that will join it later.
 func fullFile(layout netfile.Layout) string { return filepath.Join(layout.Dir, "bench", "full.toml") }
 
-// Generate writes the plan's network and its keys. With no hosts it is on loopback, and a basePort
-// of 0 chooses ports freely.
-func Generate(plan *scenario.Plan, layout netfile.Layout, hosts []string, basePort int) (*netfile.Network, error) {
+// Hosts says where a network runs. The zero value is loopback, with ports chosen freely.
+type Hosts struct {
+	Names []string
+	// Sites has the site of each host that is in one.
+	Sites    map[string]string
+	BasePort int
+}
+
+// Generate writes the plan's network and its keys.
+func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile.Network, error) {
 	var services []netfile.Service
 	for _, service := range plan.Services {
 		services = append(services, netfile.Service{
@@ -27,7 +34,7 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts []string, basePo
 		RouteCalls: uint64(plan.Terms.RouteCalls), RouteBytes: uint64(plan.Terms.RouteMiB) << 20,
 		IntakeMessages: uint64(plan.Terms.IntakePerS),
 	}
-	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: hosts, BasePort: basePort}
+	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: hosts.Names, BasePort: hosts.BasePort}
 	for number, l := range plan.Ledgers {
 		var phase *int
 		if l.Engine == netfile.Comet {
@@ -47,6 +54,7 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts []string, basePo
 	if err != nil {
 		return nil, err
 	}
+	nameSites(plan.Scenario, network, hosts)
 	for i := plan.Relays.Count; i < len(network.Relays); i++ {
 		network.Relays[i].Joined = 1
 	}
