@@ -41,9 +41,9 @@ body again, cold, to count its messages. At the full size the medians were 3.0 m
 Waking standbys and gateways 2 ms after the carriers gave 2.5 ms in one run, on a quieter host; it adds 2 ms to every
 call's excess, and was not kept.
 
-## What remains
+## What previews left
 
-Windows of `relay-loss.toml` still fail by chance, and no relay can stop that. Its seed puts `port/1` 494 ms after
+Windows of `relay-loss.toml` still failed by chance, and no relay could stop that. Its seed puts `port/1` 494 ms after
 `port/0`, and finality is 500 ms. So on both legs the hot route's blocks become final just as the other ledger cuts, which
 is the worst phase there is: each millisecond of a hop misses 0.5% of blocks. And when jitter lands three blocks' receipts in one
 block of `port/0`, they and its new calls need over its 20,000 steps. The floor assumes empty blocks.
@@ -60,4 +60,4 @@ scenario's calm, die and pause windows had 27, 37 and 25 ms, with 99.6% or more 
 another phase, had no such miss in two runs.
 
 My wrong guess was that failover would decide this figure. Before previews, calm windows
-failed about as often as those with faults.
+failed about as often as those with faults. [Forecasts](forecasts.md) took it from here.
