@@ -22,10 +22,12 @@ type Call struct {
 	To   string
 	Lane uint8
 	// Key makes the call happen at most once. The client makes one if it is empty; an app that must
-	// survive its own crash derives it from its own records.
+	// survive its own crash derives it from its own records. An earlier process may have sent such a
+	// key and never heard the answer, so a refusal is reported only after the key is withdrawn.
 	Key string
-	// Resent says that the key may have been sent before, by a process that never heard the answer.
-	// A refusal is then reported only after the key is withdrawn.
+	// Resent has no effect.
+	//
+	// Deprecated: every call with a Key is treated as possibly resent.
 	Resent bool
 	// After is the key of a call that must already be saved on the same pair. A Sender sets it.
 	After   string
@@ -75,7 +77,7 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 
 // Sender keeps the order of its calls on each pair, while many are in flight, through refusals and
 // failover. Each call is saved only after the key of the one before it, so once a call is refused and
-// its key has no call, the sender's later calls on that pair fail too.
+// its key has no call, the sender's later calls on that pair fail too. Their keys can be sent again.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.
@@ -112,7 +114,7 @@ type Pending struct {
 	place int
 	// attempts counts those sent. Only the latest one's refusal is acted on.
 	attempts int
-	// open counts the attempts that may still save the call.
+	// open counts the attempts that may still save the call, with one for an earlier process's if the key is the app's.
 	open     int
 	finished bool
 	// follows says that the call's After names the call before it on its chain.
@@ -138,7 +140,8 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 // newPending checks only what would break the stream that other calls share, or leave a key that cannot
 // be withdrawn. The gateway checks the rest.
 func newPending(call Call) (*Pending, error) {
-	if call.Key == "" {
+	own := call.Key != ""
+	if !own {
 		call.Key = rand.Text()
 	}
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
@@ -146,11 +149,11 @@ func newPending(call Call) (*Pending, error) {
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
 	}}
-	if call.Resent {
+	if own {
 		p.open = 1
 	}
 	// Unless the key itself is impossible, an earlier process may have saved a call under it.
-	unknown := call.Resent
+	unknown := own
 	var problem string
 	switch {
 	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix) || !utf8.ValidString(call.Key):

@@ -161,6 +161,20 @@ func TestSenderStopsAPairAtItsFirstFailure(t *testing.T) {
 	n.Check(wait(4))
 }
 
+func TestACallOutOfOrderKeepsItsKeyAndClaimsNothingR7(t *testing.T) {
+	n, port := start(t)
+	first, second := echo("first"), echo("second")
+	first.Key, second.Key, second.After = "1", "2", "1"
+	if _, err := port.Send(n.Ctx, second); !errors.Is(err, client.ErrUnknown) || !errors.As(err, new(*client.Refusal)) {
+		t.Errorf("got %v, though an earlier process's attempt could still be saved", err)
+	}
+	for i, call := range []client.Call{first, second} {
+		if saved, err := port.Send(n.Ctx, call); err != nil || saved.Index != uint64(i+1) {
+			t.Errorf("call %s: %+v, %v", call.Key, saved, err)
+		}
+	}
+}
+
 func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	n, port := start(t)
 	stage := func(key string) ferryv1.Stage {
@@ -169,19 +183,24 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 		return status.Stage
 	}
 	call := echo("decline")
-	call.Key = "answered"
-	_, err := port.Send(n.Ctx, call)
-	wantRefusal(t, err, ferryv1.Cause_CAUSE_CONTRACT)
-	if got := stage(call.Key); got != ferryv1.Stage_STAGE_NOT_FOUND {
+	refused := func() (key string) {
+		_, err := port.Send(n.Ctx, call)
+		wantRefusal(t, err, ferryv1.Cause_CAUSE_CONTRACT)
+		failed, _ := errors.AsType[*client.CallError](err)
+		return failed.Key
+	}
+	if got := stage(refused()); got != ferryv1.Stage_STAGE_NOT_FOUND {
 		t.Errorf("a key with no attempt in doubt is %v", got)
+	}
+	call.Key = "the app's own"
+	if got := stage(refused()); got != ferryv1.Stage_STAGE_WITHDRAWN {
+		t.Errorf("a key that an earlier process may have sent is %v", got)
 	}
 
 	// The gateway is paused, so the attempt that goes out on the open stream is never answered.
 	n.Check(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
-	call.Key = "unanswered"
-	_, err = port.Send(n.Ctx, call)
-	wantRefusal(t, err, ferryv1.Cause_CAUSE_CONTRACT)
-	if got := stage(call.Key); got != ferryv1.Stage_STAGE_WITHDRAWN {
+	call.Key = ""
+	if got := stage(refused()); got != ferryv1.Stage_STAGE_WITHDRAWN {
 		t.Errorf("a key with an attempt in doubt is %v", got)
 	}
 
@@ -190,7 +209,7 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	call.Key = "earlier"
 	first, err := port.Send(n.Ctx, call)
 	n.Check(err)
-	call.Resent, call.Timeout = true, 30*24*time.Hour
+	call.Timeout = 30 * 24 * time.Hour
 	if again, err := port.Send(n.Ctx, call); err != nil || again.Index != first.Index || !again.Duplicate {
 		t.Errorf("resend: %+v, %v", again, err)
 	}
@@ -230,7 +249,6 @@ func TestGivingUpWithAnAttemptOutIsUnknown(t *testing.T) {
 
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
 	n.Check(err)
-	call.Resent = true
 	if saved, err := n.Client("port").Send(n.Ctx, call); err != nil || saved.Index != 2 {
 		t.Errorf("resend: %+v, %v", saved, err)
 	}
@@ -267,7 +285,7 @@ func TestLocalRefusalOfAResentCallIsUnknownR7(t *testing.T) {
 	call.Key = "earlier"
 	_, err := port.Send(n.Ctx, call)
 	n.Check(err)
-	call.Resent, call.Timeout = true, -time.Second
+	call.Timeout = -time.Second
 	if _, err := port.Send(n.Ctx, call); !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("the resend of a saved call gave %v", err)
 	}

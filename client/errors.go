@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	// ErrUnknown marks a call that may or may not be saved. Send it again under the same key with
-	// Call.Resent, or Withdraw the key. Do not send it under a new one.
+	// ErrUnknown marks a call that may or may not be saved. Send it again under the same key,
+	// or Withdraw the key. Do not send it under a new one.
 	ErrUnknown = errors.New("its fate is unknown")
 	// ErrClosed is the error of a client that was closed.
 	ErrClosed = errors.New("client is closed")

@@ -70,7 +70,7 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 		return nil, err
 	}
 	if err := l.room.Acquire(ctx, int64(p.size())); err != nil {
-		return nil, &CallError{Key: p.Key(), Err: err, unknown: call.Resent}
+		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -177,6 +177,9 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
 		// A used or barred key refuses every other attempt as well.
 		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(a.Failure)})
+	case cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER:
+		// The app may yet put the call in order, so its key is not barred.
+		l.giveUp(p, refusal(a.Failure))
 	default:
 		p.withdrawing = true
 		l.client.tasks.Go(func() { l.withdraw(p, refusal(a.Failure)) })

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -49,11 +48,10 @@ func (a *app) callCommand() *cobra.Command {
 		return err
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		call.From, call.To, call.Resent = args[0], args[1], call.Key != ""
-		call.Key = cmp.Or(call.Key, strings.ToLower(rand.Text()))
+		call.From, call.To = args[0], args[1]
 		saved, err := c.Send(ctx, call)
-		if errors.Is(err, client.ErrUnknown) {
-			return WithNext(err, "send it again with --key %s, never under a new key", quote(call.Key))
+		if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
+			return WithNext(err, "send it again with --key %s, never under a new key", quote(failed.Key))
 		} else if err != nil {
 			return WithNext(err, "put the cause right, and send it under a new key")
 		}
