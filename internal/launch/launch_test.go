@@ -114,3 +114,21 @@ func TestNoChildOutlivesAKilledParent(t *testing.T) {
 		}
 	}
 }
+
+func TestSuperviseMovesALongLogAside(t *testing.T) {
+	long, earlier := spec(t, "fail"), strings.Repeat("an earlier run\n", 2<<20)
+	if err := os.WriteFile(long.Log, []byte(earlier), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	group := new(launch.Group)
+	if group.StartAll(t.Context(), []launch.Spec{long}) == nil {
+		t.Fatal("it did not fail")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	group.Supervise(ctx, false, func(string) { cancel() })
+	cancel()
+	old, _ := os.ReadFile(long.Log + ".1")
+	if present, err := os.ReadFile(long.Log); err != nil || len(present) > 0 || string(old) != earlier+"the disk is empty\n" {
+		t.Errorf("the log has %d bytes and the old one %d: %v", len(present), len(old), err)
+	}
+}

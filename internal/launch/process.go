@@ -24,7 +24,7 @@ type Process struct {
 	done      chan struct{}
 	telemetry string
 	// logFrom is where this run's part of the log begins.
-	logFrom int64
+	logFrom atomic.Int64
 	told    atomic.Bool
 }
 
@@ -60,7 +60,8 @@ func start(spec Spec, exited func(*Process)) (*Process, error) {
 	if err := spawn(cmd); err != nil {
 		return nil, err
 	}
-	p := &Process{Spec: spec, cmd: cmd, logFrom: logFrom, ready: make(chan struct{}), done: make(chan struct{})}
+	p := &Process{Spec: spec, cmd: cmd, ready: make(chan struct{}), done: make(chan struct{})}
+	p.logFrom.Store(logFrom)
 	go func() {
 		p.listen(stdout)
 		_ = cmd.Wait() // the result is in ProcessState
@@ -160,8 +161,8 @@ func (p *Process) Failure() error {
 	var tail []byte
 	if log, err := os.Open(p.Log); err == nil {
 		defer log.Close()
-		if at, _ := log.Seek(-tailBytes, io.SeekEnd); at < p.logFrom {
-			_, _ = log.Seek(p.logFrom, io.SeekStart)
+		if at, _ := log.Seek(-tailBytes, io.SeekEnd); at < p.logFrom.Load() {
+			_, _ = log.Seek(p.logFrom.Load(), io.SeekStart)
 		}
 		tail, _ = io.ReadAll(log)
 	}

@@ -14,14 +14,14 @@ const (
 )
 
 // Supervise reports each of the group's present processes that ends, and starts it again if restart
-// is set. It returns when ctx ends. report may be called concurrently.
+// is set. It also bounds their logs. It returns when ctx ends. report may be called concurrently.
 func (g *Group) Supervise(ctx context.Context, restart bool, report func(event string)) {
 	var watchers sync.WaitGroup
 	for _, p := range g.Processes() {
 		watchers.Go(func() { g.supervise(ctx, p, restart, report) })
 	}
+	g.boundLogs(ctx, report)
 	watchers.Wait()
-	<-ctx.Done()
 }
 
 func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report func(string)) {
