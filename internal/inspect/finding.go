@@ -75,8 +75,8 @@ func frozen(r *Route) Finding {
 	}
 	return routeFinding(FrozenRoute, r,
 		fmt.Sprintf("%s contradicted itself, so %s takes nothing from it and saves no new call to it: %q", r.From, r.To, r.Destination.Frozen),
-		fmt.Sprintf("find out from the admin of %s whether it was restored or its keys were stolen; once it continues from segment %d of the true route, run `ferry admin thaw %s %s`",
-			r.From, r.Destination.Cursor, r.To, r.From))
+		fmt.Sprintf("show the admin of %[1]s what `ferry admin evidence %[2]s %[1]s` exports, and find out whether it was restored or its keys were stolen; "+
+			"once it continues from segment %[3]d of the true route, run `ferry admin thaw %[2]s %[1]s`", r.From, r.To, r.Destination.Cursor))
 }
 
 func unregistered(r *Route) Finding {
