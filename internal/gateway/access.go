@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -32,10 +33,11 @@ type grant struct {
 	services map[string]bool
 	all      bool
 	// only is the token's service, if it has just one.
-	only  string
-	open  atomic.Int32
-	life  context.Context
-	close context.CancelCauseFunc
+	only string
+	// requests and uploads are its parts of the gateway's allowances.
+	requests, uploads atomic.Int64
+	life              context.Context
+	close             context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
 }
@@ -138,21 +140,26 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		g.metrics.requests.Inc()
 		defer g.metrics.requests.Dec()
-		defer t.open.Add(-1)
-		if t.open.Add(1) > maxOpenRequests {
-			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, "the token has too many requests in progress; send calls in batches"))
+		defer g.requests.giveBack(&t.requests, 1)
+		if !g.requests.take(&t.requests, 1) {
+			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
+				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
 
-		err := next(ctx, spec, stream)
+		body := ctx.Value(uploadKey{}).(*upload)
+		err := next(ctx, spec, meteredStream{stream, body, &t.uploads})
 		rpcErr, isRPC := errors.AsType[*connect.Error](err)
 		switch {
 		case err == nil, isRPC && len(rpcErr.Details()) > 0:
 			return err
 		case t.ended() != nil:
 			return t.ended()
+		case body.refused.Load():
+			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
+				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
 		case isRPC && !rpcErr.IsRemote() && (rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
 			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))

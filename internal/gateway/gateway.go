@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -61,13 +62,14 @@ type gateway struct {
 	ready   func(bool)
 
 	// started is closed, and access set, once the ledger has first been reached.
-	started   chan struct{}
-	access    atomic.Pointer[access]
-	queue     *queue
-	submitter *submitter
-	feed      *feed
-	waiters   *waiters
-	lookups   *lookups
+	started           chan struct{}
+	access            atomic.Pointer[access]
+	requests, uploads allowance
+	queue             *queue
+	submitter         *submitter
+	feed              *feed
+	waiters           *waiters
+	lookups           *lookups
 }
 
 // Run serves until ctx ends, or the ledger refuses the gateway's key. It waits for a ledger that is down.
@@ -81,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer client.Close()
 
 	g := &gateway{name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
+	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
 	if g.ready == nil {
 		g.ready = func(bool) {}
 	}
@@ -98,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return rpc.Serve(running, cfg.Listener, services, rpc.ServerConfig{
 			Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,
 			Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
-			Wrap:    withInterrupt,
+			Wrap:    func(next http.Handler) http.Handler { return withInterrupt(g.withUpload(next)) },
 		})
 	})
 	group.Go(func() error {

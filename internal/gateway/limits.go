@@ -41,8 +41,10 @@ const (
 	maxRequestItems = 1 << 18
 	// maxJSONDepth stays within what the protobuf libraries of other languages will nest.
 	maxJSONDepth = 30
-	// maxOpenRequests bounds one token's requests and streams in progress.
-	maxOpenRequests = 16_384
+	// maxOpenRequests bounds the requests and streams in progress, and maxUploadBytes the messages that have
+	// arrived in part. One token may have half of each.
+	maxOpenRequests = 1 << 16
+	maxUploadBytes  = 32 * maxRequestBytes
 	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
 	// link to the ledger carries, and megabytes of window, for as long as its app does not read.
 	maxHistoryReads = 32
