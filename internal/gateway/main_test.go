@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
@@ -27,6 +28,9 @@ func TestMain(m *testing.M) {
 			if string(call.Payload) == "decline" {
 				return errors.New("declined \xff")
 			}
+			if string(call.Payload) == "slow" {
+				time.Sleep(time.Millisecond)
+			}
 			ctx.Set("last", call.Payload)
 			return nil
 		},
@@ -35,7 +39,7 @@ func TestMain(m *testing.M) {
 	}})
 }
 
-// start runs the ledgers port and bank. Their desk declines to send "decline", and is never ready.
+// start runs the ledgers port and bank. Their desk declines to send "decline", is slow to send "slow", and is never ready.
 func start(t testing.TB, adjust ...func(*netfile.LedgerPlan)) (*testnet.Net, *client.Link) {
 	t.Helper()
 	var plans []netfile.LedgerPlan

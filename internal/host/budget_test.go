@@ -5,6 +5,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -33,16 +34,35 @@ func TestBlocksAreFittedToTheNodesSpeed(t *testing.T) {
 	}
 }
 
-func TestBatchesFillWhatIsLeftOfABudget(t *testing.T) {
+func TestDeliveriesComeFirstInABudgetButBatchesKeepAPartR9(t *testing.T) {
 	batch := &txn.Tx{Batch: &txn.Batch{Ops: make([]txn.Op, 100)}}
-	for steps, want := range map[int]int{0: 1000, 8000: 80, 50: 1} {
-		b, taken := budget{steps: steps}, 0
+	var body []byte
+	for range 100 {
+		body = (&route.Message{Kind: route.Call}).AppendTo(body)
+	}
+	delivery := &txn.Tx{Delivery: &route.Delivery{Bodies: [][]byte{body}}}
+
+	type block struct{ deliveries, batches int }
+	for _, c := range []struct {
+		steps         int
+		offered, want block
+	}{
+		{0, block{500, 500}, block{500, 500}},
+		{8000, block{0, 500}, block{0, 80}},
+		{8000, block{30, 500}, block{30, 50}},
+		{8000, block{500, 500}, block{80, 11}},
+		{50, block{500, 500}, block{1, 1}},
+	} {
+		b := budget{steps: c.steps}
 		take := b.bound(func(*txn.Tx) Fate { return Taken })
-		for taken < 1000 && take(batch) == Taken {
-			taken++
+		offer := func(tx *txn.Tx, count int) (taken int) {
+			for taken < count && take(tx) == Taken {
+				taken++
+			}
+			return taken
 		}
-		if taken != want {
-			t.Errorf("a budget of %d steps took %d batches, not %d", steps, taken, want)
+		if got := (block{offer(delivery, c.offered.deliveries), offer(batch, c.offered.batches)}); got != c.want {
+			t.Errorf("a budget of %d steps took %+v of %+v, not %+v", c.steps, got, c.offered, c.want)
 		}
 	}
 }

@@ -1,0 +1,48 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
+	t.Parallel()
+	// Blocks so large that the fixed limits are never met.
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps = 200_000 })
+	stream, err := port.CallStream(n.Ctx)
+	n.Check(err)
+	const round = 1500
+	var refusal *ferryv1.Failure
+	// A round takes the ledger longer than a block should, and is more than the throttle lets in.
+	for sent := 0; refusal == nil; sent++ {
+		calls := echoes(fmt.Sprint(sent, "-"), round)
+		for _, call := range calls {
+			call.From, call.Payload = "desk", []byte("slow")
+		}
+		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+		res, err := stream.Receive()
+		n.Check(err)
+		for _, a := range res.Answers {
+			if a.Failure != nil {
+				refusal = a.Failure
+			}
+		}
+	}
+	if refusal.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || refusal.RetryAfterMs == 0 || !strings.Contains(refusal.Message, "overloaded") {
+		t.Fatalf("the refusal is %v", refusal)
+	}
+	_, err = port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet"), Wait: true})
+	n.Check(err)
+
+	tries := 0
+	n.Until("a large batch is saved whole", func() bool {
+		tries++
+		res, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: echoes(fmt.Sprint("again", tries, "-"), 4*round)})
+		n.Check(err)
+		return res.Answers[4*round-1].Fate == ferryv1.Fate_FATE_SAVED
+	})
+}
