@@ -38,6 +38,7 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 				return
 			}
 			defer end.Close()
+			defer response.Body.Close()
 			body, _ := io.ReadAll(response.Body)
 			answers <- string(body)
 		}()
