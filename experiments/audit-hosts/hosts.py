@@ -40,7 +40,7 @@ func init() {
 }
 """
 
-processes: dict[int, list[list[str]]] = {host: [] for host in HOSTS}
+processes: dict[int, list[list[str]]] = {host: [] for host in [*HOSTS, LOAD]}
 running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
 cuts: list[tuple[int, int]] = []
 
@@ -85,9 +85,9 @@ def plan() -> None:
         return ",".join(map(address, numbers))
 
     sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
-       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])}")
+       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}")
     network = tomllib.loads(Path("net/network.toml").read_text())
-    numbers = {address(host): host for host in HOSTS}
+    numbers = {address(host): host for host in [*HOSTS, LOAD]}
     for ledger in network["ledgers"]:
         for role, field in ("ledger", "nodes"), ("gateway", "gateways"):
             for process in ledger[field]:
@@ -213,7 +213,8 @@ FAULTS: list[tuple[Any, ...]] = [
 
 def audit(faults: list[tuple[Any, ...]], seconds: int) -> int:
     began = time.monotonic()
-    load = subprocess.Popen(f"./audit run -dir net -for {seconds}s -peaks sim-0,comet-0 -peak-for 36s -settle 1m".split())
+    load = subprocess.Popen(f"./audit run -dir net -for {seconds}s -peaks sim-0,comet-0 -peak-for 36s -settle 1m"
+                            " -max-silence 15s -keep history.gz".split())
     try:
         for at, fault, *arguments in faults:
             time.sleep(max(0, began + at - time.monotonic()))

@@ -32,12 +32,12 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// TestPromises runs the whole audit on real processes of both engines (P1 to P6, R1 to R8, R11, R14, R16).
+// TestPromises runs the whole audit on real processes of both engines (P1 to P6, R1 to R16).
 // Each fault lasts for some blocks of a ledger that it does not touch.
 func TestPromises(t *testing.T) {
 	t.Setenv(asFerry, "1")
 	m := newMachine(t)
-	load := drive.Load{Stories: 20, Settle: 2 * time.Minute, Progress: t.Output(),
+	load := drive.Load{Stories: 20, RotateEvery: 8 * time.Second, Settle: 2 * time.Minute, Progress: t.Output(),
 		Peaks: []string{"sim-0", "comet-0"}, PeakFor: 15 * time.Second, HotRate: 100, SpreadRate: 20}
 	h, err := drive.Run(t.Context(), m.network, load, func(watch *drive.Watch) {
 		blocks := func(ledger string, count uint64) {
@@ -126,7 +126,7 @@ type machine struct {
 func newMachine(t *testing.T) *machine {
 	local := []string{"127.0.0.1"}
 	n, err := network.Create(t.Context(), t.TempDir(), network.Plan{Sims: 2, Comets: 1, Relays: 3,
-		NodeHosts: local, GatewayHosts: local, RelayHosts: local, Port: freePorts(t)})
+		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Rotations: 1, Port: freePorts(t)})
 	if err != nil {
 		t.Fatal(err)
 	}

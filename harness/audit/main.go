@@ -56,6 +56,8 @@ func plan(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	nodes := flags.String("node-hosts", "127.0.0.1", "hosts for ledgers' nodes, dealt out in turn")
 	gateways := flags.String("gateway-hosts", "127.0.0.1", "hosts for gateways, two to a ledger")
 	relays := flags.String("relay-hosts", "127.0.0.1", "hosts for relays")
+	flags.StringVar(&p.OwnHost, "own-host", "127.0.0.1", "the host that the audit will run on")
+	flags.IntVar(&p.Rotations, "rotations", 10, "sets of validators to make for each ledger, beside its first")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
@@ -75,12 +77,14 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&load.PeakFor, "peak-for", 30*time.Second, "the length of each peak")
 	flags.IntVar(&load.HotRate, "hot", 5000, "calls a second on one pair at a peak")
 	flags.IntVar(&load.SpreadRate, "spread", 1000, "calls a second on other pairs at a peak")
+	flags.DurationVar(&load.RotateEvery, "rotate-every", 40*time.Second, "the mean time between a ledger's rotations")
+	flags.DurationVar(&load.MaxSilence, "max-silence", 0, "fail if a ledger makes no block for this long: the longest fault, and time to recover")
 	flags.DurationVar(&load.Settle, "settle", 2*time.Minute, "how long to wait for the last outcome")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if load.Stories < 1 || load.Stories > 10_000 || load.HotRate < 0 || load.SpreadRate < 0 {
-		return errors.New("-stories must be 1 to 10,000, and no rate may be negative")
+	if load.Stories < 1 || load.Stories > 10_000 || load.HotRate < 0 || load.SpreadRate < 0 || load.RotateEvery <= 0 {
+		return errors.New("-stories must be 1 to 10,000, -rotate-every must be positive, and no rate may be negative")
 	}
 	load.Peaks = strings.FieldsFunc(*peaks, func(r rune) bool { return r == ',' })
 	n, err := network.Open(*dir)

@@ -1,5 +1,5 @@
-// Package drive plays callers, workers and an admin against a network that is up, through its public
-// API and command line, and writes down all that they send and hear. It judges nothing.
+// Package drive plays callers, workers, admins, a lying relay and a forgetful ledger against a network
+// that is up, through its public APIs and command line, and writes down all that they send and hear.
 package drive
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
 	"tidewater.example/ferry/harness/audit/network"
+	"tidewater.example/ferry/harness/audit/wire"
 )
 
 // Load is how hard to drive a network.
@@ -27,6 +29,10 @@ type Load struct {
 	Peaks               []string
 	PeakFor             time.Duration
 	HotRate, SpreadRate int
+	// RotateEvery is the mean time between a ledger's planned rotations.
+	RotateEvery time.Duration
+	// MaxSilence is passed on to the judge.
+	MaxSilence time.Duration
 	// Settle bounds each of the set-up, the wait for the last outcome, and the last reading.
 	Settle time.Duration
 	// Progress gets a line every five seconds.
@@ -35,21 +41,26 @@ type Load struct {
 
 type driver struct {
 	Load
-	network *network.Network
-	ledgers []*ledger
-	began   time.Time
+	network  *network.Network
+	ledgers  []*ledger
+	amnesiac amnesiac
+	began    time.Time
 
-	mutex   sync.Mutex
-	history history.History
-	pairs   []escrow.Pair // every pair that an outcome has named
-	known   map[escrow.Pair]bool
+	mutex      sync.Mutex
+	transports []*http.Transport
+	history    history.History
+	pairs      []escrow.Pair // every pair that an outcome has named
+	known      map[escrow.Pair]bool
 }
 
 type ledger struct {
 	*driver
 	network.Ledger
 	gateways []*gateway
+	nodes    []*node
 	record   *history.Ledger
+	// sent is a recent delivery from the ledger, which the rogue has kept.
+	sent atomic.Pointer[wire.Delivery]
 	// What the live readers have heard so far.
 	height, outcomes atomic.Uint64
 }
@@ -77,8 +88,10 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 	for _, l := range d.ledgers {
 		l.watch(reading, &readers)
 		readers.Go(func() { l.work(reading) })
+		readers.Go(func() { l.deceive(reading) })
 		l.call(calling, starting, &callers)
 	}
+	callers.Go(func() { d.unfinished("freezing and thawing the amnesiac", d.amnesiac.freezes(calling, starting)) })
 	during(&Watch{d})
 	stopStarting()
 
@@ -98,22 +111,25 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		readers.Go(func() { l.recheck(last) })
 		readers.Go(func() { l.unfinished("proving outcomes of "+l.Name, l.prove(last)) })
 		readers.Go(func() { l.unfinished("probing "+l.Name, l.probe(last)) })
+		readers.Go(func() { l.probeLinks(last) })
+		readers.Go(func() { l.unfinished("waiting for "+l.Name+" to prune", l.probePruning(last)) })
 	}
 	readers.Wait()
 	return &d.history, ctx.Err()
 }
 
-func (d *driver) connect() error {
-	d.history.Ledgers = map[string]*history.Ledger{}
+func (d *driver) connect() (err error) {
+	d.history.MaxSilence, d.history.Ledgers = d.MaxSilence, map[string]*history.Ledger{}
+	if d.amnesiac.ledger, err = d.open(d.network.Own(), d.network.Amnesiac); err != nil {
+		return err
+	}
 	for _, entry := range d.network.Ledgers {
-		token, err := d.network.Token(entry.Name)
+		l, err := d.open(d.network, entry)
 		if err != nil {
 			return err
 		}
-		l := &ledger{driver: d, Ledger: entry,
-			record: &history.Ledger{PairCalls: entry.Terms.PairCalls, RouteCalls: entry.Terms.RouteCalls}}
-		for _, process := range entry.Gateways {
-			l.gateways = append(l.gateways, dial(process, token))
+		if err := l.readAdminKey(); err != nil {
+			return err
 		}
 		d.ledgers = append(d.ledgers, l)
 		d.history.Ledgers[l.Name] = l.record
@@ -126,11 +142,26 @@ func (d *driver) connect() error {
 	return nil
 }
 
+// open makes clients of a ledger, with the secrets in a directory.
+func (d *driver) open(dir *network.Network, entry network.Ledger) (*ledger, error) {
+	token, tokenErr := dir.Token(entry.Name)
+	rogue, rogueErr := d.network.Own().Key("processes", network.Rogue, "identity.key")
+	if err := errors.Join(tokenErr, rogueErr); err != nil {
+		return nil, err
+	}
+	l := &ledger{driver: d, Ledger: entry, record: &history.Ledger{Terms: entry.Terms}}
+	for _, process := range entry.Gateways {
+		l.gateways = append(l.gateways, d.dial(process, token))
+	}
+	for _, process := range entry.Nodes {
+		l.nodes = append(l.nodes, &node{Process: process, rogue: d.as(rogue, process)})
+	}
+	return l, nil
+}
+
 func (d *driver) disconnect() {
-	for _, l := range d.ledgers {
-		for _, g := range l.gateways {
-			g.transport.CloseIdleConnections()
-		}
+	for _, transport := range d.transports {
+		transport.CloseIdleConnections()
 	}
 }
 
@@ -138,13 +169,7 @@ func (d *driver) disconnect() {
 func (d *driver) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, d.Settle)
 	defer cancel()
-	errs := make([]error, len(d.ledgers))
-	var group sync.WaitGroup
-	for i, l := range d.ledgers {
-		group.Go(func() { errs[i] = l.prepare(ctx) })
-	}
-	group.Wait()
-	return errors.Join(errs...)
+	return each(d.ledgers, func(l *ledger) error { return l.prepare(ctx) })
 }
 
 func (l *ledger) prepare(ctx context.Context) error {
@@ -202,11 +227,14 @@ type Watch struct{ driver *driver }
 
 // Blocks waits until a ledger is heard to finalize count more blocks.
 func (w *Watch) Blocks(ctx context.Context, name string, count uint64) error {
-	l := w.driver.ledgers[slices.IndexFunc(w.driver.ledgers, func(l *ledger) bool { return l.Name == name })]
+	return w.driver.ledgers[slices.IndexFunc(w.driver.ledgers, func(l *ledger) bool { return l.Name == name })].blocks(ctx, count)
+}
+
+func (l *ledger) blocks(ctx context.Context, count uint64) error {
 	goal := l.height.Load() + count
 	return insist(ctx, func() error {
 		if height := l.height.Load(); height < goal {
-			return fmt.Errorf("%s stays at block %d", name, height)
+			return fmt.Errorf("%s stays at block %d", l.Name, height)
 		}
 		return nil
 	})

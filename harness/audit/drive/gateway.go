@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,17 +40,28 @@ type gateway struct {
 	failed    atomic.Pointer[time.Time]
 }
 
-func dial(process network.Process, token string) *gateway {
-	g := &gateway{Process: process, transport: &http.Transport{
+func (d *driver) dial(process network.Process, token string) *gateway {
+	g := &gateway{Process: process, transport: d.transport(process)}
+	g.GatewayServiceClient = g.as(token)
+	return g
+}
+
+// transport returns a new pool of connections to a process, which is closed at the end of the run.
+func (d *driver) transport(process network.Process) *http.Transport {
+	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: patience}).DialContext,
 		TLSClientConfig:     pinned(process.Key),
 		TLSHandshakeTimeout: patience,
 		ForceAttemptHTTP2:   true,
 		MaxConnsPerHost:     32,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: patience / 2, PingTimeout: patience},
-	}}
-	g.GatewayServiceClient = g.as(token)
-	return g
+	}
+	note(d, &d.transports, transport)
+	return transport
+}
+
+func client(doer connecthttp.HTTPClient, process network.Process) *connect.Client {
+	return connect.NewClient(connecthttp.NewTransport(doer, "https://"+process.Address, connecthttp.WithReadMaxBytes(64<<20)))
 }
 
 // pinned accepts the one key that the network file names, in place of a chain of certificates.
@@ -64,8 +76,7 @@ func pinned(key string) *tls.Config {
 
 // as returns a client of the gateway that shows another token.
 func (g *gateway) as(token string) ferryv1connect.GatewayServiceClient {
-	return ferryv1connect.NewGatewayServiceClient(connect.NewClient(connecthttp.NewTransport(
-		bearer{g.transport, token}, "https://"+g.Address, connecthttp.WithReadMaxBytes(64<<20))))
+	return ferryv1connect.NewGatewayServiceClient(client(bearer{g.transport, token}, g.Process))
 }
 
 type bearer struct {
@@ -92,21 +103,31 @@ func (l *ledger) pick() *gateway {
 	return l.gateways[first]
 }
 
-// ask makes one request, within patience.
-func ask[Request, Response any](ctx context.Context, g *gateway,
+// within makes one request, within patience.
+func within[Request, Response any](ctx context.Context,
 	method func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := method(ctx, request)
+	return method(ctx, request)
+}
+
+// ask makes one request of a gateway, and shuns it if that fails.
+func ask[Request, Response any](ctx context.Context, g *gateway,
+	method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	response, err := within(ctx, method, request)
 	if err != nil && unreachable(failure(err).Cause) {
 		g.shun()
 	}
 	return response, err
 }
 
+// unknown reports whether a request that failed may still take effect.
+func unknown(cause ferryv1.Cause) bool {
+	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNANSWERED
+}
+
 func unreachable(cause ferryv1.Cause) bool {
-	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNAVAILABLE ||
-		cause == ferryv1.Cause_CAUSE_UNANSWERED
+	return unknown(cause) || cause == ferryv1.Cause_CAUSE_UNAVAILABLE
 }
 
 // failure returns the gateway's explanation of an error, or one with no cause if it gave none.
@@ -132,13 +153,31 @@ func pause(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// insist calls try until it succeeds, and returns its last error if time runs out.
+// insist calls try until it succeeds, and returns its last two errors if time runs out. The very last
+// may say no more than that.
 func insist(ctx context.Context, try func() error) error {
+	var before error
 	for {
-		if err := try(); err == nil || !pause(ctx, backoff) {
-			return err
+		err := try()
+		if err == nil {
+			return nil
 		}
+		if !pause(ctx, backoff) {
+			return errors.Join(before, err)
+		}
+		before = err
 	}
+}
+
+// each does something to all items at once.
+func each[T any](items []T, do func(T) error) error {
+	errs := make([]error, len(items))
+	var group sync.WaitGroup
+	for i, item := range items {
+		group.Go(func() { errs[i] = do(item) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
 }
 
 func pairOf(p *ferryv1.Pair) escrow.Pair {

@@ -144,8 +144,7 @@ func (p *pipeline) stream(ctx, growing context.Context) error {
 			for _, answer := range response.Answers {
 				silence.Reset(patience)
 				if answer.Position >= uint64(len(attempts)) || attempts[answer.Position].Ended != 0 {
-					note(p.driver, &p.history.Probes, history.Probe{Promise: "stream answers", Name: g.Name,
-						Want: "one answer to each call", Got: answer.String()})
+					p.found("stream answers", g.Name, "one answer to each call", answer.String())
 					continue
 				}
 				if p.answer(&attempts[answer.Position], answer); answer.Fate != ferryv1.Fate_FATE_SAVED {

@@ -4,16 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"fmt"
-	"slices"
 	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
-	"tidewater.example/ferry/harness/audit/network"
 )
 
 type request func(context.Context, ferryv1connect.GatewayServiceClient) error
@@ -59,9 +56,6 @@ func (l *ledger) probe(ctx context.Context) error {
 		spoil(c)
 		l.expect(ctx, "limits", name, own, unary(ferryv1connect.GatewayServiceClient.Call, &ferryv1.CallRequest{Call: c}),
 			ferryv1.Cause_CAUSE_INVALID)
-	}
-	for _, process := range slices.Concat(l.Gateways, l.Nodes) {
-		l.probeTLS(ctx, process)
 	}
 	return nil
 }
@@ -127,7 +121,11 @@ func (l *ledger) expect(ctx context.Context, promise, name, token string, r requ
 		got = err.Error()
 		return err
 	})
-	note(l.driver, &l.history.Probes, history.Probe{Promise: promise, Name: l.Name + ": " + name, Want: want.String(), Got: got})
+	l.found(promise, name, want.String(), got)
+}
+
+func (l *ledger) found(promise, name, want, got string) {
+	note(l.driver, &l.history.Probes, history.Probe{Promise: promise, Name: l.Name + ": " + name, Want: want, Got: got})
 }
 
 // revoke removes the narrow token while it has a stream open, which must end.
@@ -146,8 +144,7 @@ func (l *ledger) revoke(ctx context.Context, token string) error {
 	for err == nil {
 		_, err = stream.Receive()
 	}
-	note(l.driver, &l.history.Probes, history.Probe{Promise: "tokens", Name: l.Name + ": a stream whose token is revoked",
-		Want: ferryv1.Cause_CAUSE_BAD_TOKEN.String(), Got: failure(err).Cause.String()})
+	l.found("tokens", "a stream whose token is revoked", ferryv1.Cause_CAUSE_BAD_TOKEN.String(), failure(err).Cause.String())
 	return l.awaitToken(ctx, token, false)
 }
 
@@ -171,25 +168,10 @@ func (l *ledger) awaitToken(ctx context.Context, token string, valid bool) error
 func (l *ledger) probeDefaultScope(ctx context.Context, token string) {
 	var stream history.Stream
 	open := func(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error {
-		return outcomes(ctx, &gateway{GatewayServiceClient: g.as(token)}, from, take)
+		return outcomesOf(ctx, &gateway{GatewayServiceClient: g.as(token)}, &ferryv1.OutcomesRequest{Cursor: from}, take)
 	}
 	through := l.height.Load()
 	l.unfinished("reading outcomes with a narrow token",
 		l.tail(ctx, open, &stream, false, func([]history.Event) bool { return stream.Next.Height <= through }))
-	note(l.driver, &l.history.Probes, history.Probe{Promise: "tokens", Name: l.Name + ": other services' outcomes",
-		Want: "0", Got: fmt.Sprint(len(stream.Events))})
-}
-
-// probeTLS checks that a process is up and shows its pinned key, over TLS 1.3 and nothing older.
-func (l *ledger) probeTLS(ctx context.Context, process network.Process) {
-	for version, want := range map[uint16]bool{tls.VersionTLS12: false, tls.VersionTLS13: true} {
-		dialer := tls.Dialer{Config: pinned(process.Key)}
-		dialer.Config.MaxVersion = version
-		connection, err := dialer.DialContext(ctx, "tcp", process.Address)
-		if err == nil {
-			connection.Close()
-		}
-		note(l.driver, &l.history.Probes, history.Probe{Promise: "links", Name: process.Name + " speaks " + tls.VersionName(version),
-			Want: fmt.Sprint(want), Got: fmt.Sprint(err == nil)})
-	}
+	l.found("tokens", "other services' outcomes", "0", fmt.Sprint(len(stream.Events)))
 }

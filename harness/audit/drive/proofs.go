@@ -4,40 +4,21 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
+	"tidewater.example/ferry/harness/audit/wire"
 )
 
 // prove exports the first outcome, the last, and the first of each other reason, and verifies each
 // offline. The last is also verified with each of its parts altered.
 func (l *ledger) prove(ctx context.Context) error {
-	dir, err := os.MkdirTemp("", "ferry-audit-proofs")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	verify := func(proof []byte) (bool, error) {
-		path := filepath.Join(dir, "proof")
-		if err := os.WriteFile(path, proof, 0o600); err != nil {
-			return false, err
-		}
-		err := l.network.Ferry(ctx, "verify", path)
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
-			return false, nil
-		}
-		return err == nil, err
-	}
-
 	events, seen := l.record.Final.Outcomes.Events, map[ferryv1.Reason]bool{}
 	for i, event := range events {
 		last := i == len(events)-1
@@ -54,24 +35,23 @@ func (l *ledger) prove(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		var file struct{ Record []byte }
+		var file struct {
+			Record    []byte
+			Rotations [][]byte
+		}
 		var fields map[string]any
 		if err := errors.Join(json.Unmarshal(text, &file), json.Unmarshal(text, &fields)); err != nil {
 			return err
 		}
-		proof := history.Proof{Service: event.Pair.From, Key: event.Key, Stated: decodeRecord(l.Name, file.Record)}
-		if proof.Verified, err = verify(text); err != nil {
+		proof := history.Proof{Service: event.Pair.From, Key: event.Key, Stated: wire.Outcome(l.Name, file.Record),
+			Rotations: len(file.Rotations)}
+		var err error
+		if proof.Verified, err = l.verify(ctx, text); err != nil {
 			return err
 		}
 		if last {
-			for name, forged := range forgeries(fields, l.peers()[0].Name) {
-				verified, err := verify(forged)
-				if err != nil {
-					return err
-				}
-				if verified {
-					proof.Forgeries = append(proof.Forgeries, name)
-				}
+			if proof.Forgeries, err = l.forge(ctx, fields, "record", "path", "outcomes"); err != nil {
+				return err
 			}
 		}
 		note(l.driver, &l.history.Proofs, proof)
@@ -79,41 +59,48 @@ func (l *ledger) prove(ctx context.Context) error {
 	return nil
 }
 
-// forgeries returns copies of a proof that each name another ledger or have one bit changed.
-func forgeries(fields map[string]any, otherLedger string) map[string][]byte {
-	forged := map[string][]byte{}
-	forge := func(name, field string, value any) {
-		altered := maps.Clone(fields)
-		altered[field] = value
-		forged[name], _ = json.Marshal(altered)
+// verify reports whether `ferry verify` accepts a file.
+func (l *ledger) verify(ctx context.Context, text []byte) (bool, error) {
+	file, err := os.CreateTemp("", "ferry-audit-proof")
+	if err != nil {
+		return false, err
 	}
-	forge("ledger", "ledger", otherLedger)
-	for _, field := range []string{"record", "path", "outcomes"} {
-		text, _ := fields[field].(string)
+	defer os.Remove(file.Name())
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return false, err
+	}
+	err = l.network.Ferry(ctx, "verify", file.Name())
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// forge verifies copies of a file that each name another ledger or have one bit of a field changed,
+// and returns those that pass.
+func (l *ledger) forge(ctx context.Context, file map[string]any, fields ...string) (passed []string, err error) {
+	try := func(name, field string, value any) {
+		altered := maps.Clone(file)
+		altered[field] = value
+		text, _ := json.Marshal(altered)
+		verified, failure := l.verify(ctx, text)
+		if err = errors.Join(err, failure); verified {
+			passed = append(passed, name)
+		}
+	}
+	try("ledger", "ledger", l.peers()[0].Name)
+	for _, field := range fields {
+		text, _ := file[field].(string)
 		data, _ := base64.StdEncoding.DecodeString(text)
+		if len(data) == 0 {
+			return nil, fmt.Errorf("the file has no %s", field)
+		}
 		for _, at := range []int{0, len(data) / 2, len(data) - 1} {
 			altered := bytes.Clone(data)
 			altered[at] ^= 1
-			forge(fmt.Sprintf("byte %d of %s", at, field), field, altered)
+			try(fmt.Sprintf("byte %d of %s", at, field), field, altered)
 		}
 	}
-	return forged
-}
-
-// decodeRecord reads the protocol's `outcome`. A short record gives fields that match no call.
-func decodeRecord(source string, record []byte) (event history.Event) {
-	rest := bytes.NewBuffer(record)
-	number := func() uint64 { n, _ := binary.ReadUvarint(rest); return n }
-	text := func() string { return string(rest.Next(int(min(number(), escrow.MaxPayload)))) }
-	octet := func() byte { b, _ := rest.ReadByte(); return b }
-
-	peer := text()
-	event.Pair = escrow.Pair{From: source + "/" + text(), To: peer + "/" + text(), Lane: uint32(octet())}
-	event.Index, event.Key = number(), text()
-	rest.Next(32)
-	event.SavedHeight, event.Reason, event.Waived, event.Result = number(), ferryv1.Reason(octet()), octet() == 1, rest.String()
-	if event.Verdict = ferryv1.Verdict_VERDICT_ROLLED_BACK; event.Reason == ferryv1.Reason_REASON_UNSPECIFIED {
-		event.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
-	}
-	return event
+	return passed, err
 }

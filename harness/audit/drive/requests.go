@@ -51,7 +51,7 @@ func (l *ledger) attempt(ctx context.Context, g *gateway, c call) history.Attemp
 	response, err := g.Call(ctx, &ferryv1.CallRequest{Call: wire, Wait: way == 4})
 	if err != nil {
 		f, fate := failure(err), ferryv1.Fate_FATE_REFUSED
-		if f.Cause == ferryv1.Cause_CAUSE_UNSPECIFIED || f.Cause == ferryv1.Cause_CAUSE_UNANSWERED {
+		if unknown(f.Cause) {
 			fate = ferryv1.Fate_FATE_UNKNOWN
 		}
 		if way > 4 && unreachable(f.Cause) {

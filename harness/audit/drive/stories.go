@@ -15,9 +15,8 @@ import (
 
 const (
 	storyLanes = 16
+	stallLane  = 98
 	floodLane  = 99
-	// Broken handlers hold their pair until an admin acts, so they have lanes of their own from here.
-	firstBrokenLane = 100
 	// maxStories bounds the callers that wait on one ledger while it is away.
 	maxStories = 2000
 )
@@ -62,13 +61,16 @@ func (l *ledger) call(ctx, starting context.Context, group *sync.WaitGroup) {
 	}
 	every(time.Second/time.Duration(l.Stories), func(n int) { stories[n%len(stories)](l, ctx, l.invent(n)) })
 	every(15*time.Second, func(n int) { l.waive(ctx, n) })
+	every(3*time.Second, func(n int) { l.stall(starting, n) })
 	for _, peer := range l.peers() {
 		every(time.Second, func(n int) { l.pulse(ctx, peer, n) })
 		if peer.narrow() {
 			every(7*time.Second, func(n int) { l.flood(ctx, peer, n) })
+			every(11*time.Second, func(n int) { l.swamp(ctx, peer, n) })
 		}
 	}
 	l.pipelines(ctx, starting, group)
+	group.Go(func() { l.unfinished("rotating "+l.Name, l.rotate(ctx, starting)) })
 }
 
 // narrow reports whether one batch can fill a window of the ledger.
@@ -217,26 +219,37 @@ func (l *ledger) flood(ctx context.Context, peer *ledger, n int) {
 	group.Wait()
 }
 
-// waive makes a call whose handler always fails and another behind it, and has the admin free them.
-func (l *ledger) waive(ctx context.Context, n int) {
-	peers := l.peers()
-	to, lane := peers[n%len(peers)].service(history.Till), uint32(firstBrokenLane+n%100)
-	c := l.plain(history.Till, to, lane, fmt.Sprintf("w%d", n))
-	c.order.Act = escrow.Broken
-	if l.save(ctx, c) == 0 {
-		return
+// swamp sends large calls in one batch, to fill a pair's window in bytes, then the rest of the
+// caller's half of the route, and then the rest of the callee's.
+func (l *ledger) swamp(ctx context.Context, peer *ledger, n int) {
+	var calls []call
+	for _, run := range []struct {
+		from, to string
+		count    int
+	}{{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Till, history.Bulk, 4}} {
+		for range run.count {
+			c := l.plain(run.from, peer.service(run.to), floodLane, fmt.Sprintf("b%s:%d:%d", peer.Name, n, len(calls)))
+			c.size = int(peer.Terms.PairBytes * 2 / 11)
+			calls = append(calls, c)
+		}
 	}
-	l.save(ctx, l.plain(history.Till, to, lane, c.key+">"))
-	var refusal error
-	l.unfinished("waiving "+c.order.ID, insist(ctx, func() error {
-		r := l.read(ctx, l.pick(), history.Lookup, c, 0)
-		if r.Stage == ferryv1.Stage_STAGE_SETTLED {
-			return nil
-		}
-		if r.Stage == ferryv1.Stage_STAGE_DECIDED {
-			note(l.driver, &l.history.Waivers, history.Waiver{Pair: c.pair, Index: r.Index})
-			refusal = l.network.Ferry(ctx, "admin", "waive", c.pair.From, to, fmt.Sprint(r.Index), "--lane", fmt.Sprint(lane))
-		}
-		return fmt.Errorf("the call is at %v, and the admin last heard: %w", r.Stage, refusal)
-	}))
+	l.batch(ctx, l.pick(), calls...)
+}
+
+// stall sends a call that is never ready between two plain ones, whose verdicts time it, and watches
+// the destination's counters until it is gone.
+func (l *ledger) stall(ctx context.Context, n int) {
+	peers := l.peers()
+	peer, service := peers[n/2%len(peers)], []string{history.Till, history.Desk}[n%2]
+	calls := make([]call, 3)
+	for i := range calls {
+		calls[i] = l.plain(history.Till, peer.service(service), stallLane, fmt.Sprintf("t%d:%d", n, i))
+	}
+	calls[1].order.Act = escrow.Stuck
+	l.batch(ctx, l.pick(), calls...)
+	watching, cancel := context.WithTimeout(ctx, 3*history.StallLimitMs*time.Millisecond)
+	defer cancel()
+	for pause(watching, 250*time.Millisecond) {
+		_ = peer.readCounters(watching, []escrow.Pair{calls[1].pair}, false)
+	}
 }

@@ -26,7 +26,11 @@ type response struct {
 type source func(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error
 
 func outcomes(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error {
-	stream, err := g.Outcomes(ctx, &ferryv1.OutcomesRequest{Cursor: from})
+	return outcomesOf(ctx, g, &ferryv1.OutcomesRequest{Services: history.Escrows, Cursor: from}, take)
+}
+
+func outcomesOf(ctx context.Context, g *gateway, request *ferryv1.OutcomesRequest, take func(response) bool) error {
+	stream, err := g.Outcomes(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -77,9 +81,11 @@ func verdicts(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(r
 var errLeft = errors.New("left the stream")
 
 // tail reads a stream from the first block until more returns false. A restless reader also drops
-// its connection now and then, in the middle of a block, and resumes at any gateway.
+// its connection now and then, in the middle of a block, and resumes at any gateway. It does so at
+// most once in a block, or a block of many responses would leave it far behind.
 func (l *ledger) tail(ctx context.Context, open source, into *history.Stream, restless bool, more func([]history.Event) bool) error {
 	var cursor *ferryv1.Cursor
+	var leftAt uint64
 	return insist(ctx, func() error {
 		g := l.pick()
 		ctx, cancel := context.WithCancel(ctx)
@@ -90,7 +96,8 @@ func (l *ledger) tail(ctx context.Context, open source, into *history.Stream, re
 		left := false
 		err := open(ctx, g, cursor, func(r response) bool {
 			silence.Reset(quiet)
-			if left = restless && len(r.events) > 0 && rand.IntN(6) == 0; left {
+			if left = restless && len(r.events) > 0 && r.height > leftAt && rand.IntN(6) == 0; left {
+				leftAt = r.height
 				r.events = r.events[:1+rand.IntN(len(r.events))]
 				r.cursor = &ferryv1.Cursor{Height: r.height, Position: r.events[len(r.events)-1].Position + 1}
 			}

@@ -49,6 +49,7 @@ type Entry struct {
 	Order    Order
 	Key      string          `json:",omitempty"`
 	Sum      string          `json:",omitempty"`
+	Size     uint64          `json:",omitempty"`
 	Deadline int64           `json:",omitempty"`
 	Reason   contract.Reason `json:",omitempty"`
 	Result   string          `json:",omitempty"`
@@ -157,7 +158,7 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 
 func describe(step Step, call contract.Call) Entry {
 	return Entry{Step: step, Pair: pairOf(call.Pair), Index: call.Index, Order: Parse(call.Payload),
-		Key: call.Key, Sum: Sum(call.Payload), Deadline: call.Deadline.UnixMilli()}
+		Key: call.Key, Sum: Sum(call.Payload), Size: uint64(len(call.Payload)), Deadline: call.Deadline.UnixMilli()}
 }
 
 func doom(ctx contract.Context, entry Entry, err error) error {

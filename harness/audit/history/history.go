@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/escrow"
 )
@@ -23,10 +24,14 @@ const (
 	Pulse   = "pulse"   // escrow; plain calls that nothing may hold up
 	Vault   = "vault"   // escrow; allows no caller
 	Desk    = "desk"    // a worker
+	Envoy   = "envoy"   // escrow; deals with the amnesiac alone, and is judged by probes
 	Missing = "missing" // not registered
 )
 
-// Escrows are the services that keep a book.
+// StallLimitMs is every service's. It is short, so that calls that are never ready do not fill a run.
+const StallLimitMs = 2000
+
+// Escrows are the services whose books are judged.
 var Escrows = []string{Till, Bulk, Pulse, Vault}
 
 // Split takes ledger/service apart.
@@ -37,25 +42,37 @@ func Split(address string) (ledger, service string) {
 
 // History is a whole audit, of a network that had carried no call before it.
 type History struct {
-	Ledgers  map[string]*Ledger
-	Attempts []Attempt
-	Readings []Reading
-	Counters []Counters
-	Queries  []Exchange
-	Offers   []Offer
-	Votes    []Vote
-	Waivers  []Waiver
-	Proofs   []Proof
-	Probes   []Probe
+	// MaxSilence, if set, is the longest that the faults give a ledger cause to make no block.
+	MaxSilence time.Duration
+	Ledgers    map[string]*Ledger
+	Attempts   []Attempt
+	Readings   []Reading
+	Counters   []Counters
+	Queries    []Exchange
+	Offers     []Offer
+	Votes      []Vote
+	Waivers    []Waiver
+	Proofs     []Proof
+	Probes     []Probe
+	Routes     []Route
+	Fetches    []Fetch
+	Lies       []Lie
 	// Unfinished is work that the network had not let the audit complete when its time ran out.
 	Unfinished []string
 }
 
 // Ledger is what was read from one ledger, once while faults went on and once more at the end.
 type Ledger struct {
-	// PairCalls and RouteCalls are the windows that it gives its peers.
-	PairCalls, RouteCalls uint64
-	Live, Final           View
+	Terms
+	Live, Final View
+}
+
+// Terms are the windows that a ledger gives its peers.
+type Terms struct {
+	PairCalls  uint64 `toml:"pair_calls"`
+	PairBytes  uint64 `toml:"pair_bytes"`
+	RouteCalls uint64 `toml:"route_calls"`
+	RouteBytes uint64 `toml:"route_bytes"`
 }
 
 // View is one reading of a ledger from its first block.
@@ -185,6 +202,8 @@ type Counters struct {
 	Pair                                  escrow.Pair
 	Source                                bool
 	Outbound, Callback, Inbound, Rollback uint64
+	// Waiting is set at a destination that has the next call, and does not hold it for an ack.
+	Waiting bool `json:",omitempty"`
 	// Final is set on those read after every call had settled.
 	Final bool `json:",omitempty"`
 }
@@ -220,6 +239,8 @@ type Proof struct {
 	// Stated is the proof's record, as the audit decodes it.
 	Stated   Event
 	Verified bool
+	// Rotations is how many changes of validators it leads through.
+	Rotations int
 	// Forgeries are the alterations that verified too.
 	Forgeries []string
 }
@@ -229,6 +250,36 @@ type Probe struct {
 	Promise, Name string
 	Want, Got     string
 }
+
+// Route is what a ledger's admin read of its two routes with a peer.
+type Route struct {
+	Ledger, Peer        string
+	Height              uint64
+	Head, Acked, Cursor uint64
+	Frozen              string `json:",omitempty"`
+}
+
+// Fetch is a relay's request for the segments of a route that come after one.
+type Fetch struct {
+	From, To    string
+	After, Head uint64
+	// Served is set if the next segment came.
+	Served bool
+	// Taken is the destination's finalized cursor, read afterwards if the segment did not come.
+	Taken uint64 `json:",omitempty"`
+	// Flaw says how a delivery differs from the protocol's formats.
+	Flaw string `json:",omitempty"`
+}
+
+// Lie is a delivery that the audit's relay should not have made, with the ledger's answer.
+type Lie struct {
+	From, To  string
+	Kind      string
+	Admission ledgerv1.Admission
+}
+
+// Early is the one kind of lie that comes true if an honest relay fills the gap before it.
+const Early = "delivered early"
 
 // Write saves the history as compressed JSON.
 func (h *History) Write(path string) error {

@@ -18,10 +18,8 @@ func (j *court) checkEnds() {
 			latest = blocks[len(blocks)-1].Time
 		}
 		for _, c := range slices.Backward(calls) {
-			if c.executed != nil {
-				latest = c.executed.Time
-			} else if c.verdict != nil {
-				latest = c.verdict.Time
+			if _, at, known := c.decided(); known {
+				latest = at
 			}
 			if c.outcome == nil {
 				j.broken("P3", "%v has no outcome", c)
@@ -79,7 +77,7 @@ func (j *court) checkReason(c *call, service string, latest int64) {
 	act, reason := c.locked.Order.Act, c.outcome.Reason
 	worker, open := service == history.Desk, service != history.Vault && service != history.Missing
 	late := latest > c.locked.Deadline
-	if timed := c.executed != nil || c.verdict != nil; timed && late && reason != ferryv1.Reason_REASON_EXPIRED {
+	if _, _, timed := c.decided(); timed && late && reason != ferryv1.Reason_REASON_EXPIRED {
 		j.broken("R3", "%v was decided at %d, past its deadline %d, as %v", c, latest, c.locked.Deadline, reason)
 	}
 	promise, justified := "R3", false

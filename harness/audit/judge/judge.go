@@ -23,9 +23,8 @@ const examples = 4
 
 // Report is the judgement on one history.
 type Report struct {
-	// Violations counts by promise, and Examples describes the first of each.
-	Violations map[string]int
-	Examples   map[string][]string
+	// Violations describes each breach, by promise.
+	Violations map[string][]string
 	// Seen counts what the history holds, so that a run that tried nothing does not pass.
 	Seen map[string]int
 	// LongestWait is the longest that a plain call waited while both its ledgers made blocks.
@@ -40,7 +39,10 @@ var required = []string{
 	"executed", "REASON_REFUSED", "REASON_EXPIRED", "REASON_CANCELLED", "REASON_STALLED", "REASON_UNKNOWN_SERVICE",
 	"REASON_NOT_ALLOWED", "REASON_FAILED", "CAUSE_BACKPRESSURE", "CAUSE_CONFLICT", "CAUSE_WITHDRAWN",
 	"CAUSE_OUT_OF_ORDER", "CAUSE_CONTRACT", "duplicates", "unknown fates", "waivers", "handlers' calls",
-	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses",
+	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses", "rotations proven", "stalls timed",
+	"stalls watched", "a pair full of bytes", "a caller's half full of bytes", "a callee's half full of bytes",
+	"deliveries decoded", "lies found invalid", "lies: replayed", "lies: reordered", "lies: misaddressed", "freezes",
+	"lies: pardoned evidence",
 }
 
 // Err is nil if no promise was broken and every kind of event took place.
@@ -67,7 +69,8 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "longest wait between two working ledgers: %v (%s)\n", r.LongestWait.Round(time.Millisecond), r.WaitedOn)
 	for _, promise := range slices.Sorted(maps.Keys(r.Violations)) {
-		fmt.Fprintf(&text, "BROKEN %s, %d times\n    %s\n", promise, r.Violations[promise], strings.Join(r.Examples[promise], "\n    "))
+		all := r.Violations[promise]
+		fmt.Fprintf(&text, "BROKEN %s, %d times\n    %s\n", promise, len(all), strings.Join(all[:min(len(all), examples)], "\n    "))
 	}
 	fmt.Fprintf(&text, "%d promises broken\n", len(r.Violations))
 	return text.String()
@@ -86,6 +89,17 @@ func (c *call) String() string {
 
 // fromHandler reports whether a handler made the call.
 func (c *call) fromHandler() bool { return strings.HasPrefix(c.locked.Key, "~") }
+
+// decided returns the destination's block that decided the call, if a book or a worker's stream tells.
+func (c *call) decided() (height uint64, time int64, known bool) {
+	switch {
+	case c.executed != nil:
+		return c.executed.Height, c.executed.Time, true
+	case c.verdict != nil:
+		return c.verdict.Height, c.verdict.Time, true
+	}
+	return 0, 0, false
+}
 
 type key struct{ service, key string }
 
@@ -108,7 +122,7 @@ type court struct {
 func Judge(h *history.History) *Report {
 	j := &court{
 		History: h,
-		Report:  &Report{Violations: map[string]int{}, Examples: map[string][]string{}, Seen: map[string]int{}},
+		Report:  &Report{Violations: map[string][]string{}, Seen: map[string]int{}},
 		pairs:   map[escrow.Pair][]*call{}, keys: map[key]*call{}, orders: map[string]*call{},
 		attempts: map[key][]*history.Attempt{}, readings: map[key][]*history.Reading{},
 	}
@@ -124,7 +138,8 @@ func Judge(h *history.History) *Report {
 	j.gatherEnds()
 	for _, check := range []func(){
 		j.checkViews, j.checkEnds, j.checkAccounts, j.checkOrigins, j.checkAttempts, j.checkWindows, j.checkReadings,
-		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress,
+		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls, j.checkLongStalls,
+		j.checkRoutes, j.checkLies,
 	} {
 		check()
 	}
@@ -132,9 +147,7 @@ func Judge(h *history.History) *Report {
 }
 
 func (j *court) broken(promise, format string, args ...any) {
-	if j.Violations[promise]++; j.Violations[promise] <= examples {
-		j.Examples[promise] = append(j.Examples[promise], fmt.Sprintf(format, args...))
-	}
+	j.Violations[promise] = append(j.Violations[promise], fmt.Sprintf(format, args...))
 }
 
 func (j *court) at(pair escrow.Pair, index uint64) *call {
@@ -230,6 +243,7 @@ func (j *court) gatherEnds() {
 }
 
 func (j *court) checkProofs() {
+	rotations := map[string]int{}
 	for _, p := range j.Proofs {
 		j.Seen["proofs"]++
 		c := j.keys[key{p.Service, p.Key}]
@@ -237,6 +251,9 @@ func (j *court) checkProofs() {
 			j.broken("proofs", "%s has a proof for %q, which has no outcome", p.Service, p.Key)
 			continue
 		}
+		from, _ := history.Split(p.Service)
+		j.Seen["rotations proven"] += max(0, p.Rotations-rotations[from])
+		rotations[from] = max(rotations[from], p.Rotations)
 		want := *c.outcome
 		want.Place, want.Time = history.Place{}, 0
 		if !p.Verified || p.Stated != want {

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
 )
 
-// sample is a history to break: that of `audit run -for 7s -stories 20 -keep`, with most reads left out.
+// sample is a history to break: that of `audit run -for 7s -stories 20 -rotate-every 3s -keep`, with
+// most reads and lies left out.
 type sample struct {
 	*history.History
 	*testing.T
@@ -164,6 +166,17 @@ func TestBrokenHistories(t *testing.T) {
 		{"a call expires early", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_EXPIRED }},
 		{"a call is cancelled by nobody", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_CANCELLED }},
 		{"a ready call stalls", "R5", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_STALLED }},
+		{"a stall is cut short", "R5", "stalled in the", func(s sample) {
+			verdicts := s.ledger().Final.Verdicts.Events
+			for i := range verdicts {
+				verdicts[i].Time /= 2
+			}
+		}},
+		{"a stall outlasts its limit", "R5", "still held", func(s sample) {
+			later := *find(s, s.Counters, func(c *history.Counters) bool { return c.Waiting })
+			later.Height += 8
+			s.Counters = append(s.Counters, later)
+		}},
 		{"a handler is skipped", "R6", "never succeeded", func(s sample) { s.entry(escrow.Refunded).Step = "" }},
 		{"a handler is waived by nobody", "R6", "no admin", func(s sample) { s.Waivers = nil }},
 		{"other content passes for a duplicate", "R7", "other content", func(s sample) {
@@ -177,18 +190,39 @@ func TestBrokenHistories(t *testing.T) {
 			}
 		}},
 		{"a withdrawn key is saved", "R7", "barred", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_WITHDRAWN }},
-		{"a pair's window is passed", "R8", "on a pair", func(s sample) { s.Ledgers["sim-1"].PairCalls-- }},
-		{"a service takes over half a route", "R8", "on a route", func(s sample) { s.Ledgers["sim-1"].RouteCalls = 40 }},
+		{"a pair's window is passed", "R8", "calls on a pair", func(s sample) { s.Ledgers["sim-1"].PairCalls-- }},
+		{"a service takes over half a route", "R8", "calls on a caller's half", func(s sample) { s.Ledgers["sim-1"].RouteCalls = 40 }},
+		{"a pair's bytes are passed", "R8", "bytes on a pair", func(s sample) { s.Ledgers["sim-1"].PairBytes -= 100 << 10 }},
+		{"a callee takes over half a route's bytes", "R8", "bytes on a callee's half", func(s sample) {
+			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Pair.To == "sim-1/bulk" }).Size *= 2
+		}},
 		{"backpressure names no time", "R8", "without ground", func(s sample) { s.refusal(ferryv1.Cause_CAUSE_BACKPRESSURE).RetryAfterMs = 0 }},
 		{"a saved call meets backpressure", "R8", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_BACKPRESSURE) }},
+		{"a delivery is not as documented", "R10", "with a flaw", func(s sample) { s.Fetches[0].Flaw = "its hash" }},
 		{"a finalized write changes", "R11", "is gone", func(s sample) { s.ledger().Live.Books[history.Till].Entries[3].Height++ }},
 		{"a finalized block changes", "R11", "had time", func(s sample) { s.ledger().Live.Outcomes.Blocks[3].Time++ }},
+		{"a lie is admitted", "R12", "accepted a lie", func(s sample) {
+			find(s, s.Lies, func(l *history.Lie) bool { return l.Kind != history.Early }).Admission = ledgerv1.Admission_ADMISSION_ACCEPTED
+		}},
+		{"a cursor falls", "R12", "a route went", func(s sample) {
+			later := *find(s, s.Routes, func(r *history.Route) bool { return r.Cursor > 0 })
+			later.Height, later.Cursor = later.Height+1, later.Cursor-1
+			s.Routes = append(s.Routes, later)
+		}},
+		{"a segment is dropped before its ack", "R13", "was dropped", func(s sample) {
+			find(s, s.Fetches, func(f *history.Fetch) bool { return f.Served }).Served = false
+		}},
+		{"a lie freezes its victim", "R15", "was told", func(s sample) { s.Lies[0].Admission = ledgerv1.Admission_ADMISSION_FROZEN }},
+		{"an admin sees an honest peer frozen", "R15", "honest peer", func(s sample) { s.Routes[0].Frozen = "a fork" }},
 		{"an honest ledger is frozen", "R15", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_FROZEN) }},
 		{"a refused call is saved", "answers", "was refused or", func(s sample) {
 			for i := range s.Attempts {
 				s.Attempts[i].Fate, s.Attempts[i].Cause = ferryv1.Fate_FATE_REFUSED, ferryv1.Cause_CAUSE_UNAVAILABLE
 				s.Attempts[i].Retry = ferryv1.Retry_RETRY_SAME_KEY
 			}
+		}},
+		{"a conflict is to be resent", "answers", "came with", func(s sample) {
+			s.refusal(ferryv1.Cause_CAUSE_CONFLICT).Retry = ferryv1.Retry_RETRY_SAME_KEY
 		}},
 		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_NOT_FOUND }},
 		{"a look-up gives another result", "look-ups", "ended as", func(s sample) { s.lookup().Result = "other" }},
@@ -216,6 +250,10 @@ func TestBrokenHistories(t *testing.T) {
 		}},
 		{"an offer is repeated", "workers", "out of order", func(s sample) { s.Offers[0].Follows = s.Offers[0].Index }},
 		{"a decided call is offered", "workers", "was decided", func(s sample) { s.Offers[0].Height = 1 << 40 }},
+		{"a ledger halts for longer than any fault", "recovery", "no fault explains", func(s sample) {
+			blocks := s.ledger().Live.Outcomes.Blocks
+			s.MaxSilence, blocks[0].Heard = 20*time.Second, blocks[1].Heard-21*time.Second
+		}},
 		{"a proof does not verify", "proofs", "the proof of", func(s sample) { s.Proofs[0].Verified = false }},
 		{"a proof is of another call", "proofs", "the proof of", func(s sample) { s.Proofs[0].Stated.Index++ }},
 		{"a token acts out of its scope", "tokens", "got accepted", func(s sample) {
@@ -227,8 +265,8 @@ func TestBrokenHistories(t *testing.T) {
 			s := load(t)
 			c.spoil(s)
 			report := Judge(s.History)
-			if report.Err() == nil || !strings.Contains(strings.Join(report.Examples[c.promise], "\n"), c.phrase) {
-				t.Errorf("no breach of %s says %q: %q", c.promise, c.phrase, report.Examples)
+			if report.Err() == nil || !strings.Contains(strings.Join(report.Violations[c.promise], "\n"), c.phrase) {
+				t.Errorf("no breach of %s says %q:\n%v", c.promise, c.phrase, report)
 			}
 		})
 	}

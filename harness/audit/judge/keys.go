@@ -2,8 +2,6 @@ package judge
 
 import (
 	"cmp"
-	"slices"
-	"sort"
 	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -115,13 +113,24 @@ func (j *court) checkSaved(a *history.Attempt, c *call) {
 	}
 }
 
+// retries is the API's table, for the refusals that the audit's callers can meet.
+var retries = map[ferryv1.Cause]ferryv1.Retry{
+	ferryv1.Cause_CAUSE_GATEWAY_FULL: ferryv1.Retry_RETRY_SAME_KEY,
+	ferryv1.Cause_CAUSE_UNAVAILABLE:  ferryv1.Retry_RETRY_SAME_KEY,
+	ferryv1.Cause_CAUSE_OUT_OF_ORDER: ferryv1.Retry_RETRY_SAME_KEY,
+	ferryv1.Cause_CAUSE_BACKPRESSURE: ferryv1.Retry_RETRY_SAME_KEY,
+	ferryv1.Cause_CAUSE_CONFLICT:     ferryv1.Retry_RETRY_NEW_KEY,
+	ferryv1.Cause_CAUSE_WITHDRAWN:    ferryv1.Retry_RETRY_NEW_KEY,
+	ferryv1.Cause_CAUSE_CONTRACT:     ferryv1.Retry_RETRY_NEVER,
+}
+
 // checkRefused wants a true cause. A refusal by Call names no block, so some causes are checked less there.
 func (j *court) checkRefused(k key, a *history.Attempt, c *call) {
 	savedBefore := func(c *call) bool { return c != nil && c.locked.Height < a.Height }
 	promise, sound := "R7", false
 	switch a.Cause {
 	case ferryv1.Cause_CAUSE_GATEWAY_FULL, ferryv1.Cause_CAUSE_UNAVAILABLE:
-		promise, sound = "answers", a.Retry == ferryv1.Retry_RETRY_SAME_KEY
+		sound = true
 	case ferryv1.Cause_CAUSE_CONFLICT:
 		sound = c != nil && !carries(a, c) && (a.Height == 0 || c.locked.Height <= a.Height)
 	case ferryv1.Cause_CAUSE_WITHDRAWN:
@@ -132,51 +141,16 @@ func (j *court) checkRefused(k key, a *history.Attempt, c *call) {
 	case ferryv1.Cause_CAUSE_CONTRACT:
 		promise, sound = "R2", a.Order.Act == escrow.Deny
 	case ferryv1.Cause_CAUSE_BACKPRESSURE:
-		promise, sound = "R8", !savedBefore(c) && a.Retry == ferryv1.Retry_RETRY_SAME_KEY && a.RetryAfterMs > 0 && a.Message != ""
+		promise, sound = "R8", !savedBefore(c) && a.RetryAfterMs > 0 && a.Message != ""
 	case ferryv1.Cause_CAUSE_FROZEN:
 		promise = "R15" // Every ledger of an audit is honest.
 	default:
 		promise = "answers"
 	}
+	if sound && a.Retry != retries[a.Cause] {
+		j.broken("answers", "%v came with %v: %+v", a.Cause, a.Retry, *a)
+	}
 	if !sound {
 		j.broken(promise, "a call was refused without ground (%v), and its key holds %v: %+v", a.Cause, c, *a)
 	}
-}
-
-// checkWindows counts what was unsettled when an app's call got its index. Outcomes of the same block
-// are taken to have come first, and the calls of a ledger's other services are left out.
-func (j *court) checkWindows() {
-	type share struct{ service, peer string }
-	settled := map[share][]uint64{} // heights, ascending
-	for _, ledger := range j.Ledgers {
-		for _, o := range ledger.Final.Outcomes.Events {
-			peer, _ := history.Split(o.Pair.To)
-			settled[share{o.Pair.From, peer}] = append(settled[share{o.Pair.From, peer}], o.Height)
-		}
-	}
-	made := map[share]uint64{}
-	j.eachEntry(func(service string, e *escrow.Entry) {
-		c := j.at(e.Pair, e.Index)
-		if c == nil || c.locked != e {
-			return
-		}
-		peer, _ := history.Split(e.Pair.To)
-		s, terms := share{service, peer}, j.Ledgers[peer]
-		if made[s]++; c.fromHandler() {
-			return
-		}
-		done, _ := slices.BinarySearch(settled[s], e.Height+1)
-		if open := made[s] - uint64(done); open > terms.RouteCalls/2 {
-			j.broken("R8", "%v made %d unsettled calls of one service on a route of %d", c, open, terms.RouteCalls)
-		}
-		if open := e.Index - j.settledBy(e.Pair, e.Height); open > terms.PairCalls {
-			j.broken("R8", "%v made %d unsettled calls on a pair of %d", c, open, terms.PairCalls)
-		}
-	})
-}
-
-// settledBy returns the last index of a pair with an outcome at or before a height.
-func (j *court) settledBy(pair escrow.Pair, height uint64) uint64 {
-	calls := j.pairs[pair]
-	return uint64(sort.Search(len(calls), func(i int) bool { return calls[i].outcome == nil || calls[i].outcome.Height > height }))
 }

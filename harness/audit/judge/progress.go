@@ -29,7 +29,10 @@ func (j *court) checkProgress() {
 		working[name] = spans(ledger.Live.Outcomes.Blocks)
 		for i := 1; i < len(working[name]); i++ {
 			from, to := working[name][i-1].to, working[name][i].from
-			j.Silences = append(j.Silences, fmt.Sprintf("%s was silent from %4.0fs for %.1fs", name, from.Seconds(), (to-from).Seconds()))
+			silence := fmt.Sprintf("%s was silent from %4.0fs for %.1fs", name, from.Seconds(), (to - from).Seconds())
+			if j.Silences = append(j.Silences, silence); j.MaxSilence > 0 && to-from > j.MaxSilence {
+				j.broken("recovery", "%s, which no fault explains", silence)
+			}
 		}
 	}
 	for k, attempts := range j.attempts {

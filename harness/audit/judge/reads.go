@@ -133,10 +133,8 @@ func (j *court) checkCounters() {
 			if rolledBack(c) {
 				rollbacks[pair] = append(rollbacks[pair], c.locked.Index)
 			}
-			if c.executed != nil {
-				decided[pair] = append(decided[pair], decision{c.executed.Height, c.locked.Index})
-			} else if c.verdict != nil {
-				decided[pair] = append(decided[pair], decision{c.verdict.Height, c.locked.Index})
+			if height, _, known := c.decided(); known {
+				decided[pair] = append(decided[pair], decision{height, c.locked.Index})
 			}
 		}
 	}

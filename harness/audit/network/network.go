@@ -4,30 +4,42 @@ package network
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/ferry/harness/audit/history"
 )
 
-// Network is the part of a network file that the audit needs.
+// The members that misbehave. The audit plays them itself, and their keys are out of `ferry up`'s sight.
+const (
+	// Rogue is a relay on the roster that carries nothing honestly.
+	Rogue = "rogue"
+	// Amnesiac is a simulated ledger that is put back in time.
+	Amnesiac = "amnesiac"
+)
+
+// Network is the part of a network file that the audit needs. Its lists hold the honest members.
 type Network struct {
-	Dir     string `toml:"-"`
-	Relays  []Process
-	Ledgers []Ledger
+	Dir      string `toml:"-"`
+	Relays   []Process
+	Ledgers  []Ledger
+	Amnesiac Ledger `toml:"-"`
 }
 
 // Ledger is one ledger of the file.
 type Ledger struct {
 	Name, Engine    string
 	Nodes, Gateways []Process
-	Terms           struct {
-		PairCalls  uint64 `toml:"pair_calls"`
-		RouteCalls uint64 `toml:"route_calls"`
-	}
+	Terms           history.Terms
 }
 
 // Process is a node, gateway or relay. Its key is in hex.
@@ -35,12 +47,45 @@ type Process struct{ Name, Address, Key string }
 
 // Open reads the network in dir.
 func Open(dir string) (*Network, error) {
-	data, err := os.ReadFile(filepath.Join(dir, "network.toml"))
+	n := &Network{Dir: dir}
+	data, err := os.ReadFile(n.File())
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{Dir: dir}
-	return n, toml.Unmarshal(data, n)
+	if err := toml.Unmarshal(data, n); err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(n.Ledgers, func(l Ledger) bool { return l.Name == Amnesiac })
+	if i < 0 {
+		return nil, fmt.Errorf("%s was not written by `audit plan`", dir)
+	}
+	n.Amnesiac = n.Ledgers[i]
+	n.Ledgers = slices.Delete(n.Ledgers, i, i+1)
+	n.Relays = slices.DeleteFunc(n.Relays, func(p Process) bool { return p.Name == Rogue })
+	return n, nil
+}
+
+// Own is the directory of the rogue and the amnesiac. Its network file hides the amnesiac's node at
+// an address that no relay knows.
+func (n *Network) Own() *Network { return &Network{Dir: filepath.Join(n.Dir, "own")} }
+
+// File is the path of the network file.
+func (n *Network) File() string { return filepath.Join(n.Dir, "network.toml") }
+
+// Key reads a private key from its path under the keys directory.
+func (n *Network) Key(path ...string) (ed25519.PrivateKey, error) {
+	name := filepath.Join(n.Dir, "keys", filepath.Join(path...))
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(data); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 key in PKCS #8 PEM", name)
 }
 
 // Token returns a ledger's token for all its services.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,19 +16,17 @@ import (
 	"tidewater.example/ferry/harness/audit/history"
 )
 
-// The last simulated ledger has windows that a few calls fill.
-const (
-	narrowPairCalls  = 32
-	narrowRouteCalls = 256
-)
-
-// stallLimitMs is short, so that calls that are never ready do not fill a run.
-const stallLimitMs = 2000
+// The last audited simulated ledger has windows that a few calls fill.
+var narrowTerms = table{"pair_calls": 32, "route_calls": 256, "pair_bytes": 512 << 10, "route_bytes": 1536 << 10}
 
 // Plan is the size and placement of a network to audit. Each list of hosts is dealt out in turn.
 type Plan struct {
 	Sims, Comets, Relays                int
 	NodeHosts, GatewayHosts, RelayHosts []string
+	// OwnHost is where the audit will run. Relays must reach it.
+	OwnHost string
+	// Rotations is how many times each ledger can change its validators.
+	Rotations int
 	// Port returns another unused port.
 	Port func() int
 }
@@ -36,59 +35,92 @@ type table = map[string]any
 
 // Create writes a network with ledgers of both engines, named sim-N and comet-N, to dir.
 func Create(ctx context.Context, dir string, plan Plan) (*Network, error) {
-	if plan.Sims < 2 || plan.Comets < 1 {
-		return nil, errors.New("an audit takes at least two simulated ledgers and one CometBFT ledger")
+	if plan.Sims < 2 || plan.Comets < 1 || plan.Relays < 1 {
+		return nil, errors.New("an audit takes at least two simulated ledgers, one CometBFT ledger and one relay")
 	}
-	// `ferry init` makes ledgers of one engine, so two networks are made and joined.
-	file, err := initialise(ctx, dir, "sim", plan.Sims, plan.Relays)
+	// `ferry init` makes ledgers of one engine, so three networks are made and joined.
+	n := &Network{Dir: dir}
+	file, err := n.initialise(ctx, "sim", fmt.Sprint("sim:", plan.Sims), plan.Relays)
 	if err != nil {
 		return nil, err
 	}
-	sims := tables(file["ledgers"])
-	terms := sims[len(sims)-1]["terms"].(table)
-	terms["pair_calls"], terms["route_calls"] = narrowPairCalls, narrowRouteCalls
-
-	other := filepath.Join(dir, "comet")
-	comets, err := initialise(ctx, other, "comet", plan.Comets, 1)
-	if err != nil {
+	maps.Copy(tables(file["ledgers"])[plan.Sims-1]["terms"].(table), narrowTerms)
+	if err := n.addComets(ctx, file, plan.Comets); err != nil {
 		return nil, err
 	}
-	file["ledgers"] = append(file["ledgers"].([]any), comets["ledgers"].([]any)...)
-	for _, folder := range []string{"keys/ledgers", "keys/processes", "certs"} {
-		paths, _ := filepath.Glob(filepath.Join(other, folder, "comet-*"))
-		for _, path := range paths {
-			err = errors.Join(err, os.Rename(path, filepath.Join(dir, folder, filepath.Base(path))))
-		}
-	}
-	if err = errors.Join(err, os.RemoveAll(other)); err != nil {
-		return nil, err
-	}
-
 	plan.place(file)
-	data, err := toml.Marshal(file)
-	if err != nil {
+	if err := n.addOwn(ctx, file, plan); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(dir, "network.toml"), data, 0o644); err != nil {
+	if n, err = Open(dir); err != nil {
 		return nil, err
 	}
-	n, err := Open(dir)
-	if err != nil {
-		return nil, err
+	for _, l := range n.Ledgers {
+		if err := n.makeSuccessors(ctx, l, plan.Rotations); err != nil {
+			return nil, err
+		}
 	}
 	return n, n.Ferry(ctx, "validate")
 }
 
-func initialise(ctx context.Context, dir, engine string, ledgers, relays int) (table, error) {
-	args := []string{"init", "--engine", engine, "--ledgers", fmt.Sprintf("%s:%d", engine, ledgers),
+func (n *Network) addComets(ctx context.Context, file table, count int) error {
+	other := &Network{Dir: filepath.Join(n.Dir, "comet")}
+	comets, err := other.initialise(ctx, "comet", fmt.Sprint("comet:", count), 1)
+	if err != nil {
+		return err
+	}
+	file["ledgers"] = append(file["ledgers"].([]any), comets["ledgers"].([]any)...)
+	for _, folder := range []string{"keys/ledgers", "keys/processes", "certs"} {
+		paths, _ := filepath.Glob(filepath.Join(other.Dir, folder, "comet-*"))
+		for _, path := range paths {
+			err = errors.Join(err, os.Rename(path, filepath.Join(n.Dir, folder, filepath.Base(path))))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(other.Dir))
+}
+
+// addOwn adds the amnesiac and the rogue, and writes both network files.
+func (n *Network) addOwn(ctx context.Context, file table, plan Plan) error {
+	own, err := n.Own().initialise(ctx, "sim", Amnesiac, 1)
+	if err != nil {
+		return err
+	}
+	amnesiac, rogue := tables(own["ledgers"])[0], tables(own["relays"])[0]
+	amnesiac["gateways"] = amnesiac["gateways"].([]any)[:1]
+	hosts := []string{plan.OwnHost}
+	plan.NodeHosts, plan.GatewayHosts, plan.RelayHosts = hosts, hosts, hosts
+	plan.place(own)
+	processes := filepath.Join(n.Own().Dir, "keys", "processes")
+	if err := os.Rename(filepath.Join(processes, rogue["name"].(string)), filepath.Join(processes, Rogue)); err != nil {
+		return err
+	}
+	rogue["name"] = Rogue
+	file["ledgers"], file["relays"] = append(file["ledgers"].([]any), amnesiac), append(file["relays"].([]any), rogue)
+	if err := n.write(file); err != nil {
+		return err
+	}
+	tables(amnesiac["nodes"])[0]["address"] = plan.address(plan.OwnHost)
+	return n.Own().write(file)
+}
+
+func (n *Network) write(file table) error {
+	data, err := toml.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(n.File(), data, 0o644)
+}
+
+func (n *Network) initialise(ctx context.Context, engine, ledgers string, relays int) (table, error) {
+	args := []string{"init", "--engine", engine, "--ledgers", ledgers,
 		"--relays", strconv.Itoa(relays), "--gateways", "2", "--service", history.Desk + "=worker"}
-	for _, service := range history.Escrows {
+	for _, service := range append([]string{history.Envoy}, history.Escrows...) {
 		args = append(args, "--service", service+"="+escrow.Name)
 	}
-	if err := (&Network{Dir: dir}).Ferry(ctx, args...); err != nil {
+	if err := n.Ferry(ctx, args...); err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(filepath.Join(dir, "network.toml"))
+	data, err := os.ReadFile(n.File())
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +130,7 @@ func initialise(ctx context.Context, dir, engine string, ledgers, relays int) (t
 	}
 	for _, ledger := range tables(file["ledgers"]) {
 		for _, service := range tables(ledger["services"]) {
-			if service["stall_limit_ms"] = stallLimitMs; service["name"] == history.Vault {
+			if service["stall_limit_ms"] = history.StallLimitMs; service["name"] == history.Vault {
 				delete(service, "callers")
 			}
 		}
@@ -116,7 +148,7 @@ func (p Plan) place(file table) {
 		for i, process := range processes {
 			for _, field := range []string{"address", "consensus_address"} {
 				if process[field] != nil {
-					process[field] = net.JoinHostPort(hosts[i%len(hosts)], strconv.Itoa(p.Port()))
+					process[field] = p.address(hosts[i%len(hosts)])
 				}
 			}
 		}
@@ -127,6 +159,8 @@ func (p Plan) place(file table) {
 		relay["host"] = p.RelayHosts[i%len(p.RelayHosts)]
 	}
 }
+
+func (p Plan) address(host string) string { return net.JoinHostPort(host, strconv.Itoa(p.Port())) }
 
 func tables(array any) (all []table) {
 	for _, element := range array.([]any) {

@@ -1,0 +1,95 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// amnesiac runs the node and the gateway of the ledger that is put back in time.
+type amnesiac struct {
+	*ledger
+	running []*exec.Cmd
+}
+
+// A part is a directory of the amnesiac's that can be backed up and restored.
+type part string
+
+const (
+	data part = "data"
+	// keys holds the watermark.
+	keys part = "keys/processes/amnesiac.node0"
+)
+
+// start runs the ledger where relays find it, or where they do not.
+func (a *amnesiac) start(ctx context.Context, hidden bool) error {
+	file := a.network.File()
+	if hidden {
+		file = a.network.Own().File()
+	}
+	for _, role := range []string{"ledger", "gateway"} {
+		log, err := os.OpenFile(a.path(part(role+".log"), ""), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		cmd := a.network.Own().Command(ctx, role, a.Name, "--network", file)
+		cmd.Stdout, cmd.Stderr = log, log
+		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+			return err
+		}
+		a.running = append(a.running, cmd)
+	}
+	return insist(ctx, func() error {
+		g := a.pick()
+		info, err := ask(ctx, g, g.Info, &ferryv1.InfoRequest{})
+		if err == nil && info.Height == 0 {
+			return errors.New("the amnesiac has no block")
+		}
+		return err
+	})
+}
+
+func (a *amnesiac) stop() {
+	for _, cmd := range a.running {
+		_ = cmd.Process.Kill() // It may have ended with its context.
+		_ = cmd.Wait()
+	}
+	a.running = nil
+}
+
+func (a *amnesiac) path(p part, backup string) string {
+	return filepath.Join(a.network.Own().Dir, backup, string(p))
+}
+
+// copy copies parts from one backup to another. The one in use has no name.
+func (a *amnesiac) copy(ctx context.Context, from, to string, parts ...part) error {
+	for _, p := range parts {
+		target := a.path(p, to)
+		if err := errors.Join(os.RemoveAll(target), os.MkdirAll(filepath.Dir(target), 0o700)); err != nil {
+			return err
+		}
+		// Unlike os.CopyFS, this keeps the keys' modes.
+		if output, err := exec.CommandContext(ctx, "cp", "-Rp", a.path(p, from), target).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+	}
+	return nil
+}
+
+// probeRefusal wants the node to exit by itself, with a reason that has the words.
+func (a *amnesiac) probeRefusal(ctx context.Context, words string) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	got := "it refuses to start"
+	if err := a.network.Own().Ferry(ctx, "ledger", a.Name); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), words) {
+		got = fmt.Sprint("it ended with ", err)
+	}
+	a.found("watermark", "data that "+words, "it refuses to start", got)
+}

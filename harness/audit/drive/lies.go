@@ -1,0 +1,90 @@
+package drive
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/harness/audit/escrow"
+	"tidewater.example/ferry/harness/audit/history"
+	"tidewater.example/ferry/harness/audit/wire"
+)
+
+// lie is a request with one delivery that its destination must turn down.
+type lie struct {
+	kind    string
+	request *ledgerv1.CarryRequest
+}
+
+func raw(kind string, data []byte) lie {
+	return lie{kind, &ledgerv1.CarryRequest{Deliveries: [][]byte{data}}}
+}
+
+func whole(kind string, d wire.Delivery) lie { return raw(kind, d.Encode()) }
+
+// liesAbout takes a route's true deliveries, oldest first, and its final and pending cursors.
+//
+// Honest relays are quicker, so an altered delivery is mostly turned down as a duplicate, unread.
+// Those that are sealed anew do extend the cursor, and nothing but their proof is wrong.
+func liesAbout(genuine []wire.Delivery, final uint64, pending wire.Cursor) (lies []lie) {
+	last := genuine[len(genuine)-1]
+	reseal := func(after wire.Cursor, segments ...wire.Segment) wire.Delivery {
+		d := last
+		d.Start, d.Segments, d.Head.Number = after.Link, segments, after.Number+uint64(len(segments))
+		d.Head.Link = d.Link()
+		return d
+	}
+	// No honest call is on this pair, so its first index is always the next.
+	order := escrow.Order{Act: escrow.Plain, ID: "invented", Amount: 1}
+	call := wire.Segment{wire.Call(history.Vault, history.Till, 1, 1<<50, order.Payload(0))}
+	invented := reseal(pending, call)
+	flipped := last.Encode()
+	flipped[rand.IntN(len(flipped))] ^= 1 << rand.IntN(8)
+	replaced := last
+	replaced.Segments = slices.Repeat([]wire.Segment{call}, len(last.Segments))
+	lies = append(lies, whole("invented", invented), whole("signed by the rogue", selfSigned(invented)), previewed(invented),
+		raw("with a bit changed", flipped), whole("with other calls", replaced),
+		whole("forked", reseal(wire.Cursor{Number: last.After(), Link: last.Start}, call)))
+	// Each of these also asks the next block to wait for it.
+	for _, lie := range lies {
+		lie.request.Forecasts = []*ledgerv1.Forecast{{Peer: last.Source, Segment: pending.Number + 1, FinalInUs: rand.Int64N(500_000)}}
+	}
+
+	if last.After() != pending.Number {
+		lies = append(lies, whole("renumbered", reseal(pending, last.Segments...)))
+	}
+	if messages := last.Segments[0]; len(messages) > 1 {
+		reordered, shortened := last, last
+		reordered.Segments, shortened.Segments = slices.Clone(last.Segments), slices.Clone(last.Segments)
+		reordered.Segments[0], shortened.Segments[0] = slices.Concat(messages[1:], messages[:1]), messages[1:]
+		lies = append(lies, whole("reordered", reordered), whole("with a message left out", shortened))
+	}
+	for _, d := range genuine {
+		if d.Head.Number <= final {
+			lies = append(lies, whole("replayed", d))
+		} else if d.After() > pending.Number {
+			lies = append(lies, whole(history.Early, d))
+		}
+	}
+	return lies
+}
+
+// selfSigned attests a delivery as a quorum would, with a key that no ledger trusts.
+func selfSigned(d wire.Delivery) wire.Delivery {
+	public, key, _ := ed25519.GenerateKey(nil)
+	commitment, root := d.Commitment(), sha256.Sum256(public)
+	header := append(binary.AppendUvarint(binary.AppendUvarint(nil, 1<<30), 1<<41), commitment[:]...)
+	signature := ed25519.Sign(key, slices.Concat([]byte("ferry/header/v1"), root[:], header))
+	d.Attestation = slices.Concat(header, []byte{0}, signature, []byte{1}, signature, []byte{2}, signature)
+	return d
+}
+
+// previewed sends a delivery ahead of its attestation, as is done with large ones.
+func previewed(d wire.Delivery) lie {
+	attestation := &ledgerv1.Attestation{Peer: d.Source, Segment: d.Head.Number, Attestation: d.Attestation}
+	d.Attestation = make([]byte, len(d.Attestation))
+	return lie{"previewed", &ledgerv1.CarryRequest{Previews: [][]byte{d.Encode()}, Attestations: []*ledgerv1.Attestation{attestation}}}
+}

@@ -1,0 +1,59 @@
+package judge
+
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/harness/audit/history"
+)
+
+// checkShortStalls wants each stalled call to have had its whole limit. A contract's rollback leaves
+// no time, so the verdicts around it bound it.
+func (j *court) checkShortStalls() {
+	for _, calls := range j.pairs {
+		var since, stalls int64
+		for _, c := range calls {
+			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED {
+				stalls++
+			}
+			_, at, known := c.decided()
+			if !known {
+				continue
+			}
+			if since > 0 && stalls > 0 {
+				if j.Seen["stalls timed"]++; at-since < stalls*history.StallLimitMs {
+					j.broken("R5", "%d calls stalled in the %d ms up to the verdict on %v", stalls, at-since, c)
+				}
+			}
+			since, stalls = at, 0
+		}
+	}
+}
+
+// checkLongStalls wants no call at the head of its pair past the stall limit or its deadline, by the
+// destination's own block times. It allows a block for the first try, and one for the last.
+func (j *court) checkLongStalls() {
+	times := map[string]map[uint64]int64{}
+	for name, ledger := range j.Ledgers {
+		times[name] = map[uint64]int64{}
+		for _, b := range ledger.Final.Outcomes.Blocks {
+			times[name][b.Height] = b.Time
+		}
+	}
+	first := map[slot]uint64{} // the least height at which a call was seen at the head
+	for _, seen := range j.Counters {
+		if s := (slot{seen.Pair, seen.Inbound + 1}); seen.Waiting && (first[s] == 0 || seen.Height < first[s]) {
+			first[s] = seen.Height
+		}
+	}
+	for _, seen := range j.Counters {
+		to, _ := history.Split(seen.Pair.To)
+		c, tried := j.at(seen.Pair, seen.Inbound+1), first[slot{seen.Pair, seen.Inbound + 1}]+1
+		began, last := times[to][tried], times[to][seen.Height-1]
+		if !seen.Waiting || c == nil || seen.Height <= tried || began == 0 {
+			continue
+		}
+		if j.Seen["stalls watched"]++; last-began > history.StallLimitMs || last > c.locked.Deadline {
+			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
+				c, seen.Height, last-began, c.locked.Deadline-last)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Package wire reads and writes deliveries, and reads outcomes, as the protocol's page lays them out.
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+)
+
+const sealTopic = "ferry/seal/v1"
+
+// Hash is a link or a node of a tree.
+type Hash = [sha256.Size]byte
+
+// Cursor is a segment's number and link.
+type Cursor struct {
+	Number uint64
+	Link   Hash
+}
+
+// Segment is a list of encoded messages.
+type Segment [][]byte
+
+// Delivery is consecutive segments with the seal of the last, and that seal's proof.
+type Delivery struct {
+	Start                        Hash
+	Network, Source, Destination string
+	Head, Ack                    Cursor
+	Sides                        uint64
+	Siblings                     []Hash
+	Attestation                  []byte
+	Segments                     []Segment
+}
+
+// Decode accepts only bytes that Encode gives back.
+func Decode(data []byte) (d Delivery, err error) {
+	r := reader{bytes.NewBuffer(data)}
+	r.Next(1)
+	d.Start = r.hash()
+	seal := reader{bytes.NewBuffer(r.sized())}
+	seal.Next(len(sealTopic))
+	d.Network, d.Source, d.Destination = string(seal.sized()), string(seal.sized()), string(seal.sized())
+	d.Head, d.Ack = Cursor{seal.number(), seal.hash()}, Cursor{seal.number(), seal.hash()}
+	depth := r.number()
+	for d.Sides = r.number(); depth > 0 && r.Len() > 0; depth-- {
+		d.Siblings = append(d.Siblings, r.hash())
+	}
+	d.Attestation = r.sized()
+	for count := r.number(); count > 0 && r.Len() > 0; count-- {
+		var segment Segment
+		for messages := (reader{bytes.NewBuffer(r.sized())}); messages.Len() > 0; {
+			segment = append(segment, messages.sized())
+		}
+		d.Segments = append(d.Segments, segment)
+	}
+	if len(d.Segments) == 0 || !bytes.Equal(d.Encode(), data) {
+		return d, errors.New("it is not a delivery in its one encoding")
+	}
+	return d, nil
+}
+
+// Encode returns the delivery as a transaction.
+func (d Delivery) Encode() []byte {
+	data := appendSized(append([]byte{1}, d.Start[:]...), d.seal())
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(d.Siblings))), d.Sides)
+	for _, sibling := range d.Siblings {
+		data = append(data, sibling[:]...)
+	}
+	data = binary.AppendUvarint(appendSized(data, d.Attestation), uint64(len(d.Segments)))
+	for _, segment := range d.Segments {
+		data = appendSized(data, appendSized(nil, segment...))
+	}
+	return data
+}
+
+func (d Delivery) seal() []byte {
+	seal := appendSized([]byte(sealTopic), []byte(d.Network), []byte(d.Source), []byte(d.Destination))
+	for _, cursor := range []Cursor{d.Head, d.Ack} {
+		seal = append(binary.AppendUvarint(seal, cursor.Number), cursor.Link[:]...)
+	}
+	return seal
+}
+
+// After is the number of the segment before the delivery's first.
+func (d Delivery) After() uint64 { return d.Head.Number - uint64(len(d.Segments)) }
+
+// Link hashes the segments from the starting link.
+func (d Delivery) Link() Hash {
+	link := d.Start
+	for i, segment := range d.Segments {
+		root := tree(segment)
+		link = sum([]byte("ferry/link/v1"), link[:], binary.BigEndian.AppendUint64(nil, d.After()+1+uint64(i)), root[:])
+	}
+	return link
+}
+
+// Commitment follows the seal's path to the root of its block's statements.
+func (d Delivery) Commitment() Hash {
+	node := tree([][]byte{d.seal()})
+	for i, sibling := range d.Siblings {
+		if d.Sides>>i&1 == 1 {
+			node = join(sibling, node)
+		} else {
+			node = join(node, sibling)
+		}
+	}
+	return node
+}
+
+// Call encodes a call on lane 0.
+func Call(caller, callee string, index, deadlineMs uint64, payload []byte) []byte {
+	message := append(appendSized([]byte{1}, []byte(caller), []byte(callee)), 0)
+	return append(binary.AppendUvarint(binary.AppendUvarint(message, index), deadlineMs), payload...)
+}
+
+// tree is the root of RFC 6962.
+func tree(leaves [][]byte) Hash {
+	switch len(leaves) {
+	case 0:
+		return sum()
+	case 1:
+		return sum([]byte{0}, leaves[0])
+	}
+	half := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	return join(tree(leaves[:half]), tree(leaves[half:]))
+}
+
+func join(left, right Hash) Hash { return sum([]byte{1}, left[:], right[:]) }
+
+func sum(parts ...[]byte) Hash { return sha256.Sum256(slices.Concat(parts...)) }
+
+func appendSized(data []byte, fields ...[]byte) []byte {
+	for _, field := range fields {
+		data = append(binary.AppendUvarint(data, uint64(len(field))), field...)
+	}
+	return data
+}
+
+// reader gives zeros past the end, which then do not encode to what was read.
+type reader struct{ *bytes.Buffer }
+
+func (r reader) number() uint64 { n, _ := binary.ReadUvarint(r); return n }
+
+func (r reader) sized() []byte { return r.Next(int(min(r.number(), uint64(r.Len())))) }
+
+func (r reader) hash() (h Hash) { copy(h[:], r.Next(len(h))); return h }
