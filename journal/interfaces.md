@@ -1,0 +1,50 @@
+# What a lone request and a large payload cost
+
+## The problem
+
+Of the API's interfaces, a lone look-up was furthest from what it should cost: 400 to 600 µs of the gateway's CPU to pass
+on 100 bytes. In its profile, futex calls were 28% and the scheduler 33%, against 11% for the handler. A request passes
+through about eight goroutines, most of them net/http's, and with a thread idle the runtime wakes it at each hand-off.
+
+With 256 KiB, TLS wrote each 16 KiB record in its own system call and woke the reader as often, each message was copied
+once more than it had to be, and a check of JSON read strings a byte at a time (8% of a JSON call).
+
+## Options
+
+| Option | Result |
+|---|---|
+| `GOMAXPROCS=1` | 227 and 157 µs a look-up, against 480 and 573 with three threads. But a busy gateway needs several cores. |
+| **One thread while one is enough** (`internal/threads`) | Below. |
+| A cache of settled records | Not built. It would help a benchmark that repeats 16 keys, and hardly an app, which reads each once. |
+| `ferry/1` between the Go client and gateways | Not built. It helps no other language, and would be a second front door to secure. |
+
+Gathered records, pooled frames and decoding in place have no rival, so they went in together with the second option.
+
+## Figures
+
+The gateway's CPU in µs a call, three runs of each in turn, before and after (`6a21556`, `0b84cf2`), on six cores that
+were shared with other work. Rates varied by a factor of two between runs, and showed no clear change but for the lone
+small look-up: 1,130, 1,545 and 1,340 a second before, and 1,697, 1,567 and 1,848 after.
+
+| Interface | Before | After |
+|---|---|---|
+| lone look-up, 100 bytes | 580, 396, 560 | **260, 276, 246** |
+| lone look-up, 256 KiB | 2,080, 2,050, 1,310 | **930, 840, 1,070** |
+| 256 callers' look-ups, 256 KiB | 1,130, 1,570, 1,160 | **780, 980, 930** |
+| JSON call, 256 KiB | 2,620, 2,310, 2,610 | **2,120, 1,980, 2,290** |
+| batch, 256 KiB | 1,700, 1,500, 1,630 | 1,460, 1,690, 1,760 |
+| stream, 256 KiB | 1,350, 1,680, 1,510 | 1,330, 1,340, 1,490 |
+| outcomes, 256 KiB | 930, 930, 1,300 | 940, 940, 1,160 |
+| worker, 256 KiB | 2,180, 2,320, 2,060 | 1,690, 2,250, 1,790 |
+| JSON call, 100 bytes | 135, 166, 141 | 143, 165, 145 |
+| 256 callers' look-ups, 100 bytes | 105, 113, 124 | 119, 113, 109 |
+
+## What did not move
+
+I expected the large sends to gain as much as the look-ups. They already moved in large pieces, and what is left is
+first touches of fresh memory (22% of the gateway's profile, since it holds each call until its block), encryption in
+both directions (10%), the batch's hash (10%) and copies. Their rate is set by the source ledger, which took 2.4 times
+the gateway's CPU: new pages for its log, and hashing.
+
+A lone look-up still makes six writes between three processes, because net/http sends the headers and the body apart in
+both directions. Writes are a fifth of what the gateway now spends on it.
