@@ -38,8 +38,8 @@ The largest relay in MiB, with the peak's 60 ledgers and its hot pair, but a ten
 | After, a copy of the binary, as [deployment](../docs/deployment.md) installs it | 56 |
 | After, with `-tags grpcnotrace` | 53 |
 
-In the second pair of runs other work took the cores, and only 25% and 74% of calls were on their floor. Two further
-runs of the new code that were starved likewise gave 76 and 80. A relay that falls behind holds more.
+In the second pair of runs other work took the cores, and only 25% and 74% of calls were on their floor. Another run
+of the new code, starved to 16% on floor, gave 80. A relay that falls behind holds more.
 
 **So a binary that runs where the linker wrote it still misses the target, by 2 to 3 MiB.** Of the hot relay's own
 20 MiB, about 5 are the runtime's tables, 2 are stacks, and 6 are live heap: 2.3 left by initialisers, 1 in TLS buffers.
