@@ -31,6 +31,7 @@ type Admin struct {
 
 	network *netfile.Network
 	layout  netfile.Layout
+	config  ledger.Config
 }
 
 // Held lists the ledgers whose admin key is in the layout.
@@ -58,7 +59,7 @@ func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, ke
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{client, l, network, layout}, nil
+	return &Admin{client, l, network, layout, config}, nil
 }
 
 // Current reads the ledger's finalized registry.
