@@ -80,12 +80,16 @@ def build(skip_syncs: bool) -> None:
     sh(f"go -C {ROOT} build -overlay $PWD/overlay.json -o $PWD/audit ./harness/audit")
 
 
-def plan() -> None:
+def plan(large_blocks: bool) -> None:
     def hosts(numbers: Hosts) -> str:
         return ",".join(map(address, numbers))
 
     sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
        f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}")
+    if large_blocks:
+        for path in Path("net/network.toml"), Path("net/own/network.toml"):
+            text = path.read_text().replace("block_ms = 500\n", "block_ms = 2000\n", 2)
+            path.write_text(text.replace("block_steps = 20000\n", "block_steps = 200000\n", 2))
     network = tomllib.loads(Path("net/network.toml").read_text())
     numbers = {address(host): host for host in [*HOSTS, LOAD]}
     for ledger in network["ledgers"]:
@@ -209,12 +213,23 @@ FAULTS: list[tuple[Any, ...]] = [
     # The ledgers now need the vote of the validator that came back empty.
     (275, pause, [6]), (287, resume, [6]),
 ]
+PEAKS = "-peaks sim-0,comet-0 -peak-for 36s -settle 1m"
+
+# sim-0 calls sim-1, and both are busy for most of each interval.
+LARGE_FAULTS: list[tuple[Any, ...]] = [
+    (11, unplug, [0]), (13, start, [0]), (23, unplug, [1]), (25, start, [1]),
+    (35, clock, [0, 1], 30), (41, clock, [0, 1], 0), (46, pause, [0]), (49, resume, [0]),
+    (57, unplug, [0, 1]), (59, start, [0, 1]),
+]
+LARGE_PEAK = "-peaks sim-0 -peak-for 64s -hot 22000 -stories 25 -rotate-every 15s -settle 3m"
+
+RUNS = {"": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
+        "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}")}
 
 
-def audit(faults: list[tuple[Any, ...]], seconds: int) -> int:
+def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
     began = time.monotonic()
-    load = subprocess.Popen(f"./audit run -dir net -for {seconds}s -peaks sim-0,comet-0 -peak-for 36s -settle 1m"
-                            " -max-silence 15s -keep history.gz".split())
+    load = subprocess.Popen(f"./audit run -dir net -max-silence 15s -keep history.gz {flags}".split())
     try:
         for at, fault, *arguments in faults:
             time.sleep(max(0, began + at - time.monotonic()))
@@ -229,19 +244,19 @@ def main() -> None:
     if os.environ.get("AUDIT_HOSTS") != "private":
         os.environ["AUDIT_HOSTS"] = "private"
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
-    skip_syncs = sys.argv[1:] == ["--skip-syncs"]
-    if sys.argv[1:] and not skip_syncs:
-        sys.exit("usage: hosts.py [--skip-syncs]")
+    mode = " ".join(sys.argv[1:])
+    if mode not in RUNS:
+        sys.exit("usage: hosts.py [--skip-syncs | --large-blocks]")
     os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
     os.chmod(".", 0o755)
     print("logs are in", os.getcwd(), flush=True)
-    build(skip_syncs)
+    build(mode == "--skip-syncs")
     wire()
-    plan()
+    plan(mode == "--large-blocks")
     try:
         install(HOSTS)
         time.sleep(6)
-        failed = audit(FAULTS[:2], 36) if skip_syncs else audit(FAULTS, 295)
+        failed = audit(*RUNS[mode])
     finally:
         ended = kill(HOSTS)
         subprocess.call("rm -f *.img audit", shell=True)
