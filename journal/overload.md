@@ -3,35 +3,79 @@
 ## The problem
 
 Every bound in Ferry came from configured capacity: a gateway holds some blocks' worth of calls, a route a window. When
-blocks are far larger than the CPU can fill, those bounds are never met in time. `ceiling.toml` showed it: offered
-700,000 calls/s on one machine, the network settled 245,000 a second, against 442,000 to 498,000 when offered 500,000.
-It refused only 2% of the run's calls, 13 million were open at once, and memory went from 65 to 96 GiB.
+blocks are far larger than the CPU can fill, those bounds are never met in time. Offered 700,000 calls/s, `ceiling.toml`
+settled 240,000 a second, against 442,000 to 498,000 when offered 500,000. It refused 3% to 8%, and memory went from 65 to
+96 GiB.
+
+A quarter of that network does the same on eight cores, and its ledgers' metrics showed where the queue stood. No inbox
+or unsealed queue held much. Instead the busiest ledgers' blocks ran longer than their interval, so each left a larger
+one to follow: 1.3, 3.0, 4.9, 8.7 and 13.7 s from slot to end, for 2 s blocks, with 170 MiB in the mempool and 2.7 GiB
+in the process. Those blocks spent their time saving new calls, whose outcomes then waited behind more new calls.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Refuse when the oldest unanswered call is old | Not built. It cannot tell overload from a 4 s pause of a validator, which should cost time and no refusals. |
-| Refuse on a route whose oldest segment is old | Not built. That is exactly what a partition looks like, and calls should be saved through one. |
-| **Throttle the gateway when the *newest* call in a block is late, three blocks running** | Built. After a hiccup the first block takes everything, so its newest call is fresh; only a standing queue trips it. |
+| Refuse when a gateway's oldest call, or a route's oldest segment, is old | Not built. That is also what a pause or a partition looks like. |
+| Close by a quarter when the newest call in a block is late, three blocks running | The first design. Three such blocks take half a minute, and it opened again as fast as it closed. |
+| Throttle by the time that the ledger works on its blocks, aiming at 90% busy | Throughput held. But it learns only from finished blocks, and the first ones are huge. In [experiments](../experiments/overload). |
+| **Fit each block to the node's measured speed, deliveries first, and throttle by working time** | In use. |
 
-`overload.toml` offers one ledger 250,000 calls/s, over twice what it can execute. One run each, side by side, for the
-last 20 s:
+Working time is the signal because nothing but overload raises it. The budget is in the host and not in the broker, which
+has no clock: it only decides what is offered to a block.
 
-| | Outcomes a second | Open calls at the end | Largest ledger | Gateway |
+`overload.toml` offers one ledger 250,000 calls/s, and it can execute about 62,000. One run each:
+
+| | Outcomes/s, whole run | Outcomes/s, last 20 s | Most open calls | Largest ledger |
 |---|---|---|---|---|
-| Fixed limits | 54,000 | 1,542,000 | 5.1 GiB | 1.4 GiB |
-| Throttle | 88,000 | 154,000 | 4.4 GiB | 1.0 GiB |
+| Late blocks | 64,000 | 78,000 | 1,379,000 | 4.6 GiB |
+| Working time, 90% busy | 64,000 | 64,000 | 993,000 | 4.1 GiB |
+| Working time, 65% busy | 58,000 | 46,000 | 1,118,000 | 3.2 GiB |
+| Working time with a budget, first version | 61,000 | 59,000 | 989,000 | 2.3 GiB |
+| In use, on a store that had become leaner too | 61,000 | 58,000 | 776,000 | 1.0 GiB |
 
-The throttle stays.
+The 78,000 is a backlog draining. On the shared machine of `steps.toml` the two designs were within the noise of each
+other: 215,000 and 177,000 a second without the budget, 223,000 and 164,000 with its first version, in 25 and 23.5 GiB.
+
+`ceiling-small.toml` on eight cores, which carry about 225,000 calls/s. Three runs each of `7a049f4` and its parent,
+alternating, on a machine whose other cores were busy. The parent's runs ended after the second step.
+
+| Offered | | Outcomes/s | Open calls | Memory, GiB |
+|---|---|---|---|---|
+| 210,000 | before | 207,000; 218,000; 212,000 | 1.2 million | 13.4; 13.3; 13.2 |
+| | after | 205,000; 209,000; 209,000 | 1.2 million | 13.4; 13.1; 13.3 |
+| 315,000 | before | 161,000; 174,000; 202,000 | 4 to 5 million, rising | 19.7; 19.3; 18.6, rising |
+| | after | 211,000; 253,000; 227,000 | 1.8 to 2.6 million, no trend | 15.7; 16.2; 15.2 |
+| 420,000 | after | 198,000; 218,000; 200,000 | 1.9 to 2.8 million, no trend | 15.3; 16.4; 15.7 |
+
+Single runs of other conditions:
+
+| Condition | Result |
+|---|---|
+| Eight cores, from 166,000 to 490,000 in 2 s | Outcomes fall to 79,000 and 129,000 for ten seconds, and then hold 223,000. Open calls peak at 3.4 million; 16.5 GiB. |
+| Full size on 20 cores, 600,000 offered | 596,000 a second and none refused. The disk writes 0.9 GB/s. |
+| The same, 900,000 offered | 522,000 a second, 6 million open, 59 GiB. That run was slower throughout, and refused 2% at 575,000. |
+| A pretended disk that stores 133,000 calls/s, 206,000 offered | 126,000 a second in flat memory, with half of the cores idle and a median latency of 18 s. |
+| A quarter of `stress`, with every process frozen half of the time, for up to 3 s | None refused. |
+
+## What failed
+
+- The first budget believed the faster of the last two blocks, to leave out a pause. When a machine saturates, a ledger's
+  speed falls fivefold in three blocks, so one block still ran for 9 s. Its gateway, hearing nothing, took 500,000 calls.
+  After a step to 400,000 there were 4.9 million open calls and 30 GiB. Now one block may lower the speed to a third, and
+  one saturated block already sets a loose limit: 2.9 million.
+- Keeping ledgers 65% busy, to spare the machine contention, saved no CPU a call, and cost a lone ledger over a quarter of its throughput.
 
 ## What I guessed wrong
 
-I expected it to cure `ceiling.toml` too. It did nothing there: 238,000 a second at 700,000 offered, and the same memory.
-With 420 processes on 32 saturated cores the gateways seldom see three late blocks, so most calls are still saved. The
-queue appears to form on the routes: only 6% of calls make their blocks, and a quarter of deliveries are duplicates,
-as late owners wake their standbys. Only the route windows push back there, at a million calls each. Nothing is lost
-and the backlog drains at over 800,000 a second once the load falls, but the collapse is real and still open.
+I thought that the queue formed on the routes, because a quarter of deliveries were duplicates, and that the cure was a
+window in the broker that follows a route's receipts. The duplicates were a symptom. With standbys that always wait 3 s,
+one run past the ceiling saved about 2 µs of relay CPU in 40 µs a call, and kept half of its duplicates. That does not pay
+for a slower takeover, so standbys are as they were, and 15% to 20% of deliveries are duplicates past the ceiling.
 
-The signal needed is the round trip of a route while it is *moving*, which separates this from a partition. It belongs
-in the broker's R8, as a window that follows the route's recent rate of receipts.
+## Still open
+
+- A refusal costs the gateway about 2.5 µs, nearly all of it to receive and decode the call, and the load generator as much
+  again. At twice the ceiling on one machine, that is a tenth of the CPU.
+- A destination that alone is overloaded keeps its blocks short, but its sources are not throttled. Their calls wait on
+  disk until the route's window is full. No scenario measures this.
