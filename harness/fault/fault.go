@@ -210,6 +210,7 @@ func (in *Injector) begin(e *episode) {
 	for _, p := range e.a.members() {
 		event.Targets = append(event.Targets, p.Name)
 	}
+	slices.Sort(event.Targets) // Hosts may find the same carriers in another order.
 	event.Faulted, event.Touched = in.blame(e)
 	in.logf("fault %s: %s on %s", e.Name, e.Kind, Some(event.Targets))
 }
