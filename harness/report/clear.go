@@ -35,7 +35,7 @@ func (s *source) analyse(spans []span) {
 	s.stalled, s.faulted = make([]bool, s.calls.Len()), make([]bool, s.calls.Len())
 	stalling := map[uint32][]uint32{}
 	for id, call := range s.calls.All() {
-		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number], &s.clocks[s.destination(call)])
+		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number], &s.clocks[s.destination(call)], 0)
 		if call.Spec.StallMs > 0 {
 			stalling[call.Pair] = nil
 		}

@@ -3,10 +3,12 @@ package report
 import (
 	"iter"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
 	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
 	"tidewater.example/ferry/internal/netfile"
 )
@@ -21,12 +23,15 @@ type clock struct {
 	finalityUs int64
 	intervalUs int64
 	blocks     []record.Block
+	// site is its number among the scenario's sites, or -1.
+	site int
 }
 
 func newClocks(run *Run) []clock {
 	var clocks []clock
 	for _, l := range run.Network.Ledgers {
 		c := clock{finalityUs: l.Finality().Microseconds(), intervalUs: l.Interval().Microseconds(), blocks: run.Record.Ledger(l.Name).Blocks}
+		c.site = slices.IndexFunc(run.Plan.Sites, func(site scenario.Site) bool { return site.Name == l.Site })
 		if l.Engine == netfile.Sim {
 			c.planned = &schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()}
 		}
@@ -70,10 +75,11 @@ type floor struct {
 	made bool
 }
 
-func floorOf(scheduledUs int64, trail record.Trail, from, to *clock) floor {
+// floorOf allows distanceUs for each way between the ledgers. The floor itself allows none.
+func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs int64) floor {
 	saved := from.next(scheduledUs)
-	decided := to.next(from.final(saved))
-	settled := from.next(to.final(decided))
+	decided := to.next(from.final(saved) + distanceUs)
+	settled := from.next(to.final(decided) + distanceUs)
 	return floor{decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided && from.cut(trail.Settled) <= settled}
 }
 

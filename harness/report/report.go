@@ -76,7 +76,9 @@ type Section struct {
 	WorstRoute   *Route    `json:"worst_route"`
 	// HeardExcessMS covers every call whose outcome was heard, clear or not.
 	HeardExcessMS Quantiles `json:"heard_excess_ms"`
-	Hops          [3]Hop    `json:"hops"`
+	// DistantExcessMS is over a floor that allows for the delay between sites, if the scenario has any.
+	DistantExcessMS *Quantiles `json:"distant_excess_ms,omitempty"`
+	Hops            [3]Hop     `json:"hops"`
 
 	DuplicateDeliveries Number `json:"duplicate_deliveries"`
 	StepsPerCall        Number `json:"steps_per_call"`

@@ -131,7 +131,7 @@ func TestExcessFloorAndHops(t *testing.T) {
 
 func TestCometFloorFollowsActualBlocks(t *testing.T) {
 	comet := &clock{intervalUs: 10, blocks: []record.Block{{CutUs: 10}, {CutUs: 25}, {CutUs: 31}, {CutUs: 47}, {CutUs: 50}, {CutUs: 66}}}
-	if got := floorOf(3, record.Trail{Saved: 1, Decided: 3, Settled: 5}, comet, comet); got != (floor{31, 66, true}) {
+	if got := floorOf(3, record.Trail{Saved: 1, Decided: 3, Settled: 5}, comet, comet, 0); got != (floor{31, 66, true}) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -199,6 +199,19 @@ func TestOnlyLedgerFaultsExcuseAndOnlyTheirRoutes(t *testing.T) {
 		if got := h.report().CatchUpS["cut"]; math.Abs(float64(got)-3.302) > 1e-9 {
 			t.Errorf("%s: caught up in %v s", name, got)
 		}
+	}
+}
+
+func TestDistantExcessAllowsOnlyTheDelayBetweenSites(t *testing.T) {
+	h := newHistory(t)
+	// A hop of 0.6 s misses the block that is cut 0.5 s after finality.
+	h.Plan.Sites = []scenario.Site{{Name: "west"}, {Name: "east", RoundTripMS: []float64{1200}}}
+	for i, site := range []string{"west", "east", "west"} {
+		h.Network.Ledgers[i].Site = site
+	}
+	h.add(call{pair: gate, at: 0.5, saved: 1, decided: 3, settled: 5}, call{pair: other, at: 0.5, saved: 1, decided: 3, settled: 4})
+	if r := h.report(); r.ExcessMS.Max != 2002 || r.DistantExcessMS.P50 != 2 || r.DistantExcessMS.Max != 1002 {
+		t.Errorf("excess is %+v, and %+v with the distance", r.ExcessMS, r.DistantExcessMS)
 	}
 }
 

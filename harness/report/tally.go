@@ -19,8 +19,8 @@ type tally struct {
 	heard, onFloor uint64
 	hops           hops
 	// The times are sorted microseconds. excess is by destination.
-	latency, heardExcess []int64
-	excess               [][]int64
+	latency, heardExcess, distantExcess []int64
+	excess                              [][]int64
 }
 
 func (s *source) tally(spans []span) {
@@ -36,7 +36,7 @@ func (s *source) tally(spans []span) {
 				s.count(t, id.Number(), call)
 			}
 		}
-		for _, times := range append(t.excess, t.latency, t.heardExcess) {
+		for _, times := range append(t.excess, t.latency, t.heardExcess, t.distantExcess) {
 			slices.Sort(times)
 		}
 	}
@@ -91,7 +91,15 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		latency, excess = call.HeardUs-call.ScheduledUs, call.HeardUs-floor.endUs
 	}
 	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
-	for hop, leg := range legs(call.ScheduledUs, trail, &s.clocks[s.number], &s.clocks[to]) {
+	source, destination := &s.clocks[s.number], &s.clocks[to]
+	if source.site >= 0 && destination.site >= 0 {
+		if served(call) {
+			distance := s.Plan.OneWay(source.site, destination.site)
+			excess = call.HeardUs - floorOf(call.ScheduledUs, trail, source, destination, distance.Microseconds()).endUs
+		}
+		t.distantExcess = append(t.distantExcess, excess)
+	}
+	for hop, leg := range legs(call.ScheduledUs, trail, source, destination) {
 		if leg.actualUs != never {
 			t.hops.add(hop, leg)
 		}
@@ -141,10 +149,11 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 		OnFloor:      Number(total.onFloor) / Number(total.Clear),
 		OutcomesPerS: Number(total.heard) * 1e6 / (Number(stretch.end) - Number(stretch.start)),
 	}
-	var latency, excess, heardExcess [][]int64
+	var latency, excess, heardExcess, distantExcess [][]int64
 	for _, s := range sources {
 		t := &s.tallies[number]
 		latency, excess, heardExcess = append(latency, t.latency), append(excess, t.excess...), append(heardExcess, t.heardExcess)
+		distantExcess = append(distantExcess, t.distantExcess)
 		for to, times := range t.excess {
 			if len(times) < leastRouteCalls {
 				continue
@@ -155,6 +164,9 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 		}
 	}
 	section.LatencyMS, section.ExcessMS, section.HeardExcessMS = quantiles(latency), quantiles(excess), quantiles(heardExcess)
+	if len(run.Plan.Sites) > 0 {
+		section.DistantExcessMS = new(quantiles(distantExcess))
+	}
 	for i, name := range hopNames {
 		hop := &section.Hops[i]
 		hop.Name = name

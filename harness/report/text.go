@@ -135,6 +135,9 @@ func (r *Report) writeNotes(out io.Writer) {
 	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {
 		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause, r.Refusals[cause].Example)
 	}
+	if distant := r.DistantExcessMS; distant != nil {
+		fmt.Fprintf(out, "with the delay between sites in the floor, excess is %s ms at p50 and %s at p99\n", distant.P50.text(1), distant.P99.text(1))
+	}
 	r.writeHosts(out)
 	late := r.Load.LateMS
 	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most\n", late.P50.text(1), late.P99.text(1), late.Max.text(1))
