@@ -77,7 +77,7 @@ groups:
           summary: "{{ $labels.process }} cannot reach its ledger, and refuses calls."
 
       - alert: FerryGatewayFilling
-        expr: ferry_gateway_held_calls / ferry_gateway_held_calls_limit > 0.4 or ferry_gateway_held_bytes / ferry_gateway_held_bytes_limit > 0.4
+        expr: ferry_gateway_held_calls / ferry_gateway_held_calls_limit > 0.4 or ferry_gateway_held_bytes / ferry_gateway_held_bytes_limit > 0.4 or ferry_gateway_throttle_calls > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
