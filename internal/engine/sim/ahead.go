@@ -34,14 +34,13 @@ type opened struct {
 
 // await sleeps until a slot, and works ahead on its block if the last was large. It reports false if ctx ended first.
 func (c *chain) await(ctx context.Context, planned time.Time) bool {
-	now := time.Now()
-	due, pause := now.Add(planned.Sub(now)), c.Schedule.Interval/aheadPasses
-	for time.Until(due) > pause && c.workAhead(planned) {
-		if !sleepUntil(ctx, time.Now().Add(min(pause, time.Until(due)-pause))) {
+	pause := c.Schedule.Interval / aheadPasses
+	for time.Until(planned) > pause && c.workAhead(planned) {
+		if !sleepUntil(ctx, time.Now().Add(min(pause, time.Until(planned)-pause))) {
 			return false
 		}
 	}
-	return sleepUntil(ctx, due)
+	return sleepUntil(ctx, planned)
 }
 
 // workAhead fills up to half of a slot's block. The other half is shared out at the cut, where deliveries go

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,15 +23,14 @@ const (
 // cutBlocks cuts a block in each slot. A process that has fallen behind cuts one block, for the
 // latest slot that it missed, and is then on schedule again.
 func (c *chain) cutBlocks(ctx context.Context) error {
-	slot := c.Schedule.After(time.Now())
-	for c.await(ctx, c.Schedule.At(slot)) {
+	slot, due := c.nextSlot(math.MaxInt64, time.Now())
+	for c.await(ctx, due) {
 		now := time.Now()
 		next := c.Schedule.After(now)
 		// Otherwise the wall clock was set back during the sleep, and the plan moves with it.
 		if next > slot {
 			c.metrics.missedSlots.Add(float64(next - 1 - slot))
-			// Adding to now keeps its monotonic reading, so finality does not follow a later step of the clock.
-			planned := now.Add(c.Schedule.At(next - 1).Sub(now))
+			planned := c.timeOf(next-1, now)
 			if idle := c.cut(planned, c.hold(ctx, planned)); idle {
 				select {
 				case <-ctx.Done():
@@ -39,9 +39,20 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 				next = c.Schedule.After(time.Now())
 			}
 		}
-		slot = next
+		slot, due = c.nextSlot(next, time.Now())
 	}
 	return nil
+}
+
+// nextSlot returns the slot to wait for: the wanted one, unless the wall clock has gone back to before an earlier one.
+func (c *chain) nextSlot(wanted int64, now time.Time) (slot int64, due time.Time) {
+	slot = min(wanted, c.Schedule.After(now))
+	return slot, c.timeOf(slot, now)
+}
+
+// timeOf gives a slot's time the monotonic reading of now, so that no wait for it follows a later step of the clock.
+func (c *chain) timeOf(slot int64, now time.Time) time.Time {
+	return now.Add(c.Schedule.At(slot).Sub(now))
 }
 
 // hold waits for deliveries that are about to arrive, and returns by how much that has put off the cut.

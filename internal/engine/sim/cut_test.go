@@ -48,6 +48,19 @@ func TestAHeldBlockWaitsOutItsWholeFinality(t *testing.T) {
 	must(t, c.close())
 }
 
+func TestAClockSetBackDuringABlockCostsAtMostOneSlot(t *testing.T) {
+	c := &chain{Config: newFixture(t).Config}
+	now := time.Now()
+	ahead := c.Schedule.After(now.Add(time.Minute))
+	if slot, due := c.nextSlot(ahead, now); slot != c.Schedule.After(now) || !due.Equal(c.Schedule.At(slot)) {
+		t.Errorf("it waits %v for its next block", due.Sub(now))
+	}
+	missed := c.Schedule.After(now.Add(-time.Minute))
+	if slot, _ := c.nextSlot(missed, now); slot != missed {
+		t.Error("a process that is behind does not cut at once")
+	}
+}
+
 func TestLateProcessSkipsToThePresent(t *testing.T) {
 	f := newFixture(t)
 	c := f.mustOpen()
