@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/store"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -44,7 +45,7 @@ func (c *chain) await(ctx context.Context, planned time.Time) bool {
 }
 
 // workAhead fills up to half of a slot's block. The other half is shared out at the cut, where deliveries go
-// first, so one that arrives late still finds the room that it has a claim on (R9).
+// first, so one that arrives late, or is as large as any, still finds the room that it has a claim on (R9).
 func (c *chain) workAhead(planned time.Time) (worked bool) {
 	c.making.Lock()
 	defer c.making.Unlock()
@@ -53,7 +54,7 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 		return false
 	}
 	began, o := time.Now(), c.blockFor(planned)
-	c.fill(o, c.BlockSteps/2, c.BlockBytes/2)
+	c.fill(o, c.BlockSteps/2, min(c.BlockBytes/2, c.BlockBytes-registry.MaxDeliveryBytes))
 	o.execution.WorkAhead()
 	o.worked += time.Since(began)
 	return true

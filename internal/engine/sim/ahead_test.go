@@ -10,6 +10,8 @@ import (
 	"tidewater.example/ferry/internal/broker/brokertest"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/txn"
 )
 
 // busy returns a chain that takes its last block to have been large, and the time of its next slot.
@@ -130,5 +132,35 @@ func TestWorkAheadKeepsEachHalfOfTheBlock(t *testing.T) {
 				t.Errorf("the block has %d steps, of which %d decide calls", record.GetSteps(), decided)
 			}
 		})
+	}
+}
+
+// R9: the terms may allow a delivery of over half a block, which calls that came first must not keep out for ever.
+func TestWorkAheadLeavesRoomForTheLargestDelivery(t *testing.T) {
+	f := newFixture(t)
+	f.BlockBytes = registry.MaxDeliveryBytes
+	bank := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "bank"}, brokertest.Spec{Name: "port"})[0]
+	f.Genesis.Peers[0].Root = bank.View().Registry().Root
+	c, slot := f.busy()
+	large := func(prefix string, n int) []txn.Op {
+		calls := sends(prefix, n)
+		for i := range calls {
+			calls[i].Body = make([]byte, txn.MaxPayloadBytes)
+		}
+		return calls
+	}
+	calls := large("call", 12)
+	for i := range calls {
+		calls[i].Service, calls[i].Peer = "echo", contract.Address{Ledger: "port", Service: "app"}
+	}
+	bank.Do(calls...)
+	if admission, detail := c.host.Offer(bank.Delivery("port", 1, uint64(len(calls))), ""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+		t.Fatalf("%v: %s", admission, detail)
+	}
+	f.offer(c, f.gateway, large("own", 6)...)
+	c.workAhead(slot)
+	c.cut(slot, 0)
+	if len(finalize(t, c).GetVerdicts()) == 0 {
+		t.Error("the delivery is not in the block")
 	}
 }
