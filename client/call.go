@@ -96,7 +96,7 @@ func (c *Client) NewSender() *Sender {
 }
 
 // Send queues the call behind the sender's earlier ones and returns. It blocks, until ctx ends, only
-// while the client holds all the unanswered calls that it may.
+// while the client holds all the unanswered calls that it may, or withdraws the key of an invalid call.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s)
 }
@@ -138,8 +138,8 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 }
 
 // newPending checks only what would break the stream that other calls share, or leave a key that cannot
-// be withdrawn. The gateway checks the rest.
-func newPending(call Call) (*Pending, error) {
+// be withdrawn. The gateway checks the rest. It returns the call beside a refusal too.
+func newPending(call Call) (*Pending, *CallError) {
 	own := call.Key != ""
 	if !own {
 		call.Key = rand.Text()
@@ -152,8 +152,8 @@ func newPending(call Call) (*Pending, error) {
 	if own {
 		p.open = 1
 	}
-	// Unless the key itself is impossible, an earlier process may have saved a call under it.
-	unknown := own
+	// Unless the key or its service is impossible, an earlier process may have saved a call under it.
+	unknown := own && utf8.ValidString(call.From)
 	var problem string
 	switch {
 	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix) || !utf8.ValidString(call.Key):
@@ -167,7 +167,7 @@ func newPending(call Call) (*Pending, error) {
 	default:
 		return p, nil
 	}
-	return nil, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown}
+	return p, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown}
 }
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.

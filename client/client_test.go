@@ -279,15 +279,23 @@ func TestWrongTokenOrKeySavesNothing(t *testing.T) {
 }
 
 // A restarted app that works out its timeout from a deadline which has passed must not hear "not saved".
-func TestLocalRefusalOfAResentCallIsUnknownR7(t *testing.T) {
+// Nor may an invalid call stay unknown, since the app would then send it again for ever.
+func TestLocalRefusalOfAResentCallIsSettledByItsKeyR7(t *testing.T) {
 	n, port := start(t)
 	call := echo("fine")
 	call.Key = "earlier"
-	_, err := port.Send(n.Ctx, call)
+	first, err := port.Send(n.Ctx, call)
 	n.Check(err)
 	call.Timeout = -time.Second
-	if _, err := port.Send(n.Ctx, call); !errors.Is(err, client.ErrUnknown) {
-		t.Errorf("the resend of a saved call gave %v", err)
+	if again, err := port.Send(n.Ctx, call); err != nil || again.Index != first.Index || !again.Duplicate {
+		t.Errorf("the resend of a saved call gave %v, %v", again, err)
+	}
+
+	call.Timeout, call.Payload = 0, make([]byte, 2<<20)
+	for key, cause := range map[string]ferryv1.Cause{"earlier": ferryv1.Cause_CAUSE_CONFLICT, "unused": ferryv1.Cause_CAUSE_INVALID} {
+		call.Key = key
+		_, err = port.NewSender().Send(n.Ctx, call)
+		wantRefusal(t, err, cause)
 	}
 }
 

@@ -65,9 +65,9 @@ func newPipeline(c *Client) *pipeline {
 }
 
 func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
-	p, err := newPending(call)
-	if err != nil {
-		return nil, err
+	p, invalid := newPending(call)
+	if invalid != nil {
+		return l.reject(ctx, p, invalid)
 	}
 	if err := l.room.Acquire(ctx, int64(p.size())); err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
@@ -96,6 +96,19 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls || l.addedBytes >= pace.FullBytes {
 		signal(l.full)
 	}
+	return p, nil
+}
+
+// reject answers a call that cannot be sent. Left unknown, it would be sent again for ever.
+func (l *pipeline) reject(ctx context.Context, p *Pending, invalid *CallError) (*Pending, error) {
+	if invalid.unknown {
+		p.saved, invalid = l.client.settle(ctx, p.call, invalid.Err)
+	}
+	if invalid != nil {
+		return nil, invalid
+	}
+	p.finished = true
+	close(p.done)
 	return p, nil
 }
 
@@ -200,22 +213,34 @@ func (l *pipeline) pause(c *chain, wait time.Duration) {
 	})
 }
 
-// withdraw settles the fate of a refused call that an earlier attempt may have saved (R7).
+// withdraw finishes a refused call that an earlier attempt may have saved.
 func (l *pipeline) withdraw(p *Pending, refused error) {
-	status, err := l.client.Withdraw(l.client.ctx, p.call.From, p.Key())
+	saved, failed := l.client.settle(l.client.ctx, p.call, refused)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case err != nil:
-		l.giveUp(p, fmt.Errorf("%w; withdrawing the key: %w", refused, err))
-	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
-		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refused})
-	case !sameContent(p.call, status):
-		conflict := &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY, Message: "the key belongs to a call with other content"}
-		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(conflict)})
+	case failed == nil:
+		l.finish(p, saved, nil)
+	case failed.unknown:
+		l.giveUp(p, failed.Err)
 	default:
-		l.finish(p, Saved{Key: p.Key(), Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil)
+		l.finish(p, Saved{}, failed)
 	}
+}
+
+// settle withdraws a refused call's key, to learn whether an earlier attempt saved it (R7).
+func (c *Client) settle(ctx context.Context, call *ferryv1.Call, refused error) (Saved, *CallError) {
+	status, err := c.Withdraw(ctx, call.From, call.Key)
+	switch {
+	case err != nil:
+		return Saved{}, &CallError{Key: call.Key, Err: fmt.Errorf("%w; withdrawing the key: %w", refused, err), unknown: true}
+	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
+		return Saved{}, &CallError{Key: call.Key, Err: refused}
+	case !sameContent(call, status):
+		conflict := &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY, Message: "the key belongs to a call with other content"}
+		return Saved{}, &CallError{Key: call.Key, Err: refusal(conflict)}
+	}
+	return Saved{Key: call.Key, Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil
 }
 
 func (l *pipeline) abandon(p *Pending, cause error) {
