@@ -55,4 +55,4 @@ Syncing at the moment of finality would put the disk on both relay hops. So a bl
 
 - The budget of 10 µs is missed by a little at first, and by more with history: ten times the history adds 5.4 µs a call.
 - The cache holds the filters of about 20 million keys. Beyond that, each new call reads a filter from the file system. No run has gone that far.
-- Memory follows block size. With one pair at 100,000 calls/s, the source ledger holds 550 to 850 MB, about half of it in the store, and peaks at 2.5 GiB under `GOGC=200`. It executes such a block in 0.5 to 1 s, so it keeps the rate and misses a finality of 500 ms.
+- Memory follows block size. With one pair at 100,000 calls/s the source ledger takes about 1 GiB; see [large blocks](large-blocks.md).
