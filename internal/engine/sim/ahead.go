@@ -62,6 +62,7 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 
 // blockFor returns the slot's open block.
 func (c *chain) blockFor(planned time.Time) *opened {
+	planned = planned.Round(0) // otherwise Equal compares monotonic readings, which differ for one slot
 	if c.next != nil && c.next.planned.Equal(planned) {
 		return c.next
 	}

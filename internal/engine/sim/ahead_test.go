@@ -164,3 +164,19 @@ func TestWorkAheadLeavesRoomForTheLargestDelivery(t *testing.T) {
 		t.Error("the delivery is not in the block")
 	}
 }
+
+// The wait and the cut work out a slot's time from two readings of the clocks, which seldom agree to the nanosecond.
+func TestTheCutFindsTheBlockThatWasWorkedAhead(t *testing.T) {
+	c, at := newFixture(t).busy()
+	slot := c.Schedule.After(at)
+	c.workAhead(c.timeOf(slot, time.Now()))
+	open, lost := c.next, 0
+	for range 1000 {
+		if found := c.blockFor(c.timeOf(slot, time.Now())); found != open {
+			open, lost = found, lost+1
+		}
+	}
+	if lost > 0 {
+		t.Errorf("the open block was abandoned %d times in 1000", lost)
+	}
+}
