@@ -4,7 +4,7 @@
 
 The checker and the simulation were written beside the product, and the checker reads the ledgers' own events. A wrong
 idea shared by both would pass. The audit was written from the design, the docs and the `.proto` files, and sees only
-what an app sees. The model that wrote it read no product code until it had run.
+what an app sees. The models that wrote it read product code only afterwards, to explain a finding or to plant a bug.
 
 ## Choices
 
@@ -12,29 +12,57 @@ what an app sees. The model that wrote it read no product code until it had run.
 |---|---|---|
 | What is the truth? | Ask the source about each key; or have the contract keep a book. | A book, read through `Query`. A look-up is one of the things on trial, and cannot show that a handler ran twice. A handler that is about to fail writes to the book first, so a write that is not discarded shows too. |
 | When is a read stale? | Order reads by the client's clock; or by the height that each names. | Height. A status or a source's counter then has exactly one right value, whichever gateway gave it. The client's clock is used only for the promise that one gateway never goes back. |
-| When is a wait too long? | Give the judge the list of faults; or infer them. | Infer. A ledger is working while its stream reports blocks, and a plain call between two working ledgers has 20 s. Any means of causing faults will then do. The price is that a ledger which halts for no reason and recovers is excused, so the report lists each silence for a reader to match with a fault. |
+| When is a wait too long? | Give the judge the list of faults; or infer them. | Infer. A ledger is working while its stream reports blocks, and a plain call between two working ledgers has 20 s. Any means of causing faults will then do. That excused a ledger which halts for no reason, and a 44 s halt passed with only a line in the report. So whoever causes the faults now states the longest silence that they explain. |
+| Who misbehaves? | Have the author of the faults restore a ledger and run a bad relay; or have the audit play both. | The audit, on its own host. They then need nothing from the other machines, and their lies, freezes and thaws fall inside every fault. |
+| How can a lie reach the verifier? | Race the honest relays with altered deliveries; or seal forgeries anew at the pending cursor. | Both. An altered delivery is nearly always a duplicate, which a ledger turns down unread. The liar never carries honestly, since that could hide a stall. |
 
 ## What it found
 
-No broken promise. All runs were on one shared 32-core machine.
+No call was ever lost, repeated, reordered or split. It found two halts and three departures from the manual, all fixed.
+
+| Finding | How | Cause |
+|---|---|---|
+| Both CometBFT ledgers halted for 42 to 44 s when their clocks went back 40 s, though the clocks were put right after 10 s. | Imitated hosts, at `fb00340` | That commit made voters wait for a block's slot, with no bound, and compared wall with monotonic time. Its own test moved both clocks together. |
+| A simulated ledger halted for 22 s, until it was restarted, when its clock went back 30 s. | Large blocks, at `140a378`; a 9 s silence in the run before had been put down to a pause | It chose the next slot before it ran a block, and slept for it afterwards. Only a step during a block shows this, so it takes a busy ledger. Three steps back in a run made to provoke it all missed. |
+| `FROZEN` told apps to resend, where the API's page says never. | The first freeze: the audit's caller resent until its time ran out | Any refusal with a time to retry became `same key`. |
+| A thaw whose answer was lost failed when it was run again. | One `TestPromises` in twelve, when a kill fell on the thaw | Only additions were reported as already made. The audit now thaws twice. |
+| One validator's clock a minute ahead doubled a ledger's pace. | Clock faults, before `f4b72a6` | Only the proposer kept the pace. The fix caused the first halt above. |
+
+The runs, but for `TestPromises` and those of a few seconds:
 
 | Run | Calls | Longest wait | Breaches |
 |---|---|---|---|
-| `TestPromises` on two cores, the first time | 6,494 | 5.8 s | 2, both the audit's own mistake (below) |
 | Kills and pauses at 6,000 calls/s, on each engine | 296,948 | 6.2 s | 0 |
 | Four storms of 150 s: random kills, pauses, and validators wiped with their watermarks | 190,928 | 10.1 s | 0 |
 | Clocks moved 40 s each way on ledgers, validators, gateways and relays | not kept | 2.9 s | 0 |
-| [Imitated hosts](../experiments/audit-hosts), a first draft of the script | 591,417 | 7.8 s | 0 |
-| Imitated hosts, at `f4b72a6` | 594,229 | 6.9 s | 0 |
-| Imitated hosts, at `364ed01`, after the last fixes | 594,177 | 7.4 s | 0 |
+| [Imitated hosts](../experiments/audit-hosts): a first draft, `f4b72a6`, `364ed01` | 591,417; 594,229; 594,177 | 7.8; 6.9; 7.4 s | 0 |
+| From here on with the liar, the freezes and the rotations: imitated hosts, `fb00340` | 594,560 | 6.6 s | `FROZEN`; the CometBFT halt |
+| Imitated hosts: `7a049f4`, `140a378` | 596,752; 596,740 | 7.0; 8.3 s | 0 |
+| Large blocks, `5da22c3` | 1,077,345 | 23.5 s | `FROZEN`; the audit's slow reader (below) |
+| Large blocks, `1429446` | 1,200,177 | 10.5 s | the thaw |
+| Large blocks with six steps of the clock and no other fault, `d5740d3` | 1,500,652 | 8.8 s | 0 |
+| Large blocks, `140a378` | 1,023,028 | 10.8 s | the simulated halt |
+| Large blocks, `a481b16`, twice | 1,111,213; 1,268,032 | 12.0; 9.4 s | 0 |
+| 20 machines, `79fee9c` | 820,444 | 6.8 s | 0 |
+| 20 machines, `a481b16`: overload, then distance, loss and slow disks | 518,550 | 12.4 s | 0 |
+| **20 machines, `6815959`, the final commit** | 839,438 | 7.0 s | 0 |
+| **20 machines, `6815959`, large blocks** | 953,892 | 12.1 s | 0 |
 
-In the run at `f4b72a6`, a power loss took up to 4.6 MB of unsynced writes from a ledger's host. Each of the ten silences began
-with a fault on that ledger, and outlasted it by 2.3 s at most.
+In the run with overload, two-core nodes of each engine were offered 31,000 calls/s, lost power meanwhile, and refused
+265,088 attempts as `GATEWAY_FULL`. Then came round trips of 80 to 200 ms with 1 to 2% loss, and disks of 40 and 60
+operations a second. It says nothing of goodput: the audit's pipeline drops its stream at the first refusal and resends
+everything, and after 15 s it got under 1,000 calls a second through the simulated ledger.
 
-One thing was not as documented. With one validator's clock 60 s ahead, a CometBFT ledger made 20 blocks in 5 s instead
-of 10, and with one 40 s behind, up to 14. Each node plans the next block from the last proposer's stamp, and a stamp
-from a slower clock looks like a slot that has passed. Nothing was lost or split, and the pace came back with the clock.
-It is not fixed; the engine's table of failures now says so.
+### Did the faults happen?
+
+A separate program on each machine sent the others its clock five times a second, logged whom it stopped hearing, and
+appended to a file on the data disk without syncing. In the runs under faults M, that file was empty after
+each power loss whose log survived. In the six machines' logs that were read for it, each cut showed in the directions
+meant and no other. Each pause and clock step showed at its size, and each replaced machine had an empty disk.
+
+A ledger's four validators lost power one after another, within about 2 s. The replaced validator's machine was powered
+off and then swapped for a new one. It caught up in 17 s and in 25 s, and the ledger then ran on its vote while another
+was paused. The relays' machine was destroyed, and replaced 90 and 120 s later.
 
 ## Where the audit was wrong
 
@@ -43,6 +71,12 @@ It is not fixed; the engine's table of failures now says so.
   flips a bit of the decoded bytes, at the start, middle and end of three fields: nine forgeries where there were three.
 - Its first check of fresh reads covered statuses alone. The API's page promises more, so queries and counters are now
   held to it as well, against all that the gateway had said on any stream.
+- It reported a renumbered delivery as admitted. When the cursor stood just before it, the new number was the true one.
+- It reported waits of up to 23.5 s. Its reader dropped one response in six and then slept, and fell 12 s behind on blocks
+  of 190 responses; queries had seen those calls' block 10 s earlier. It now leaves at most once a block. The bound is the same.
+- It reported a wrong index after a thaw. It had taken a refusal as final while an earlier attempt lay in a paused gateway,
+  which the API's page warns against. That run's history was not kept, so this rests on the timing. It now withdraws the key
+  in just that case, which arose five times in the next nine runs, and demands that the key be unsaved.
 
 ## Can it fail?
 
@@ -50,15 +84,19 @@ It is not fixed; the engine's table of failures now says so.
   way to report it.
 - `hosts.py --skip-syncs` builds a ledger that syncs neither its log nor its watermark. One power loss at the peak took
   58 MB, the ledger refused to start on the damaged log, and the audit failed with 121,389 saved calls not found.
+- Six bugs were planted with a build overlay. It caught unchecked signatures, a stall limit doubled, one halved, and a
+  thaw that pardons nothing. It missed a callee's window in bytes doubled, because its flood filled that window exactly,
+  and catches it now. It cannot catch segments that are never deleted, since a ledger does not serve them either way.
 
 ## Not covered
 
-- **Separate machines.** None could be had. The imitated hosts share a kernel and have no network delay,
-  their clocks move only for Go's `time.Now`, and a power loss there closes connections where a real one would not.
-- **Liars.** No relay or ledger of the audit lies, and no simulated block is reorganised except by a crash. Those need
-  the internal formats, and are the simulation's.
-- **Size.** Five ledgers and 30 relays, with one ledger at its share of the peak.
-- Windows in bytes, the length of the stall limit, and memory.
+- **Size.** Five ledgers and 30 relays, with one ledger at a time at its share of the peak.
+- **Lying ledgers.** Its one bad ledger is simulated, and only forks. Attested nonsense, and reorgs other than by a crash,
+  are the simulation's.
+- **The sweep's prompts.** The liar surveys every ledger, which mostly silences them, so the relays' turns are what is tested.
+- **Machines.** They were virtual, their power losses drop whole writes and tear none, and a pause stops programs and not
+  the kernel.
+- The hold on unacked results, the deletion of segments, raised terms, members that join, and memory.
 
 ## Tests that changed after they failed
 
@@ -90,3 +128,16 @@ A relay now doubts a head that contradicts its cursor in two of its sweeps, forg
 head. One sweep would not do: on a busy route a segment often arrives between the two surveys. Seeds 1 to 12,000 pass,
 and a new planted bug that silences the doubt is caught at seed 321. The 100,000 seeds were not run again. A model that
 wrote neither version then read the four restored tests, and found each at least as strict as the one before.
+
+**Since `7e1a4ea`.** The model that ran the last audit wrote none of the product, and read every change to existing tests,
+scenarios and the harness up to `6815959`. No scenario was edited, and no test that remains has a looser limit or timing, or another seed.
+The first two changes below cover less than before.
+
+| Change | Judgement |
+|---|---|
+| The simulation's liar dates each forgery a day later than the last. | Follows a narrower rule. A thaw now pardons seals dated before it, so the old undated forgeries would no longer freeze. The liar therefore never backdates new nonsense, which a real one could, to be turned down without being frozen again. Replayed evidence was added, with a planted bug. |
+| The test of the old throttle went with it. | Replaced, and not like for like. It showed that two blocks a minute late refuse nothing. The new ones show that for a pause of 4 s inside a block and 10 s between blocks, and add goodput, a bounded queue and real processes. |
+| A second thaw is expected to succeed. | Sound. The old test held the product to the fault that the audit found. |
+| The client's tests expect a refused key of the app's own to be withdrawn, and a resend that is invalid to be settled by its key. | Stricter. The case of a key with no attempt in doubt is kept, for keys that the client makes. |
+| The pacer's check of stale time moved to `TestFreshness`. | As strict. |
+| `TestMergeRenumbersPairs` was deleted. | With the function, which nothing else called. |
