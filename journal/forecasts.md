@@ -65,6 +65,9 @@ in the whole run.
 | | 798 | 33, 31, 26 |
 | | 6,838 | 26, **941,** 39 |
 
+After the first fix under "Wrong guesses", three runs of `6815959` against the baseline had 504, 1,968 and 726 misses, and
+met the target in all nine windows. Two runs on 12 cores of a busy machine met it in five of six.
+
 Misses before the first block rose from about 3,000 to between 10,000 and 23,000: those are the calls that gave way.
 CPU a call did not move beyond the runs' spread. The old build met seven windows of nine here and four of nine in an
 earlier series, so nine windows say little; the misses are the better measure.

@@ -75,6 +75,9 @@ for a slower takeover, so standbys are as they were, and 15% to 20% of deliverie
 
 ## Still open
 
+- On a quiet 32-core machine, six runs of `ceiling.toml` settled 243,000 to 546,000 a second when offered 700,000, in 55 to
+  60 GiB. In the slow runs a third of the cores were idle, and where the disk was watched it was 100% busy at 450 to 580 MiB/s.
+  A call writes about 1.4 KB for its 770 bytes in blocks, so writing less is the next step.
 - A refusal costs the gateway about 2.5 µs, nearly all of it to receive and decode the call, and the load generator as much
   again. At twice the ceiling on one machine, that is a tenth of the CPU.
 - A destination that alone is overloaded keeps its blocks short, but its sources are not throttled. Their calls wait on
