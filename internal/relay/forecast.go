@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/pace"
 )
 
 // A forecast is passed on if its delivery would leave from closeBefore ahead of the last moment for a block
@@ -21,25 +21,18 @@ type forecast struct {
 	final   time.Duration
 }
 
-// cuts is a ledger's plan: for each of its next blocks, the last moment at which to send for it.
-type cuts struct {
-	earliest []time.Duration
-	// doubt is how much later each may really be: the round trip of the request that brought them.
-	doubt time.Duration
-}
+// cuts is a ledger's plan on the relay's clock.
+type cuts struct{ plan pace.Plan }
+
+func instant(sinceStart time.Duration) time.Time { return time.Time{}.Add(sinceStart) }
 
 func (c *cuts) learn(sent, received time.Duration, cutsInMicros []int64) {
-	c.earliest, c.doubt = c.earliest[:0], received-sent
-	for _, micros := range cutsInMicros {
-		c.earliest = append(c.earliest, sent+time.Duration(micros)*time.Microsecond)
-	}
+	c.plan.Learn(instant(sent), instant(received), cutsInMicros)
 }
 
-// mayBeClose is false for a ledger with no plan. It is true beyond the end of one, which the answer to
-// the forecast then renews.
+// mayBeClose is also true beyond the end of the plan, which the answer to the forecast then renews.
 func (c *cuts) mayBeClose(sending time.Duration) bool {
-	next, _ := slices.BinarySearch(c.earliest, sending-closeAfter-c.doubt)
-	return len(c.earliest) > 0 && (next == len(c.earliest) || c.earliest[next] <= sending+closeBefore)
+	return c.plan.MayCut(instant(sending-closeAfter), instant(sending+closeBefore))
 }
 
 // forecast passes a source's forecast on, if it could decide a block. The stream may be nil.
