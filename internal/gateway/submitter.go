@@ -221,7 +221,7 @@ func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 		if err != nil {
 			return fmt.Errorf("results of block %d: %w", height, err)
 		}
-		tickets := s.close(&results).tickets
+		tickets := s.close(&results)
 		answered += len(tickets)
 		s.queue.release(tickets)
 		replies = slices.Grow(replies, len(tickets))
@@ -256,17 +256,17 @@ func (s *submitter) oldest() time.Duration {
 	return time.Since(s.open[0].signed)
 }
 
-// close returns the batch that the results answer, which is empty unless they are this session's next.
-func (s *submitter) close(results *event.BatchResult) batch {
+// close returns the tickets that the results answer: none unless they are this session's next.
+func (s *submitter) close(results *event.BatchResult) []ticket {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if results.Session != s.session || results.Sequence != s.first || len(s.open) == 0 || len(results.Results) != len(s.open[0].tickets) {
-		return batch{}
+		return nil
 	}
-	closed := s.open[0]
+	tickets := s.open[0].tickets
 	s.open[0] = batch{}
 	s.open, s.first, s.progress = s.open[1:], s.first+1, time.Now()
-	return closed
+	return tickets
 }
 
 func sleep(ctx context.Context, d time.Duration) {
