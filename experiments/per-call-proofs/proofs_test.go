@@ -33,7 +33,7 @@ var seals = design{
 			for i := range messages {
 				body = messages[i].AppendTo(body)
 			}
-			hash, _, _ := route.HashRecords(&builder, body)
+			hash, _, _ := builder.HashRecords(body)
 			seal := route.Seal{Network: "tidewater", Source: "bank", Destination: name(peer), Head: route.Cursor{}.Next(hash)}
 			bodies, statements = append(bodies, body), append(statements, seal.Statement())
 		}

@@ -63,7 +63,7 @@ func segment(messages ...route.Message) []byte {
 // follow returns the place after the bodies, which are runs of records.
 func follow(cursor route.Cursor, bodies ...[]byte) route.Cursor {
 	for _, body := range bodies {
-		root, _, _ := route.HashRecords(new(merkle.Builder), body)
+		root, _, _ := new(merkle.Builder).HashRecords(body)
 		cursor = cursor.Next(root)
 	}
 	return cursor

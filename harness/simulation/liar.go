@@ -69,7 +69,7 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	receiver, wasFrozen, _ := victim.tip().view.Receiver(l.name)
 	seal := route.Seal{Network: networkName, Source: l.name, Destination: victim.name}
 	body := write(victim, &seal)
-	root, _, err := route.HashRecords(new(merkle.Builder), body)
+	root, _, err := new(merkle.Builder).HashRecords(body)
 	l.must(err)
 	seal.Head = receiver.Cursor.Next(root)
 	commitment := route.Commit([][]byte{seal.Statement()})

@@ -200,7 +200,7 @@ func (b *Block) End() Output {
 	}
 
 	if len(b.events.Outcomes) > 0 {
-		root, _, err := route.HashRecords(&b.hasher, b.events.Outcomes)
+		root, _, err := b.hasher.HashRecords(b.events.Outcomes)
 		mustDecode("outcome", err)
 		out.Statements = append(out.Statements, b.claim(route.OutcomesTopic, root[:]))
 	}

@@ -81,7 +81,7 @@ func (f *fixture) lie(ack route.Cursor, messages ...route.Message) []byte {
 		body = message.AppendTo(body)
 	}
 	receiver, _, _ := f.b.View().Receiver("a")
-	hash, _, _ := route.HashRecords(new(merkle.Builder), body)
+	hash, _, _ := new(merkle.Builder).HashRecords(body)
 	seal := route.Seal{Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(hash), Ack: ack}
 	commitment := route.Commit([][]byte{seal.Statement()})
 	keys, root := brokertest.Validators("a")

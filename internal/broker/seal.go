@@ -134,7 +134,7 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 			r.sealedCalls++
 		}
 	}
-	root, last, err := route.HashRecords(&b.hasher, body)
+	root, last, err := b.hasher.HashRecords(body)
 	mustDecode("segment", err)
 	previous := r.head.Link
 	r.head, r.owedMessages, r.owedBytes, r.dirty = r.head.Next(root), 0, 0, true

@@ -96,7 +96,7 @@ func (l *mockLedger) seal(peer string, message []byte) {
 		start = route.Cursor{Segment: head.GetSegment(), Link: route.Hash(head.GetLink())}
 	}
 	body := codec.AppendBytes(nil, message)
-	messages, _, err := route.HashRecords(new(merkle.Builder), body)
+	messages, _, err := new(merkle.Builder).HashRecords(body)
 	seal := route.Seal{Network: networkName, Source: l.name, Destination: peer, Head: start.Next(messages)}
 	block := route.Commit([][]byte{seal.Statement()})
 	attestation, attestErr := quorum.Attest(l.root, []ed25519.PrivateKey{l.validator}, quorum.Header{Height: seal.Head.Segment, Commitment: block.Root()})

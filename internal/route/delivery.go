@@ -105,7 +105,7 @@ func (d *Delivery) hash() ([]hashed, error) {
 		cursor := d.Start
 		d.chain = make([]hashed, len(d.Bodies))
 		for i, body := range d.Bodies {
-			root, last, err := HashRecords(&builder, body)
+			root, last, err := builder.HashRecords(body)
 			if err != nil {
 				d.hashErr = fmt.Errorf("%w: segment %d: %w", ErrProof, cursor.Segment+1, err)
 				return

@@ -45,12 +45,6 @@ func (c Cursor) Append(out []byte) []byte {
 // ReadCursor decodes what Append wrote.
 func ReadCursor(r *codec.Reader) Cursor { return Cursor{Segment: r.Uint(), Link: r.Hash()} }
 
-// HashRecords finds the Merkle root of a run of byte strings, such as a segment's body, and
-// returns the last of them.
-func HashRecords(builder *merkle.Builder, body []byte) (root Hash, last []byte, err error) {
-	return builder.HashRecords(body)
-}
-
 // Seal is what a block commits to for one segment.
 type Seal struct {
 	Network, Source, Destination string

@@ -30,7 +30,7 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 	} {
 		body = message.AppendTo(body)
 	}
-	hash, _, _ := route.HashRecords(new(merkle.Builder), body)
+	hash, _, _ := new(merkle.Builder).HashRecords(body)
 	first := route.Cursor{}.Next(hash)
 	second := first.Next(new(merkle.Builder).Finish())
 	ack, outcomes := route.Cursor{Segment: 5, Link: sha256.Sum256([]byte("ack"))}, sha256.Sum256([]byte("outcomes"))

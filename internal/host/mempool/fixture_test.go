@@ -42,7 +42,7 @@ func (s *source) deliver(t *testing.T, bodies ...[]byte) []byte {
 	t.Helper()
 	start := s.head.Link
 	for _, body := range bodies {
-		root, _, err := route.HashRecords(new(merkle.Builder), body)
+		root, _, err := new(merkle.Builder).HashRecords(body)
 		if err != nil {
 			t.Fatal(err)
 		}
