@@ -165,6 +165,9 @@ func (c *checker) network() {
 		if group.Engine != EngineSim && group.Engine != EngineComet {
 			c.fail(path+"engine", "%q is not %q or %q", group.Engine, EngineSim, EngineComet)
 		}
+		if group.Engine == EngineComet && group.Assist != nil {
+			c.fail(path+"assist", "is only for simulated ledgers")
+		}
 		ledgers += group.Count
 	}
 	if c.errors == nil && (ledgers < 2 || ledgers > mostLedgers) {

@@ -54,6 +54,7 @@ type Group struct {
 	BlockSteps  int    `toml:"block_steps"`
 	BlockMiB    int    `toml:"block_mib"`
 	EmptyBlocks *bool  `toml:"empty_blocks"`
+	Assist      *bool  `toml:"assist"`
 	Gateways    int    `toml:"gateways"`
 }
 

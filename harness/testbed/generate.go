@@ -45,7 +45,7 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile
 			Ledger: netfile.Ledger{
 				Name: l.Name, Engine: l.Engine, Seed: cmp.Or(plan.Random("schedule", number).Int64N(1<<53), 1),
 				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
-				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks,
+				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks, Assist: l.Assist,
 				Services: services, Terms: terms,
 			},
 		})

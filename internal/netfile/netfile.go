@@ -45,6 +45,8 @@ type Ledger struct {
 	BlockSteps  int   `toml:"block_steps"`
 	BlockMiB    int   `toml:"block_mib"`
 	EmptyBlocks *bool `toml:"empty_blocks"`
+	// Assist, if false, makes a simulated ledger do nothing for Ferry that another's ledger would not.
+	Assist *bool `toml:"assist,omitempty"`
 	// PhaseMS is how long after each multiple of the interval a CometBFT ledger cuts. If nil, such ledgers are spread evenly.
 	PhaseMS *int `toml:"phase_ms,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
@@ -123,6 +125,9 @@ func (l *Ledger) BlockBytes() int { return l.BlockMiB << 20 }
 
 // MakesEmptyBlocks reports whether a block is made when there is nothing to put in it.
 func (l *Ledger) MakesEmptyBlocks() bool { return l.EmptyBlocks == nil || *l.EmptyBlocks }
+
+// Assists reports whether a simulated ledger may use its knowledge of its own schedule.
+func (l *Ledger) Assists() bool { return l.Assist == nil || *l.Assist }
 
 // Ledger returns the named ledger, or nil.
 func (n *Network) Ledger(name string) *Ledger {

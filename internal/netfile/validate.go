@@ -101,6 +101,9 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	if l.Engine != Sim && l.Engine != Comet {
 		c.addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
 	}
+	if l.Engine == Comet && l.Assist != nil {
+		c.addf(at+"assist", "is only for simulated ledgers")
+	}
 	c.within(at+"joined", int64(l.Joined), 0, maxEdition)
 	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
 		c.within(at+"jitter_ms", int64(l.JitterMS), 0, int64(l.BlockMS))

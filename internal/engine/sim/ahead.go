@@ -50,7 +50,7 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 	c.making.Lock()
 	defer c.making.Unlock()
 	// The fault that drops transactions draws at each offer, and would draw many times for each.
-	if c.lastSteps < aheadFromSteps || c.halted || c.dropping {
+	if !c.Assist || c.lastSteps < aheadFromSteps || c.halted || c.dropping {
 		return false
 	}
 	began, o := time.Now(), c.blockFor(planned)

@@ -57,7 +57,7 @@ func (c *chain) timeOf(slot int64, now time.Time) time.Time {
 
 // hold waits for deliveries that are about to arrive, and returns by how much that has put off the cut.
 func (c *chain) hold(ctx context.Context, planned time.Time) time.Duration {
-	if !c.host.AwaitForecast(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
+	if !c.Assist || !c.host.AwaitForecast(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
 		return 0
 	}
 	held := time.Since(planned)
@@ -110,6 +110,9 @@ func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
 }
 
 func (c *chain) nextCuts(now time.Time) []time.Time {
+	if !c.Assist {
+		return nil
+	}
 	cuts, slot := make([]time.Time, announcedCuts), c.Schedule.After(now)
 	for i := range cuts {
 		cuts[i] = c.Schedule.At(slot + int64(i))

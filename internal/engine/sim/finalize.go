@@ -25,7 +25,11 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 	// lastTwo are the latest preparations. The quicker leaves out a single stall.
 	var lastTwo [2]time.Duration
 	for {
-		b := c.waiting.takeOldest(ctx, min(usualLead, c.Finality/2)+2*slowest)
+		var lead time.Duration
+		if c.Assist {
+			lead = min(usualLead, c.Finality/2) + 2*slowest
+		}
+		b := c.waiting.takeOldest(ctx, lead)
 		if b == nil {
 			return nil
 		}
@@ -34,7 +38,11 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		if err := c.commit(b); err != nil {
 			return err
 		}
-		prepared, err := c.host.Prepare(host.Final{Block: b.record, Segments: b.segments, State: c.store.Final(), Planned: b.plannedFinalAt})
+		final := host.Final{Block: b.record, Segments: b.segments, State: c.store.Final()}
+		if c.Assist {
+			final.Planned = b.plannedFinalAt
+		}
+		prepared, err := c.host.Prepare(final)
 		if err != nil {
 			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
 		}

@@ -81,7 +81,7 @@ func newFixture(t *testing.T) *fixture {
 			Gateways: []registry.Node{{Name: "gateway", Key: registry.Key(identity.Public(f.gateway))}},
 		},
 		Schedule: schedule.Schedule{Seed: 1, Interval: 20 * time.Millisecond, Jitter: 5 * time.Millisecond},
-		Finality: 50 * time.Millisecond, BlockSteps: 1000, BlockBytes: 8 << 20, EmptyBlocks: true,
+		Finality: 50 * time.Millisecond, BlockSteps: 1000, BlockBytes: 8 << 20, EmptyBlocks: true, Assist: true,
 		DataDir: filepath.Join(t.TempDir(), "data"), Watermark: filepath.Join(t.TempDir(), "watermark"),
 		Validators: f.heldKeys,
 		Verifiers:  route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),

@@ -50,6 +50,9 @@ type Config struct {
 	BlockSteps, BlockBytes int
 	// EmptyBlocks makes a block in every slot, even with no transaction and no work due.
 	EmptyBlocks bool
+	// Assist lets the ledger use its schedule as no real one could: it tells clients its planned times,
+	// holds a cut for a delivery, works on a block before its slot, and syncs it before it is final.
+	Assist bool
 
 	DataDir string
 	// Watermark is the path of the file that records what the validators have signed. It belongs
