@@ -96,7 +96,8 @@ func (c *Client) NewSender() *Sender {
 }
 
 // Send queues the call behind the sender's earlier ones and returns. It blocks, until ctx ends, only
-// while the client holds all the unanswered calls that it may, or withdraws the key of an invalid call.
+// while the pair has its share of the client's unanswered calls, or to withdraw the key of an invalid
+// call. A call that ctx kept out of the queue is no refusal: the sender goes on as if it had not been made.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s)
 }
@@ -105,6 +106,8 @@ func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 type Pending struct {
 	call *ferryv1.Call
 	done chan struct{}
+	// share is what its bytes count against. A call that the client refused itself has none.
+	share *share
 	// saved and err are set before done is closed.
 	saved Saved
 	err   error
@@ -169,6 +172,8 @@ func newPending(call Call) (*Pending, *CallError) {
 	}
 	return p, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown}
 }
+
+func (p *Pending) pair() pairName { return pairName{p.call.From, p.call.To, p.call.Lane} }
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.
 func (p *Pending) size() int {

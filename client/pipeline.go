@@ -3,14 +3,13 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
@@ -19,12 +18,13 @@ import (
 )
 
 const (
-	// maxPendingBytes bounds the calls that a client holds unanswered. At 100 bytes of payload it is
-	// about 170,000 calls: a second or two at a gateway's full rate.
-	maxPendingBytes = 64 << 20
 	// maxRequestBytes is where a request is cut, well inside what a gateway reads.
 	maxRequestBytes   = 1 << 20
 	callOverheadBytes = 256
+	// After a refusal for want of room a chain has at least leastWindow calls out, and each call that
+	// ends makes way for windowGrowth more. So a stuck pair resends little, and a freed one is soon at full rate.
+	leastWindow  = 16
+	windowGrowth = 16
 )
 
 // chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
@@ -35,18 +35,42 @@ type chain struct {
 	gone, next int
 	// queued says that the chain is in the pipeline's ready list; paused, that it waits out a refusal.
 	queued, paused bool
-	// last is the key of its latest call.
+	// window is how many of calls may be out, or zero for all. goneAtRefusal is gone when it last shrank.
+	window, goneAtRefusal int
+	// last is the key that its next call must follow.
 	last string
-	// broken says that one of its calls has failed.
+	// broken says that the call which last left its front had failed.
 	broken bool
 	sender *Sender
 	pair   pairName
 }
 
+// sendable is how many of the chain's calls may be out now.
+func (c *chain) sendable() int {
+	switch {
+	case c.paused:
+		return 0
+	case c.window > 0:
+		return min(c.window, len(c.calls))
+	}
+	return len(c.calls)
+}
+
+// goBack makes p the next call to be sent, unless an earlier one is.
+func (c *chain) goBack(p *Pending, full bool) {
+	if p.place-c.gone >= c.next {
+		return
+	}
+	c.next = p.place - c.gone
+	if full {
+		c.window, c.goneAtRefusal = max(leastWindow, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
+	}
+}
+
 // pipeline holds a client's unanswered calls, and keeps one stream to a gateway busy with them.
 type pipeline struct {
 	client *Client
-	room   *semaphore.Weighted
+	room   *room
 	// wake is signalled when a call is ready, and full when a whole request is.
 	wake, full chan struct{}
 
@@ -61,34 +85,21 @@ type pipeline struct {
 }
 
 func newPipeline(c *Client) *pipeline {
-	return &pipeline{client: c, room: semaphore.NewWeighted(maxPendingBytes), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
+	return &pipeline{client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
 }
 
 func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
 	p, invalid := newPending(call)
 	if invalid != nil {
-		return l.reject(ctx, p, invalid)
+		return l.reject(ctx, p, sender, invalid)
 	}
-	if err := l.room.Acquire(ctx, int64(p.size())); err != nil {
+	var err error
+	if p.share, err = l.room.take(ctx, p.pair(), p.size()); err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	pair := pairName{p.call.From, p.call.To, p.call.Lane}
-	if sender != nil {
-		p.chain = sender.chains[pair]
-	}
-	if p.chain == nil {
-		p.chain = &chain{sender: sender, pair: pair}
-		if sender != nil {
-			sender.chains[pair] = p.chain
-		}
-	} else {
-		p.call.After, p.follows = p.chain.last, true
-	}
-	p.chain.last, p.place = p.Key(), p.chain.gone+len(p.chain.calls)
-	p.chain.calls = append(p.chain.calls, p)
-	l.chains[p.chain] = struct{}{}
+	l.join(p, sender)
 	if l.closed {
 		l.giveUp(p, ErrClosed)
 	}
@@ -99,21 +110,51 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	return p, nil
 }
 
-// reject answers a call that cannot be sent. Left unknown, it would be sent again for ever.
-func (l *pipeline) reject(ctx context.Context, p *Pending, invalid *CallError) (*Pending, error) {
-	if invalid.unknown {
-		p.saved, invalid = l.client.settle(ctx, p.call, invalid.Err)
+// join puts the call at the end of its chain. The caller holds the mutex.
+func (l *pipeline) join(p *Pending, sender *Sender) {
+	if sender != nil {
+		p.chain = sender.chains[p.pair()]
 	}
+	if p.chain == nil {
+		p.chain = &chain{sender: sender, pair: p.pair()}
+		if sender != nil {
+			sender.chains[p.pair()] = p.chain
+		}
+	} else {
+		p.call.After, p.follows = p.chain.last, true
+	}
+	p.chain.last, p.place = p.Key(), p.chain.gone+len(p.chain.calls)
+	p.chain.calls = append(p.chain.calls, p)
+	l.chains[p.chain] = struct{}{}
+}
+
+// reject answers a call that cannot be sent. Left unknown, it would be sent again for ever. It takes
+// its place in its chain all the same, so that a sender's later calls do not pass it.
+func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, invalid *CallError) (*Pending, error) {
+	l.mu.Lock()
+	p.withdrawing = true
+	l.join(p, sender)
+	if !invalid.unknown {
+		// No call has this key, which may not even be fit to send. None has a random one either.
+		p.chain.last = rand.Text()
+	}
+	l.mu.Unlock()
+	var saved Saved
+	if invalid.unknown {
+		saved, invalid = l.client.settle(ctx, p.call, invalid.Err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if invalid != nil {
+		l.finish(p, Saved{}, invalid)
 		return nil, invalid
 	}
-	p.finished = true
-	close(p.done)
+	l.finish(p, saved, nil)
 	return p, nil
 }
 
 func (l *pipeline) enqueue(c *chain) {
-	if c.queued || c.paused || c.next == len(c.calls) {
+	if c.queued || c.next >= c.sendable() {
 		return
 	}
 	c.queued = true
@@ -143,7 +184,7 @@ func (l *pipeline) take() (flights []flight, more bool) {
 	for len(l.ready) > 0 && size < maxRequestBytes {
 		c := l.ready[0]
 		l.ready, c.queued = l.ready[1:], false
-		for ; !c.paused && c.next < len(c.calls) && size < maxRequestBytes; c.next++ {
+		for ; c.next < c.sendable() && size < maxRequestBytes; c.next++ {
 			if p := c.calls[c.next]; !p.finished && !p.withdrawing {
 				p.attempts++
 				p.open++
@@ -180,12 +221,12 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	again := a.Failure.GetRetry() == ferryv1.Retry_RETRY_SAME_KEY
 	if cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER {
 		// Waiting helps only if it is this client that is still saving the call before.
-		again = p.follows && !p.chain.broken
+		again = p.follows && (p.place > p.chain.gone || !p.chain.broken)
 	}
 	switch {
 	case again:
 		l.trouble = errors.New(a.Failure.GetMessage())
-		p.chain.next = min(p.chain.next, p.place-p.chain.gone)
+		p.chain.goBack(p, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
 		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
 	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
 		// A used or barred key refuses every other attempt as well.
@@ -263,14 +304,20 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 	}
 	p.finished, p.saved, p.err = true, saved, err
 	close(p.done)
-	l.room.Release(int64(p.size()))
+	if p.share != nil {
+		l.room.giveBack(p.share, p.size())
+	}
 	c := p.chain
 	for len(c.calls) > 0 && c.calls[0].finished {
-		// Only the first call's failure dooms the rest: those before a later one may yet be saved.
-		c.broken = c.broken || c.calls[0].err != nil
+		// Only the first call's failure dooms the next: those before a later one may yet be saved.
+		c.broken = c.calls[0].err != nil
+		if c.window > 0 {
+			c.window = min(c.window+windowGrowth-1, roomBytes/callOverheadBytes)
+		}
 		c.calls[0] = nil
 		c.calls, c.gone, c.next = c.calls[1:], c.gone+1, max(c.next-1, 0)
 	}
+	l.enqueue(c)
 	if len(c.calls) == 0 {
 		delete(l.chains, c)
 		if c.sender != nil && !c.broken {
