@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -26,6 +27,9 @@ func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fa
 	case value == nil:
 		return []byte(text), nil
 	}
+	if !finite(value) {
+		return nil, invalid("json: NaN and the infinities are not JSON numbers")
+	}
 	var body bytes.Buffer
 	encoder := json.NewEncoder(&body)
 	encoder.SetEscapeHTML(false)
@@ -33,6 +37,21 @@ func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fa
 		return nil, invalid("json: %v", err)
 	}
 	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
+}
+
+// finite reports whether a value has only numbers that JSON can write. Others would become strings.
+func finite(value *structpb.Value) bool {
+	for _, field := range value.GetStructValue().GetFields() {
+		if !finite(field) {
+			return false
+		}
+	}
+	for _, item := range value.GetListValue().GetValues() {
+		if !finite(item) {
+			return false
+		}
+	}
+	return !math.IsNaN(value.GetNumberValue()) && !math.IsInf(value.GetNumberValue(), 0)
 }
 
 // encodingOf is the form in which content came, which is the form for its answer.
@@ -82,7 +101,7 @@ func checkJSON(data []byte, maxDepth int) error {
 				i++
 			}
 			if number := data[start : i+1]; !fitsDouble(number) {
-				return fmt.Errorf("the number %.40s would be rounded; send it as a string, or the payload as text", number)
+				return fmt.Errorf("the number %.40s would not be stored as written; send it as a string, or the payload as text", number)
 			}
 		}
 	}
@@ -110,9 +129,14 @@ func endOfString(data []byte, start int) int {
 	}
 }
 
-// fitsDouble reports whether an unsigned number keeps its digits on the way through a float64.
+// fitsDouble reports whether an unsigned number keeps its digits on the way through a float64, and
+// whether an integer is still written as one.
 func fitsDouble(number []byte) bool {
-	const alwaysExactDigits = 15
+	// A float64 of more than longestInteger digits is written with an exponent, which readers take for a fraction.
+	const alwaysExactDigits, longestInteger = 15, 21
+	if len(number) > longestInteger && !bytes.ContainsAny(number, ".eE") {
+		return false
+	}
 	if len(number) <= alwaysExactDigits && !bytes.ContainsAny(number, "eE") {
 		return true
 	}

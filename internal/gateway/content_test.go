@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"math"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/structpb"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
@@ -44,9 +47,33 @@ func TestJSONThatWouldChangeIsRefused(t *testing.T) {
 	}
 }
 
+func TestNumbersAreStoredAsWrittenOrRefused(t *testing.T) {
+	const refused = ""
+	for number, want := range map[string]string{
+		"1000000000000000000": "1000000000000000000", "100000000000000000000": "100000000000000000000",
+		"1e23": "1e+23", "1e-7": "1e-7", "2.50": "2.5",
+		"1000000000000000000000": refused, "100000000000000000000000": refused, "-1234567000000000000000000": refused,
+	} {
+		got := []byte(refused)
+		if call, err := decodeJSON(t, `{"json": `+number+`}`); err == nil {
+			got, _ = bodyOf(nil, "", call.Json)
+		}
+		if string(got) != want {
+			t.Errorf("%s is stored as %q, want %q", number, got, want)
+		}
+	}
+	for _, number := range []float64{math.NaN(), math.Inf(-1)} {
+		list := structpb.NewListValue(&structpb.ListValue{Values: []*structpb.Value{structpb.NewNumberValue(number)}})
+		if body, failure := bodyOf(nil, "", list); failure == nil {
+			t.Errorf("%v is stored as %s", number, body)
+		}
+	}
+}
+
 func TestRenderingLosesNothing(t *testing.T) {
 	for body, want := range map[string]string{
 		`{"a": 1}`: "json", `null`: "json", `plain`: "text", `{"id": 9007199254740993}`: "text", `{"a": 1, "a": 2}`: "text", "\"\xff\"": "bytes",
+		`100000000000000000000000`: "text",
 	} {
 		raw, text, value := render([]byte(body), ferryv1.Encoding_ENCODING_JSON)
 		if got := map[string]bool{"bytes": string(raw) == body, "text": text == body, "json": value != nil}; !got[want] {
