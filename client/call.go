@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"math"
 	"strings"
@@ -145,7 +144,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 func newPending(call Call) (*Pending, *CallError) {
 	own := call.Key != ""
 	if !own {
-		call.Key = rand.Text()
+		call.Key = NewKey()
 	}
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
 	p := &Pending{done: make(chan struct{}), call: &ferryv1.Call{

@@ -46,6 +46,7 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
 	payloadSum := Sum(call.Payload)
 	result := AppendResult(nil, id, payloadSum, spec.ResultBytes)
 	note(ctx, Entry{Kind: Executed, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: Sum(result)})
@@ -63,6 +64,16 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 		return nil, errRefused
 	}
 	return result, nil
+}
+
+// spend keeps a core busy, as a handler that computes would. Nothing that the app writes depends on it.
+func spend(duration time.Duration) {
+	if duration == 0 {
+		return
+	}
+	for start := time.Now(); time.Since(start) < duration; {
+		continue
+	}
 }
 
 // followOnPrefix starts the state keys that map the broker's key for a follow-on call to its ID.

@@ -19,19 +19,40 @@ func TestPayloadAndKeyRoundTrip(t *testing.T) {
 		spec := app.Spec{
 			PayloadBytes: rapid.Uint32Range(0, 600).Draw(t, "payload"), ResultBytes: rapid.Uint32Range(0, app.MaxBytes).Draw(t, "result"),
 			StallMs: rapid.Uint32().Draw(t, "stall"), Behaviour: app.Behaviour(rapid.IntRange(0, 15).Draw(t, "behaviour")),
+			ExecuteUs: rapid.Uint32Range(0, app.MaxExecuteUs).Draw(t, "execute"),
 		}
 		payload := app.AppendPayload([]byte("before"), id, spec)[len("before"):]
-		if size := uint32(len(payload)); size < spec.PayloadBytes || size > max(spec.PayloadBytes, 18) {
+		if size := uint32(len(payload)); size < spec.PayloadBytes || size > max(spec.PayloadBytes, 23) {
 			t.Fatalf("%d bytes for %+v", size, spec)
 		}
 		spec.PayloadBytes = uint32(len(payload))
 		if gotID, got, err := app.ParsePayload(payload); err != nil || gotID != id || got != spec {
 			t.Fatalf("got %x, %+v, %v", gotID, got, err)
 		}
-		if gotID, behaviour, ok := app.ParseKey(app.Key(id, spec)); !ok || gotID != id || behaviour != spec.Behaviour {
+		if gotID, behaviour, ok := app.ParseKey("stem" + app.Key(id, spec)); !ok || gotID != id || behaviour != spec.Behaviour {
 			t.Fatalf("key gave %x, %v, %t", gotID, behaviour, ok)
 		}
 	})
+}
+
+func TestKeysDoNotRise(t *testing.T) {
+	rises := 0
+	for number := range uint32(1000) {
+		if app.Key(app.NewID(1, number), app.Spec{}) < app.Key(app.NewID(1, number+1), app.Spec{}) {
+			rises++
+		}
+	}
+	if rises < 450 || rises > 550 {
+		t.Errorf("%d of 1000 keys are above the one before", rises)
+	}
+}
+
+func TestExecuteTakesAtLeastItsTime(t *testing.T) {
+	start := time.Now()
+	_, err := app.Contract().Execute(&state{values: map[string][]byte{}}, call(1, app.Spec{ExecuteUs: 20_000}))
+	if took := time.Since(start); err != nil || took < 20*time.Millisecond {
+		t.Errorf("it took %v: %v", took, err)
+	}
 }
 
 func TestNoiseIsIncompressible(t *testing.T) {

@@ -61,29 +61,42 @@ const StallForever = math.MaxUint32
 // Spec is all that tells one call from another, apart from its ID.
 type Spec struct {
 	// PayloadBytes is raised to the size of the header, which is 11 bytes for a call with a result
-	// under 128 bytes and no stall, and never over 18.
+	// under 128 bytes and no stall, and never over 23.
 	PayloadBytes uint32
 	ResultBytes  uint32
 	// StallMs is the block time for which Execute answers "not ready".
-	StallMs   uint32
+	StallMs uint32
+	// ExecuteUs is how long Execute keeps a core busy.
+	ExecuteUs uint32
 	Behaviour Behaviour
 }
+
+// slowBit, in a payload's first byte, says that the header ends with ExecuteUs.
+const slowBit = 0x80
 
 // FollowOnSpec describes each follow-on call.
 var FollowOnSpec = Spec{PayloadBytes: 64, ResultBytes: 8}
 
-// AppendPayload appends the call's payload: behaviour, ID, result size, stall, and noise drawn from the ID.
+// AppendPayload appends the call's payload: behaviour, ID, result size, stall, time to
+// execute, and noise drawn from the ID.
 func AppendPayload(dst []byte, id ID, spec Spec) []byte {
 	start := len(dst)
 	dst = append(dst, byte(spec.Behaviour))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id))
 	dst = binary.AppendUvarint(dst, uint64(spec.ResultBytes))
 	dst = binary.AppendUvarint(dst, uint64(spec.StallMs))
+	if spec.ExecuteUs > 0 {
+		dst[start] |= slowBit
+		dst = binary.AppendUvarint(dst, uint64(spec.ExecuteUs))
+	}
 	return appendNoise(dst, uint64(id), int(spec.PayloadBytes)-(len(dst)-start))
 }
 
 // MaxBytes bounds the sizes in a Spec. It is far over any ledger's limit, so that load can pass that.
 const MaxBytes = 16 << 20
+
+// MaxExecuteUs bounds Spec.ExecuteUs at a minute.
+const MaxExecuteUs = 60_000_000
 
 var errPayload = errors.New("the payload is not one of the harness app's")
 
@@ -96,15 +109,23 @@ func ParsePayload(payload []byte) (ID, Spec, error) {
 	if size <= 0 || result > MaxBytes {
 		return 0, Spec{}, errPayload
 	}
-	stall, size := binary.Uvarint(payload[9+size:])
+	rest := payload[9+size:]
+	stall, size := binary.Uvarint(rest)
 	if size <= 0 || stall > StallForever {
 		return 0, Spec{}, errPayload
+	}
+	var executeUs uint64
+	if payload[0]&slowBit != 0 {
+		if executeUs, size = binary.Uvarint(rest[size:]); size <= 0 || executeUs > MaxExecuteUs {
+			return 0, Spec{}, errPayload
+		}
 	}
 	return ID(binary.LittleEndian.Uint64(payload[1:])), Spec{
 		PayloadBytes: uint32(len(payload)),
 		ResultBytes:  uint32(result),
 		StallMs:      uint32(stall),
-		Behaviour:    Behaviour(payload[0]),
+		ExecuteUs:    uint32(executeUs),
+		Behaviour:    Behaviour(payload[0] &^ slowBit),
 	}, nil
 }
 
@@ -117,42 +138,6 @@ func AppendResult(dst []byte, id ID, payloadSum, resultBytes uint32) []byte {
 func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-const (
-	keyDigits = "0123456789abcdefghijklmnopqrstuv"
-	keyLength = 14
-)
-
-// Key is the key under which a client sends the call. It holds the ID and the behaviour, because
-// an outcome brings the key back to the source and the payload does not come with it.
-func Key(id ID, spec Spec) string {
-	var key [keyLength]byte
-	key[keyLength-1] = keyDigits[spec.Behaviour&31]
-	for i := keyLength - 2; i >= 0; i-- {
-		key[i] = keyDigits[id&31]
-		id >>= 5
-	}
-	return string(key[:])
-}
-
-// ParseKey reverses Key. It fails for a key that the broker chose.
-func ParseKey(key string) (id ID, behaviour Behaviour, ok bool) {
-	if len(key) != keyLength || key[0] > 'f' {
-		return 0, 0, false
-	}
-	for i := range keyLength {
-		id = id<<5 | ID(behaviour)
-		switch digit := key[i]; {
-		case '0' <= digit && digit <= '9':
-			behaviour = Behaviour(digit - '0')
-		case 'a' <= digit && digit <= 'v':
-			behaviour = Behaviour(digit - 'a' + 10)
-		default:
-			return 0, 0, false
-		}
-	}
-	return id, behaviour, true
-}
 
 // Tag stands for a pair in the app's logs and state, where its four names would triple their size.
 type Tag uint64

@@ -32,8 +32,10 @@ type Options struct {
 	// Profile has patterns for the names of the processes to profile, and ProfileDir takes the files.
 	Profile    []string
 	ProfileDir string
-	Tick       time.Duration
-	Progress   io.Writer
+	// ProfileWindow names the window to profile. If it is empty, that is the first.
+	ProfileWindow string
+	Tick          time.Duration
+	Progress      io.Writer
 }
 
 // Run runs a scenario on this machine. A report comes with an error if the run broke a promise, left a

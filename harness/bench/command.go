@@ -92,6 +92,7 @@ func (c *commandLine) addFlags(command *cobra.Command) {
 	flags.StringVar(&c.Keep, "keep", "", "keep the record, the report and the logs in this new `directory`")
 	flags.StringSliceVar(&c.Profile, "profile", nil, "save CPU and heap profiles of the processes that match these `patterns`, such as 'port-0.*,relay-1?,load'")
 	flags.StringVar(&c.ProfileDir, "profile-dir", "", "the `directory` for profiles (default profiles, under --keep if that is given)")
+	flags.StringVar(&c.ProfileWindow, "profile-window", "", "the `name` of the window to profile (default the first, or else the whole load)")
 	flags.DurationVar(&c.Tick, "tick", DefaultTick, "how often the load sends the calls that are due, when it does not hold them")
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,7 @@ type findings struct {
 	Machine report.Machine
 	Events  []fault.Event
 	Load    load.Stats
+	ShownUs map[int]map[uint32]int64
 }
 
 // conclude gathers the parts' findings and the ledgers' histories, and judges them.
@@ -38,14 +40,16 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	}
 	run := &report.Run{
 		Plan: p.plan, Network: p.bed.Network, Start: own.Start, Record: p.record,
-		Events: own.Events, Machines: []report.Machine{own.Machine}, Load: &own.Load,
+		Events: own.Events, Machines: []report.Machine{own.Machine}, Load: &own.Load, ShownUs: own.ShownUs,
 	}
 	for _, other := range others {
 		run.Machines = append(run.Machines, other.Machine)
 		run.Load.Add(&other.Load)
+		maps.Copy(run.ShownUs, other.ShownUs)
 		for i, event := range other.Events {
 			// An episode is over when the last machine has done its share.
 			run.Events[i].EndUs = max(run.Events[i].EndUs, event.EndUs)
+			run.Events[i].Rejoin = max(run.Events[i].Rejoin, event.Rejoin)
 			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
 			// Each host asks the ledgers for the present carriers, and one may ask just after a takeover.
 			if !slices.Equal(event.Targets, run.Events[i].Targets) {

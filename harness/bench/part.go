@@ -207,8 +207,12 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	if err != nil {
 		return nil, err
 	}
-	for _, driver := range p.drivers {
+	shownUs := make([]map[uint32]int64, len(p.drivers))
+	for i, driver := range p.drivers {
 		workers.Go(func() { driver.Start(start) })
+		if driver.Calls.Len() > 0 { // Watching would keep an idle ledger's node awake.
+			workers.Go(func() { shownUs[i] = p.watch(working, driver.Ledger) })
+		}
 	}
 	p.logf("offering the load for %g s", p.plan.LoadS)
 	p.setStart(start)
@@ -222,8 +226,10 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	stop()
 	workers.Wait()
 	own := &findings{Start: start, Machine: report.Machine{Name: p.host, Samples: samples}, Events: p.injector.Events()}
-	for _, driver := range p.drivers {
+	own.ShownUs = map[int]map[uint32]int64{}
+	for i, driver := range p.drivers {
 		own.Load.Add(driver.Stats())
+		own.ShownUs[driver.Ledger] = shownUs[i]
 	}
 	return own, nil
 }

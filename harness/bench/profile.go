@@ -47,16 +47,30 @@ func (p *part) checkProfiles() error {
 	if len(p.Profile) == 0 {
 		return nil
 	}
+	if !p.starts {
+		return errors.New("--profile needs processes that the harness started: stop `ferry up` and add --up")
+	}
+	if _, found := p.profiledWindow(); !found && p.ProfileWindow != "" {
+		return fmt.Errorf("--profile-window %q names none of the scenario's windows", p.ProfileWindow)
+	}
 	p.ProfileDir = cmp.Or(p.ProfileDir, filepath.Join(p.Keep, "profiles"))
 	return os.MkdirAll(p.ProfileDir, 0o750)
 }
 
-// profile saves CPU profiles of the first window, or else of the whole load, and heap profiles at its end.
-func (p *part) profile(ctx context.Context, start time.Time) error {
-	from, to := 0.0, p.plan.LoadS
-	if len(p.plan.Windows) > 0 {
-		from, to = p.plan.Windows[0].WindowS[0], min(to, p.plan.Windows[0].WindowS[1])
+// profiledWindow is the whole load if no window is found.
+func (p *part) profiledWindow() (windowS scenario.Range, found bool) {
+	for _, window := range p.plan.Windows {
+		if p.ProfileWindow == "" || p.ProfileWindow == window.Name {
+			return window.WindowS, true
+		}
 	}
+	return scenario.Range{0, p.plan.LoadS}, false
+}
+
+// profile saves CPU profiles of a window, and heap profiles at its end.
+func (p *part) profile(ctx context.Context, start time.Time) error {
+	windowS, _ := p.profiledWindow()
+	from, to := windowS[0], min(windowS[1], p.plan.LoadS)
 	if err := sleepUntil(ctx, start.Add(scenario.Seconds(from))); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
 )
@@ -12,22 +13,26 @@ import (
 // progressEvery is a whole number of seconds, at each of which there is a sample.
 const progressEvery = 5 * time.Second
 
-// sample reads the accounts each second and at the edges of windows, and a last time when ctx ends.
+// sample reads the accounts each second and at the edges of the report's sections, and a last time when ctx ends.
 func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.Sample) {
-	edges := []time.Duration{0}
+	edges := []time.Duration{0, scenario.Seconds(p.plan.LoadS / 2), scenario.Seconds(p.plan.LoadS)}
 	for _, window := range p.plan.Windows {
 		edges = append(edges, scenario.Seconds(window.WindowS[0]), scenario.Seconds(window.WindowS[1]))
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
+	steadiest := p.injector.Steadiest()
 	var shown shownProgress
+	var kept int64
 	for at := time.Duration(0); sleepUntil(ctx, start.Add(at)) == nil; {
 		sample := p.bed.Sample(at, false)
 		if len(edges) > 0 && edges[0] == at {
+			kept = p.bed.Kept(steadiest)
 			p.bed.CountDeliveries()
 			counted := p.bed.Sample(at, false)
 			sample.Deliveries, sample.Duplicates, edges = counted.Deliveries, counted.Duplicates, edges[1:]
 		}
+		sample.Kept = kept
 		if samples = append(samples, sample); at%progressEvery == 0 {
 			shown = p.showProgress(shown, sample)
 		}
@@ -36,7 +41,20 @@ func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.S
 		}
 	}
 	p.bed.CountDeliveries()
-	return append(samples, p.bed.Sample(time.Since(start), true))
+	last := p.bed.Sample(time.Since(start), true)
+	last.Kept = p.bed.Kept(steadiest)
+	return append(samples, last)
+}
+
+// watch returns when each of a ledger's blocks was first shown as final, by height, once ctx ends.
+func (p *part) watch(ctx context.Context, ledger int) map[uint32]int64 {
+	shownUs := map[uint32]int64{}
+	// If the stream is refused the figure is left unknown, and the reading of the ledgers will say why.
+	_ = p.bed.Admins[ledger].Follow(ctx, &ledgerv1.FollowRequest{}, func(response *ledgerv1.FollowResponse) error {
+		shownUs[uint32(response.GetBlock().GetHeight())] = time.Now().UnixMicro()
+		return nil
+	})
+	return shownUs
 }
 
 type shownProgress struct {

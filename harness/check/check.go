@@ -155,7 +155,7 @@ func (c *checker) judgeCall(report *Report, client *record.Client, number uint32
 	call, facts := client.Call(number), c.facts[client.Origin][number].Load()
 	where := func() fmt.Stringer {
 		key := app.Key(app.NewID(client.Origin, number), call.Spec)
-		return name(fmt.Sprintf("%s key %s", c.place(call.Pair, call.Index), key))
+		return name(fmt.Sprintf("%s key ending in %s", c.place(call.Pair, call.Index), key))
 	}
 	report.Offered++
 	saved := facts&factSaved != 0

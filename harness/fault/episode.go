@@ -21,6 +21,8 @@ type episode struct {
 	a, b side
 	// forgers are set on the leading machine, for bad_input.
 	forgers []*forger
+	// backAt is when a restart began to start its processes again.
+	backAt time.Time
 	// active is guarded by the injector's lock.
 	active bool
 }

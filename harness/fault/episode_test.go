@@ -85,14 +85,34 @@ func TestWhichFaultsExcuseALedger(t *testing.T) {
 		`kind = "partition", a = "ledger:port/1", b = "gateways:all"`:               nil,
 		`kind = "partition", a = "validator:bank/0", b = "relays:all"`:              nil,
 		`kind = "partition", a = "relays:all", b = "ledger:port/1", one_way = true`: {1},
-		`kind = "partition", a = "validator:bank/0", b = "ledger:bank/0"`:           {2},
+		`kind = "partition", a = "validator:bank/0", b = "ledger:bank/0"`:           nil,
+		`kind = "kill", target = "validator:bank/0"`:                                nil,
+		`kind = "rotate_validators", target = "ledger:all", replace = 1`:            nil,
+		`kind = "kill", target = "validator:port/0"`:                                {0},
+		`kind = "partition", a = "ledger:bank/0", b = "ledger:bank/0"`:              {2},
 		`kind = "halt", target = "ledger:port"`:                                     {0, 1},
 		`kind = "restart", target = "everything"`:                                   {0, 1, 2},
 	} {
 		in := newInjector(t, `{ name = "f", at_s = 0, `+fault+` }`)
-		if got, _ := in.blame(in.episodes[0]); !slices.Equal(got, want) {
+		if got, _, _ := in.blame(in.episodes[0]); !slices.Equal(got, want) {
 			t.Errorf("%s: faulted %v, want %v", fault, got, want)
 		}
+	}
+}
+
+func TestFaultsTogetherExcuseALedgerOnlyWhileItHasNoQuorum(t *testing.T) {
+	away := func(name, node string, kind scenario.Kind, startUs, endUs int64) Event {
+		return Event{Name: name, Kind: kind, StartUs: startUs, EndUs: endUs, Absent: []string{"bank-0." + node}}
+	}
+	var got []string
+	for _, outage := range Outages(newInjector(t, "").bed.Network, []Event{
+		away("a", "node0", scenario.Pause, 1, 5), away("same", "node0", scenario.Pause, 2, 3), away("b", "node1", scenario.Restart, 4, 9),
+		away("c", "node2", scenario.Kill, 10, 11), away("d", "node3", scenario.Kill, 20, 21),
+	}) {
+		got = append(got, fmt.Sprintf("%s %d-%d %v", outage.Name, outage.StartUs, min(outage.EndUs, 99), outage.Faulted))
+	}
+	if want := []string{"b 4-5 [2]", "d 20-99 [2]"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 

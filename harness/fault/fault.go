@@ -34,11 +34,16 @@ type Event struct {
 	// StartUs and EndUs are Unix times. StartUs is 0 if the run ended first.
 	StartUs, EndUs int64
 	Targets        []string
-	// Faulted are the numbers of the ledgers that it faulted or cut off from all relays.
+	// Faulted are the numbers of the ledgers that it alone left without a quorum, or cut off from all relays.
 	Faulted []int
+	// Absent are the nodes of other ledgers that it kept from taking part. See Outages.
+	Absent []string
 	// Touched are the ledgers whose calls it could hold, or nil for all.
 	Touched []int
-	Notes   []string
+	// Rejoin is the longest that a node which it restarted took to vote again, or scenario.Forever.
+	// It is 0 if it restarted no node.
+	Rejoin time.Duration
+	Notes  []string
 }
 
 // Injector runs a scenario's faults on one machine.
@@ -140,6 +145,7 @@ func (in *Injector) run(ctx context.Context, e *episode, start time.Time) error 
 	}
 	if err == nil {
 		in.end(e)
+		in.awaitVotes(ctx, e)
 	}
 	return err
 }
@@ -211,7 +217,7 @@ func (in *Injector) begin(e *episode) {
 		event.Targets = append(event.Targets, p.Name)
 	}
 	slices.Sort(event.Targets) // Hosts may find the same carriers in another order.
-	event.Faulted, event.Touched = in.blame(e)
+	event.Faulted, event.Absent, event.Touched = in.blame(e)
 	in.logf("fault %s: %s on %s", e.Name, e.Kind, Some(event.Targets))
 }
 
@@ -220,8 +226,8 @@ func (in *Injector) end(e *episode) {
 	defer in.mu.Unlock()
 	event, now := &in.events[e.number], time.Now()
 	switch {
-	case e.Kind == scenario.Kill && len(event.Faulted) > 0 && e.a.target.Scope != scenario.OneValidator:
-		// Ledgers that are killed whole stay faulted.
+	case e.Kind == scenario.Kill && len(event.Faulted) > 0:
+		// A ledger that has lost its quorum for good stays faulted.
 	case e.Kind == scenario.ClockSkew:
 		// Block time never runs backwards, so a clock that was ahead is wrong until real time reaches it.
 		event.EndUs = now.Add(scenario.Seconds(max(e.OffsetS, 0))).UnixMicro()
@@ -237,39 +243,6 @@ func (in *Injector) note(e *episode, format string, args ...any) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.events[e.number].Notes = append(in.events[e.number].Notes, fmt.Sprintf(format, args...))
-}
-
-// blame works out an event's Faulted and Touched. Faults of relays and gateways excuse nothing.
-func (in *Injector) blame(e *episode) (faulted, touched []int) {
-	a, b := e.a.names(), e.b.names()
-	for number, l := range in.bed.Network.Ledgers {
-		inA, inB := nodesIn(&l, a), nodesIn(&l, b)
-		isFaulted := inA > 0 && e.Kind != scenario.BadInput
-		if e.Kind == scenario.Partition {
-			split := inA > 0 && inB > 0 && len(l.Nodes) > 1
-			isFaulted = split || inA == len(l.Nodes) && in.allRelaysIn(b) || inB == len(l.Nodes) && in.allRelaysIn(a)
-		}
-		if isFaulted {
-			faulted = append(faulted, number)
-		}
-		if inA+inB > 0 || slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
-			touched = append(touched, number)
-		}
-	}
-	return faulted, touched
-}
-
-func nodesIn(l *netfile.Ledger, names map[string]bool) (count int) {
-	for _, node := range l.Nodes {
-		if names[node.Name] {
-			count++
-		}
-	}
-	return count
-}
-
-func (in *Injector) allRelaysIn(names map[string]bool) bool {
-	return !slices.ContainsFunc(in.bed.Network.Relays, func(relay netfile.Relay) bool { return !in.gone[relay.Name] && !names[relay.Name] })
 }
 
 // Events returns one entry for each planned episode, in the same order on every machine. It comes after Run.

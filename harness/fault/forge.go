@@ -52,7 +52,7 @@ type forger struct {
 func (in *Injector) enlist(ctx context.Context, e *episode) error {
 	var registering errgroup.Group
 	for to, l := range in.bed.Network.Ledgers {
-		if nodesIn(&l, e.a.names()) == 0 {
+		if len(nodesIn(&l, e.a.names())) == 0 {
 			continue
 		}
 		from := in.peerOf(to, -1)

@@ -77,7 +77,7 @@ func (in *Injector) restart(ctx context.Context, e *episode, end time.Time) erro
 		return err
 	}
 	in.mu.Lock()
-	e.active = false
+	e.active, e.backAt = false, time.Now()
 	in.mu.Unlock()
 	return in.each(e.a.members(), func(p netfile.Process) error {
 		if err := in.alone(p, func() error { return in.comeBack(ctx, e, p) }); err != nil {

@@ -52,6 +52,7 @@ func (d *Driver) hear(outcomes []*ferryv1.Outcome, nowUs int64) error {
 		if !d.Calls.Heard(id, record.Outcome{Index: outcome.Index, Reason: contract.Reason(outcome.Reason), Result: outcome.Result, HeardUs: nowUs}) {
 			return fmt.Errorf("%w: a stream that resumed from its cursor repeated the outcome of key %s", errProtocol, outcome.Key)
 		}
+		d.keys.forget(id.Number())
 		heard++
 	}
 	d.counts.heard.Add(int64(heard))

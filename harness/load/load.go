@@ -66,6 +66,7 @@ type Driver struct {
 	started  chan struct{}
 	start    time.Time
 	sender   sender
+	keys     keys
 	doubts   queue
 	lateness Lateness
 	counts   counts
@@ -74,6 +75,7 @@ type Driver struct {
 // New draws the ledger's calls into its record. It does no I/O.
 func New(config Config) (*Driver, error) {
 	d := &Driver{Config: config, started: make(chan struct{}), failing: map[uint32][]uint32{}}
+	d.keys.byNumber = map[uint32]string{}
 	for _, gateway := range config.Gateways {
 		link, err := client.Dial(gateway, config.Token)
 		if err != nil {
@@ -101,7 +103,7 @@ func New(config Config) (*Driver, error) {
 }
 
 func spec(call scenario.Call) app.Spec {
-	spec := app.Spec{PayloadBytes: call.RequestBytes, ResultBytes: call.ResultBytes, StallMs: call.StallMS}
+	spec := app.Spec{PayloadBytes: call.RequestBytes, ResultBytes: call.ResultBytes, StallMs: call.StallMS, ExecuteUs: call.ExecuteUS}
 	if call.Behaviour&scenario.Refuse != 0 {
 		spec.Behaviour |= app.Refuse
 	}

@@ -148,12 +148,13 @@ func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
 		if !ok {
 			break
 		}
+		key := d.keys.get(number) // It comes first: a key is forgotten only once its call is resolved.
 		switch call, _ := d.Calls.Get(d.id(number)); {
 		case call.Index != 0 || call.Resolved():
 		case call.Refusals > 0:
 			d.doubts.push(number, 0) // A refusal is not retried.
 		default:
-			d.again(inFlight, number, nowUs)
+			d.again(inFlight, number, key, nowUs)
 			d.counts.resent.Add(1)
 		}
 	}
@@ -166,9 +167,10 @@ func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
 		if scheduledUs >= openedUs { // Waiting for a gateway to come back is not the generator's lateness.
 			d.lateness.add(nowUs - max(scheduledUs, s.heldUs))
 		}
-		d.add(inFlight, s.next, nowUs)
+		key := d.newKey(s.next)
+		d.add(inFlight, s.next, key, nowUs)
 		if d.twice[s.next] {
-			d.again(inFlight, s.next, nowUs)
+			d.again(inFlight, s.next, key, nowUs)
 		}
 	}
 	d.counts.sent.Add(int64(s.next - first))
@@ -195,13 +197,13 @@ func (s *sender) full() bool {
 	return len(s.request.Calls) >= pace.FullCalls || len(s.payloads) >= pace.FullBytes
 }
 
-func (d *Driver) again(inFlight *flight, number uint32, nowUs int64) {
+func (d *Driver) again(inFlight *flight, number uint32, key string, nowUs int64) {
 	d.Calls.Resent(d.id(number))
-	d.add(inFlight, number, nowUs)
+	d.add(inFlight, number, key, nowUs)
 }
 
 // add puts one attempt into the request.
-func (d *Driver) add(inFlight *flight, number uint32, nowUs int64) {
+func (d *Driver) add(inFlight *flight, number uint32, key string, nowUs int64) {
 	s, call := &d.sender, d.Calls.Call(number)
 	if len(s.request.Calls) == len(s.calls) {
 		s.calls = append(s.calls, new(ferryv1.Call))
@@ -211,7 +213,7 @@ func (d *Driver) add(inFlight *flight, number uint32, nowUs int64) {
 	s.payloads = app.AppendPayload(s.payloads, d.id(number), call.Spec)
 	out := s.request.Calls[len(s.request.Calls)-1]
 	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService], uint32(pair.Lane)
-	out.Key, out.TimeoutMs, out.Payload = app.Key(d.id(number), call.Spec), call.TimeoutMs, s.payloads[start:]
+	out.Key, out.TimeoutMs, out.Payload = key, call.TimeoutMs, s.payloads[start:]
 	inFlight.attempts = append(inFlight.attempts, attempt{sentUs: nowUs, number: number})
 }
 

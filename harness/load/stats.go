@@ -21,22 +21,31 @@ var logGrowth = math.Log(latenessGrowth)
 
 // Lateness is a histogram of the time from a call's scheduled send until it was handed to its stream.
 type Lateness struct {
-	Counts [latenessSteps]int64
-	MaxUs  int64
+	Counts       [latenessSteps]int64
+	MaxUs, SumUs int64
 }
 
 func (l *Lateness) add(lateUs int64) {
 	step := math.Ceil(math.Log(float64(max(lateUs, latenessFirstUs))/latenessFirstUs) / logGrowth)
 	l.Counts[min(int(step), latenessSteps-1)]++
-	l.MaxUs = max(l.MaxUs, lateUs)
+	l.MaxUs, l.SumUs = max(l.MaxUs, lateUs), l.SumUs+lateUs
+}
+
+func (l *Lateness) calls() (total int64) {
+	for _, count := range l.Counts {
+		total += count
+	}
+	return total
+}
+
+// Mean is 0 if no call was sent.
+func (l *Lateness) Mean() time.Duration {
+	return time.Duration(l.SumUs/max(l.calls(), 1)) * time.Microsecond
 }
 
 // Quantile returns a time that the given share of the calls did not exceed.
 func (l *Lateness) Quantile(share float64) time.Duration {
-	var total, seen int64
-	for _, count := range l.Counts {
-		total += count
-	}
+	total, seen := l.calls(), int64(0)
 	us := l.MaxUs
 	for step, count := range l.Counts[:latenessSteps-1] {
 		if seen += count; float64(seen) >= share*float64(total) {
@@ -67,6 +76,7 @@ func (s *Stats) Add(other *Stats) {
 		s.Lateness.Counts[step] += count
 	}
 	s.Lateness.MaxUs = max(s.Lateness.MaxUs, other.Lateness.MaxUs)
+	s.Lateness.SumUs += other.Lateness.SumUs
 	s.LongestWrite = max(s.LongestWrite, other.LongestWrite)
 	s.Resent += other.Resent
 	for cause, refusal := range other.Refusals {

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
 )
 
@@ -26,7 +25,7 @@ func (d *Driver) withdraw(ctx context.Context) {
 	for turn := 0; sleep(ctx, longestSleep); turn++ {
 		link, nowUs := d.links[turn%len(d.links)], time.Now().UnixMicro()
 		for number, ok := d.doubts.pop(nowUs); ok; number, ok = d.doubts.pop(nowUs) {
-			id := d.id(number)
+			id, key := d.id(number), d.keys.get(number)
 			call, _ := d.Calls.Get(id)
 			if call.Index != 0 || call.Resolved() {
 				continue
@@ -35,7 +34,7 @@ func (d *Driver) withdraw(ctx context.Context) {
 				ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
 				defer cancel()
 				service := d.Plan.Services[d.Plan.Pairs[call.Pair].FromService].Name
-				switch response, err := link.Withdraw(ctx, &ferryv1.WithdrawRequest{Service: service, Key: app.Key(id, call.Spec)}); {
+				switch response, err := link.Withdraw(ctx, &ferryv1.WithdrawRequest{Service: service, Key: key}); {
 				case err != nil:
 					d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
 				case response.GetCall().GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:

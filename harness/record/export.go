@@ -42,7 +42,7 @@ func verdictOf(reason contract.Reason, resultSum uint32) *lineVerdict {
 
 type callLine struct {
 	line
-	Key           string `json:"key"`
+	KeyEnd        string `json:"key_end"`
 	ScheduledUs   int64  `json:"scheduled_unix_us"`
 	TimeoutMs     uint32 `json:"timeout_ms"`
 	PayloadBytes  int    `json:"payload_bytes"`
@@ -149,8 +149,8 @@ func (e *exporter) call(id app.ID, call *Call) {
 	e.payload = app.AppendPayload(e.payload[:0], id, call.Spec)
 	asks := func(behaviour app.Behaviour) bool { return call.Spec.Behaviour&behaviour != 0 }
 	out := callLine{
-		line: line{Type: "call", linePair: e.pair(call.Pair), Index: call.Index, ID: hex(id)},
-		Key:  app.Key(id, call.Spec), ScheduledUs: call.ScheduledUs, TimeoutMs: call.TimeoutMs,
+		line:   line{Type: "call", linePair: e.pair(call.Pair), Index: call.Index, ID: hex(id)},
+		KeyEnd: app.Key(id, call.Spec), ScheduledUs: call.ScheduledUs, TimeoutMs: call.TimeoutMs,
 		PayloadBytes: len(e.payload), PayloadSum: app.Sum(e.payload), ResultBytes: call.Spec.ResultBytes, StallMs: call.Spec.StallMs,
 		Refuse: asks(app.Refuse), FollowOn: asks(app.FollowOn), CallbackFails: asks(app.CallbackFails), Panic: asks(app.Panic),
 		Attempts: call.Attempts, Refusals: call.Refusals, Answer: "unknown", HeardUs: call.HeardUs,

@@ -19,7 +19,7 @@ const (
 	manifestName = "record.json"
 	// format changes with the layout of any saved struct. Tables are images of memory, which all
 	// 64-bit little-endian machines lay out alike.
-	format = 1
+	format = 2
 )
 
 // manifest is written last, so a directory that has one holds a whole record.

@@ -19,6 +19,8 @@ type source struct {
 	calls  *record.Client
 	trails []record.Trail
 	clocks []clock
+	// outages are the times at which several faults together left a ledger no quorum.
+	outages []fault.Event
 
 	floors []floor
 	// stalled marks the calls that a stall excuses, and faulted those that a fault does.
@@ -50,7 +52,7 @@ func (s *source) analyse(spans []span) {
 	}
 	// Faults of ledgers go first, so that the calls they held are not put down to a relay's too.
 	for _, ofLedgers := range []bool{true, false} {
-		for _, event := range s.Events {
+		for _, event := range slices.Concat(s.Events, s.outages) {
 			if event.StartUs != 0 && (len(event.Faulted) > 0) == ofLedgers {
 				s.excuseFault(event)
 			}

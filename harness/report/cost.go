@@ -18,8 +18,12 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 		total.MachineCPU += s.MachineCPU
 		total.Deliveries += s.Deliveries
 		total.Duplicates += s.Duplicates
+		total.Kept += s.Kept
 		for sum, usage := range map[*testbed.Usage]testbed.Usage{&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load} {
-			*sum = testbed.Usage{CPU: sum.CPU + usage.CPU, Resident: sum.Resident + usage.Resident, Largest: max(sum.Largest, usage.Largest)}
+			*sum = testbed.Usage{
+				CPU: sum.CPU + usage.CPU, Written: sum.Written + usage.Written,
+				Resident: sum.Resident + usage.Resident, Largest: max(sum.Largest, usage.Largest),
+			}
 		}
 	}
 	return total
@@ -28,6 +32,26 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 // others is the CPU time between two samples that went to neither the network nor the load.
 func others(before, after testbed.Sample) float64 {
 	return max(0, after.MachineCPU-after.CPU()-after.Load.CPU-(before.MachineCPU-before.CPU()-before.Load.CPU))
+}
+
+func (run *Run) sinceStart(stretch span) (from, to time.Duration) {
+	return scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro()))), scenario.Seconds(run.seconds(stretch.end))
+}
+
+// kept is the bytes by which one node of each ledger grew during a stretch of time.
+func (run *Run) kept(stretch span) Number {
+	from, to := run.sinceStart(stretch)
+	return Number(run.sampleAt(to).Kept - run.sampleAt(from).Kept)
+}
+
+// savedDuring counts the saved calls that were scheduled in a stretch of time.
+func savedDuring(sources []*source, stretch span) (saved uint64) {
+	for _, s := range sources {
+		for id, call := range s.calls.All() {
+			saved += one(stretch.has(call.ScheduledUs) && s.trails[id.Number()].Saved != 0)
+		}
+	}
+	return saved
 }
 
 // addCosts fills in what the network spent during a stretch of time, for so many calls.
@@ -43,8 +67,7 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 	perCall := func(amount float64) Number { return Number(amount / calls) }
 	section.StepsPerCall, section.BlockBytesPerCall, section.ProofBytesPerCall = perCall(float64(steps)), perCall(float64(bytes)), perCall(float64(proofBytes))
 
-	from := scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro())))
-	to := scenario.Seconds(run.seconds(stretch.end))
+	from, to := run.sinceStart(stretch)
 	first, last := run.sampleAt(from), run.sampleAt(to)
 	section.Hosts = run.hosts(from, to)
 	section.DuplicateDeliveries = Number(last.Duplicates-first.Duplicates) / Number(max(1, last.Deliveries-first.Deliveries))
@@ -63,6 +86,7 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU), Relay: cpu(first.Relay.CPU, last.Relay.CPU),
 		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
 	}
+	section.Disk = Disk{Written: perCall(known(float64(last.Ledger.Written - first.Ledger.Written))), Kept: run.kept(stretch) / Number(calls)}
 	raise := func(peak *Number, bytes int64) { *peak = max(*peak, Number(known(float64(bytes))/mib)) }
 	for at := from; at < last.At+time.Second; at += time.Second {
 		s := run.sampleAt(min(at, to))

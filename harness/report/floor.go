@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"tidewater.example/ferry/harness/record"
@@ -16,12 +15,14 @@ import (
 // never is the time of what did not happen.
 const never = math.MaxInt64
 
-// clock says when a ledger's blocks are cut and become final, in Unix microseconds. A simulated
-// ledger goes by its plan, so that its own lateness counts against it. CometBFT has only what happened.
+// clock says when a ledger's blocks are cut and become final, in Unix microseconds. It goes by the
+// ledger's plan, so that the ledger's own lateness counts against it.
 type clock struct {
-	planned    *schedule.Schedule
+	// planned is nil on CometBFT, whose slots come phaseUs after each multiple of intervalUs.
+	planned             *schedule.Schedule
+	intervalUs, phaseUs int64
+	// finalityUs is 0 on CometBFT: a block counts as final at its slot.
 	finalityUs int64
-	intervalUs int64
 	blocks     []record.Block
 	// site is its number among the scenario's sites, or -1.
 	site int
@@ -30,41 +31,40 @@ type clock struct {
 func newClocks(run *Run) []clock {
 	var clocks []clock
 	for _, l := range run.Network.Ledgers {
-		c := clock{finalityUs: l.Finality().Microseconds(), intervalUs: l.Interval().Microseconds(), blocks: run.Record.Ledger(l.Name).Blocks}
+		c := clock{intervalUs: l.Interval().Microseconds(), blocks: run.Record.Ledger(l.Name).Blocks}
 		c.site = slices.IndexFunc(run.Plan.Sites, func(site scenario.Site) bool { return site.Name == l.Site })
 		if l.Engine == netfile.Sim {
 			c.planned = &schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()}
+			c.finalityUs = l.Finality().Microseconds()
+		} else {
+			c.phaseUs = int64(*l.PhaseMS) * 1000
 		}
 		clocks = append(clocks, c)
 	}
 	return clocks
 }
 
-// next is the first cut after a time.
+// next is the first planned cut after a time.
 func (c *clock) next(us int64) int64 {
 	if c.planned != nil {
 		return c.planned.Next(time.UnixMicro(us)).UnixMicro()
 	}
-	if i := sort.Search(len(c.blocks), func(i int) bool { return c.blocks[i].CutUs > us }); i < len(c.blocks) {
-		return c.blocks[i].CutUs
-	}
-	return us + c.intervalUs
+	return us + c.intervalUs - (us-c.phaseUs)%c.intervalUs
 }
 
-// final is when the block of a cut is attested. On CometBFT that takes the next block.
-func (c *clock) final(cutUs int64) int64 {
-	if c.planned != nil {
-		return cutUs + c.finalityUs
-	}
-	return c.next(cutUs)
-}
+// final is when the block of a planned cut counts as final.
+func (c *clock) final(cutUs int64) int64 { return cutUs + c.finalityUs }
 
-// cut is when the block at a height was cut, or never for height 0.
+// cut is the planned cut of the block at a height, or never for height 0. A CometBFT block belongs to
+// the last slot before its proposer cut it, allowing a quarter of an interval for a clock that is behind.
 func (c *clock) cut(height uint32) int64 {
-	if height == 0 {
+	switch {
+	case height == 0:
 		return never
+	case c.planned != nil:
+		return c.blocks[height-1].CutUs
 	}
-	return c.blocks[height-1].CutUs
+	return c.next(c.blocks[height-1].CutUs+c.intervalUs/4) - c.intervalUs
 }
 
 // floor is a call's way with instant carriers and empty blocks.
@@ -81,6 +81,16 @@ func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs 
 	decided := to.next(from.final(saved) + distanceUs)
 	settled := from.next(to.final(decided) + distanceUs)
 	return floor{decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided && from.cut(trail.Settled) <= settled}
+}
+
+// excessByHop divides a call's excess, up to the finality of its last block, among its hops. Each is
+// charged with how far its miss moved the earliest time at which the call could still end.
+func excessByHop(floorEndUs int64, trail record.Trail, from, to *clock) [3]int64 {
+	afterDecided := func(decidedUs int64) int64 { return from.final(from.next(to.final(decidedUs))) }
+	saved := afterDecided(to.next(from.final(from.cut(trail.Saved))))
+	decided := afterDecided(to.cut(trail.Decided))
+	settled := from.final(from.cut(trail.Settled))
+	return [3]int64{saved - floorEndUs, decided - saved, settled - decided}
 }
 
 var hopNames = [3]string{"client to source", "source to destination", "destination to source"}

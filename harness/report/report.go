@@ -30,6 +30,8 @@ type Run struct {
 	// Machines has the leader first.
 	Machines []Machine
 	Load     *load.Stats
+	// ShownUs has, by ledger and height, the Unix time at which a member was shown each block as final.
+	ShownUs map[int]map[uint32]int64
 }
 
 // Number is a figure that is null in JSON when it is infinite or unknown.
@@ -50,6 +52,7 @@ type Report struct {
 	Section
 	Violations uint64            `json:"violations"`
 	CatchUpS   map[string]Number `json:"catch_up_s"`
+	RejoinS    map[string]Number `json:"rejoin_s"`
 	Windows    []Window          `json:"windows"`
 
 	Faults   []Fault                 `json:"faults"`
@@ -79,12 +82,16 @@ type Section struct {
 	// DistantExcessMS is over a floor that allows for the delay between sites, if the scenario has any.
 	DistantExcessMS *Quantiles `json:"distant_excess_ms,omitempty"`
 	Hops            [3]Hop     `json:"hops"`
+	// HearingMS is the mean excess that is no hop's: from the last block's planned finality until the client hears.
+	HearingMS Number     `json:"hearing_ms"`
+	Blocks    BlockTimes `json:"blocks"`
 
 	DuplicateDeliveries Number `json:"duplicate_deliveries"`
 	StepsPerCall        Number `json:"steps_per_call"`
 	BlockBytesPerCall   Number `json:"block_bytes_per_call"`
 	ProofBytesPerCall   Number `json:"proof_bytes_per_call"`
 	CPU                 CPU    `json:"cpu_us_per_call"`
+	Disk                Disk   `json:"disk"`
 	// Cores is the network's CPU time for each second, and OtherCores that of whatever else the machines ran.
 	Cores      Number `json:"cores"`
 	OtherCores Number `json:"other_cores"`
@@ -110,6 +117,7 @@ type Quantiles struct {
 	P99  Number `json:"p99"`
 	P999 Number `json:"p999"`
 	Max  Number `json:"max"`
+	Mean Number `json:"mean"`
 }
 
 // Route is the worst of the routes that have enough clear calls.
@@ -120,9 +128,11 @@ type Route struct {
 
 // Hop is how the clear calls fared on one of their three ways into a block.
 type Hop struct {
-	Name   string   `json:"name"`
-	Missed uint64   `json:"missed"`
-	Slack  []Bucket `json:"slack"`
+	Name   string `json:"name"`
+	Missed uint64 `json:"missed"`
+	// MeanExcessMS is the part of the mean excess that its misses caused.
+	MeanExcessMS Number   `json:"mean_excess_ms"`
+	Slack        []Bucket `json:"slack"`
 }
 
 // Bucket is the calls that had less than UnderMS, and no less than the bucket before, to make their block.
@@ -139,6 +149,13 @@ type CPU struct {
 	Relay   Number `json:"relay"`
 	Gateway Number `json:"gateway"`
 	Load    Number `json:"load"`
+}
+
+// Disk is in bytes for each call.
+type Disk struct {
+	// Written is over all nodes, and Kept is the growth of one node of each ledger.
+	Written Number `json:"written_bytes_per_call"`
+	Kept    Number `json:"kept_bytes_per_call"`
 }
 
 // RSS is peaks in MiB.
@@ -184,17 +201,18 @@ func Build(run *Run, judged *check.Report) *Report {
 		spans = append(spans, span{run.at(window.WindowS[0]), run.at(window.WindowS[1])})
 	}
 	clocks, trails := newClocks(run), run.Record.Trails()
+	outages := fault.Outages(run.Network, run.Events)
 	sources := make([]*source, len(run.Plan.Ledgers))
 	var working sync.WaitGroup
 	for number := range sources {
-		sources[number] = &source{Run: run, number: number, calls: run.Record.Clients[number], trails: trails[number], clocks: clocks}
+		sources[number] = &source{Run: run, number: number, calls: run.Record.Clients[number], trails: trails[number], clocks: clocks, outages: outages}
 		working.Go(func() { sources[number].analyse(spans) })
 	}
 	working.Wait()
 
 	r := &Report{
 		Name: run.Plan.Name, Seed: run.Plan.Seed, Violations: judged.Violations, Check: judged, Refusals: run.Load.Refusals,
-		CatchUpS: catchUps(sources), Windows: []Window{}, Faults: run.faults(), Timeline: run.timeline(sources),
+		CatchUpS: catchUps(sources), RejoinS: run.rejoins(), Windows: []Window{}, Faults: run.faults(), Timeline: run.timeline(sources),
 		Section: run.section(sources, 0, spans[0]), Load: run.load(),
 	}
 	// The checker also knows of follow-on calls that never settled.
@@ -205,9 +223,14 @@ func Build(run *Run, judged *check.Report) *Report {
 	}
 	r.OutcomesPerS = Number(float64(sum(sources, 0).heard) / run.seconds(lastHeardUs))
 	run.addCosts(&r.Section, spans[0], float64(judged.Saved+judged.FollowOns))
+	// Costs are shared by the clients' calls and the follow-on calls that those made.
+	callsPerSaved := float64(judged.Saved+judged.FollowOns) / float64(max(judged.Saved, 1))
+	// Files are still being laid out in the first half.
+	secondHalf := span{run.at(run.Plan.LoadS / 2), run.at(run.Plan.LoadS)}
+	r.Disk.Kept = run.kept(secondHalf) / Number(float64(savedDuring(sources, secondHalf))*callsPerSaved)
 	for i, window := range run.Plan.Windows {
 		section := run.section(sources, i+1, spans[i+1])
-		run.addCosts(&section, spans[i+1], float64(section.Saved)*float64(judged.Saved+judged.FollowOns)/float64(max(judged.Saved, 1)))
+		run.addCosts(&section, spans[i+1], float64(section.Saved)*callsPerSaved)
 		r.Windows = append(r.Windows, Window{window.Name, window.WindowS, section})
 	}
 	return r
@@ -240,7 +263,20 @@ func (run *Run) faults() []Fault {
 	return faults
 }
 
+func (run *Run) rejoins() map[string]Number {
+	worst := map[string]Number{}
+	for _, e := range run.Events {
+		if e.Rejoin == scenario.Forever {
+			worst[e.Name] = Number(math.Inf(1))
+		} else if e.Rejoin > 0 {
+			worst[e.Name] = max(worst[e.Name], Number(e.Rejoin.Seconds()))
+		}
+	}
+	return worst
+}
+
 func (run *Run) load() Load {
 	late := func(share float64) Number { return Number(run.Load.Lateness.Quantile(share).Seconds() * 1000) }
-	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1)}, milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent}
+	mean := milliseconds(run.Load.Lateness.Mean().Microseconds())
+	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1), mean}, milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent}
 }

@@ -124,15 +124,32 @@ func TestExcessFloorAndHops(t *testing.T) {
 	if hops := r.Hops; hops[0].Slack[1] != (Bucket{2, 1, 1}) || hops[1].Missed != 0 || hops[2].Missed != 1 {
 		t.Errorf("hops are %+v", hops)
 	}
+	if hops := r.Hops; r.ExcessMS.Mean != 1002 || hops[0].MeanExcessMS != 250 || hops[1].MeanExcessMS != 0 || hops[2].MeanExcessMS != 750 || r.HearingMS != 2 {
+		t.Errorf("a mean excess of %v is divided into %+v and %v", r.ExcessMS.Mean, hops, r.HearingMS)
+	}
 	if w := r.Windows[0]; w.Offered != 2 || w.OnFloor != 0 || w.ExcessMS.P50 != 1002 || w.OutcomesPerS != 0.1 {
 		t.Errorf("the window is %+v", w)
 	}
 }
 
-func TestCometFloorFollowsActualBlocks(t *testing.T) {
-	comet := &clock{intervalUs: 10, blocks: []record.Block{{CutUs: 10}, {CutUs: 25}, {CutUs: 31}, {CutUs: 47}, {CutUs: 50}, {CutUs: 66}}}
-	if got := floorOf(3, record.Trail{Saved: 1, Decided: 3, Settled: 5}, comet, comet, 0); got != (floor{31, 66, true}) {
+func TestCometFloorFollowsPlannedSlots(t *testing.T) {
+	// The slots are at 103, 203 and so on. Block 1 is cut early, block 2 late, and two slots are lost.
+	comet := &clock{intervalUs: 100, phaseUs: 3, blocks: []record.Block{{CutUs: 101}, {CutUs: 260}, {CutUs: 304}, {CutUs: 604}}}
+	if got := floorOf(50, record.Trail{Saved: 1, Decided: 2, Settled: 3}, comet, comet, 0); got != (floor{203, 303, true}) {
 		t.Errorf("got %+v", got)
+	}
+	if got := floorOf(150, record.Trail{Saved: 2, Decided: 3, Settled: 4}, comet, comet, 0); got != (floor{303, 403, false}) {
+		t.Errorf("after lost slots got %+v", got)
+	}
+}
+
+func TestBlockTimesCountFromThePlan(t *testing.T) {
+	h := newHistory(t)
+	h.Record.Ledgers[0].Blocks[99].CutUs = h.at(102)
+	h.ShownUs = map[int]map[uint32]int64{0: {25: h.at(25.51), 100: h.at(102.53)}}
+	r := h.report()
+	if got := r.Blocks; got.AttestedMS.Mean != 20 || got.LostSlots != 2 || r.Windows[0].Blocks.AttestedMS.Max != 10 {
+		t.Errorf("got %+v, and %+v in the window", got, r.Windows[0].Blocks)
 	}
 }
 
@@ -147,7 +164,7 @@ func TestRefusedAndExpiredClearCallsAreInfinitelyLate(t *testing.T) {
 		t.Errorf("counts %+v, on floor %v", r.Counts, r.OnFloor)
 	}
 	encoded, err := json.Marshal(r.ExcessMS)
-	if err != nil || string(encoded) != `{"p50":2,"p99":null,"p999":null,"max":null}` {
+	if err != nil || string(encoded) != `{"p50":2,"p99":null,"p999":null,"max":null,"mean":null}` {
 		t.Errorf("excess is %s, %v", encoded, err)
 	}
 }
@@ -235,12 +252,24 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 	}
 }
 
+func TestDiskIsKeptOverTheSecondHalfAndWrittenThroughout(t *testing.T) {
+	h := newHistory(t)
+	h.add(onTime(gate, 1), onTime(gate, 21), onTime(gate, 31), onTime(gate, 32))
+	sample := func(second time.Duration, written uint64, kept int64) testbed.Sample {
+		return testbed.Sample{At: second * time.Second, Ledger: testbed.Usage{Written: written, Resident: 1}, Kept: kept}
+	}
+	h.Machines[0].Samples = []testbed.Sample{sample(0, 100, 10), sample(20, 200, 50), sample(30, 400, 70), sample(60, 800, 100), sample(70, 900, 999)}
+	if r := Build(h.Run, &check.Report{Saved: 4}); r.Disk != (Disk{Written: 200, Kept: 15}) || r.Windows[0].Disk != (Disk{Written: 200, Kept: 20}) {
+		t.Errorf("got %+v, and %+v in the window", r.Disk, r.Windows[0].Disk)
+	}
+}
+
 func TestQuantileIsExactAcrossLists(t *testing.T) {
 	lists := make([][]int64, 7)
 	for i := range int64(1000) {
 		lists[i%7] = append(lists[i%7], (i-9)*1000)
 	}
-	if got := quantiles(lists); got != (Quantiles{490, 980, 989, 990}) {
+	if got := quantiles(lists); got != (Quantiles{490, 980, 989, 990, 490.5}) {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -18,6 +18,11 @@ type tally struct {
 	// heard counts the outcomes heard during the section, whenever their calls were scheduled.
 	heard, onFloor uint64
 	hops           hops
+	// traced counts the clear calls that were served. hopExcessUs sums their excess on each hop, and
+	// hearingUs the rest of it.
+	traced      uint64
+	hopExcessUs [3]int64
+	hearingUs   int64
 	// The times are sorted microseconds. excess is by destination.
 	latency, heardExcess, distantExcess []int64
 	excess                              [][]int64
@@ -92,6 +97,14 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 	}
 	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
 	source, destination := &s.clocks[s.number], &s.clocks[to]
+	if served(call) && min(trail.Saved, trail.Decided, trail.Settled) > 0 {
+		t.traced++
+		t.hearingUs += excess
+		for hop, us := range excessByHop(floor.endUs, trail, source, destination) {
+			t.hopExcessUs[hop] += us
+			t.hearingUs -= us
+		}
+	}
 	if source.site >= 0 && destination.site >= 0 {
 		if served(call) {
 			distance := s.Plan.OneWay(source.site, destination.site)
@@ -131,7 +144,10 @@ func sum(sources []*source, section int) (total tally) {
 		total.add(t.Counts)
 		total.heard += t.heard
 		total.onFloor += t.onFloor
+		total.traced += t.traced
+		total.hearingUs += t.hearingUs
 		for hop := range t.hops {
+			total.hopExcessUs[hop] += t.hopExcessUs[hop]
 			for bucket, count := range t.hops[hop] {
 				total.hops[hop][bucket].calls += count.calls
 				total.hops[hop][bucket].missed += count.missed
@@ -167,9 +183,11 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 	if len(run.Plan.Sites) > 0 {
 		section.DistantExcessMS = new(quantiles(distantExcess))
 	}
+	section.HearingMS = milliseconds(total.hearingUs) / Number(total.traced)
+	section.Blocks = run.blockTimes(sources[0].clocks, stretch)
 	for i, name := range hopNames {
 		hop := &section.Hops[i]
-		hop.Name = name
+		hop.Name, hop.MeanExcessMS = name, milliseconds(total.hopExcessUs[i])/Number(total.traced)
 		for bucket, count := range total.hops[i] {
 			hop.Missed += count.missed
 			hop.Slack = append(hop.Slack, Bucket{milliseconds(slackEdgesUs[bucket]), count.calls, count.missed})
@@ -179,7 +197,18 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 }
 
 func quantiles(sorted [][]int64) Quantiles {
-	return Quantiles{quantile(sorted, 0.5), quantile(sorted, 0.99), quantile(sorted, 0.999), quantile(sorted, 1)}
+	return Quantiles{quantile(sorted, 0.5), quantile(sorted, 0.99), quantile(sorted, 0.999), quantile(sorted, 1), mean(sorted)}
+}
+
+func mean(lists [][]int64) Number {
+	var sum, count Number
+	for _, times := range lists {
+		for _, us := range times {
+			sum += milliseconds(us)
+		}
+		count += Number(len(times))
+	}
+	return sum / count
 }
 
 // quantile is the least time that the given share of all the lists' times do not exceed. It bisects

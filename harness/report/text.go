@@ -50,8 +50,14 @@ var rows = []struct {
 	{"outcomes/s", func(s *Section) any { return s.OutcomesPerS.ratio(0) }},
 	{"clear", func(s *Section) any { return s.Clear }},
 	{"  on floor", func(s *Section) any { return s.OnFloor.percent() }},
+	{"  latency mean, ms", func(s *Section) any { return s.LatencyMS.Mean.text(0) }},
 	{"  latency p50, ms", func(s *Section) any { return s.LatencyMS.P50.text(0) }},
 	{"  latency p99, ms", func(s *Section) any { return s.LatencyMS.P99.text(0) }},
+	{"  excess mean, ms", func(s *Section) any { return s.ExcessMS.Mean.text(1) }},
+	{"    client to source", func(s *Section) any { return s.Hops[0].MeanExcessMS.text(1) }},
+	{"    source to destination", func(s *Section) any { return s.Hops[1].MeanExcessMS.text(1) }},
+	{"    destination to source", func(s *Section) any { return s.Hops[2].MeanExcessMS.text(1) }},
+	{"    last block to client", func(s *Section) any { return s.HearingMS.text(1) }},
 	{"  excess p50, ms", func(s *Section) any { return s.ExcessMS.P50.text(1) }},
 	{"  excess p99, ms", func(s *Section) any { return s.ExcessMS.P99.text(1) }},
 	{"  excess p99.9, ms", func(s *Section) any { return s.ExcessMS.P999.text(1) }},
@@ -59,6 +65,11 @@ var rows = []struct {
 	{"  misses at each hop", func(s *Section) any {
 		return fmt.Sprintf("%d %d %d", s.Hops[0].Missed, s.Hops[1].Missed, s.Hops[2].Missed)
 	}},
+	{"slot to attested p50, ms", func(s *Section) any { return s.Blocks.AttestedMS.P50.text(1) }},
+	{"  p99", func(s *Section) any { return s.Blocks.AttestedMS.P99.text(1) }},
+	{"  max", func(s *Section) any { return s.Blocks.AttestedMS.Max.text(1) }},
+	{"slot to cut p99, ms", func(s *Section) any { return s.Blocks.CutMS.P99.text(1) }},
+	{"lost slots", func(s *Section) any { return s.Blocks.LostSlots }},
 	{"duplicate deliveries", func(s *Section) any { return s.DuplicateDeliveries.percent() }},
 	{"steps a call", func(s *Section) any { return s.StepsPerCall.ratio(3) }},
 	{"block bytes a call", func(s *Section) any { return s.BlockBytesPerCall.ratio(0) }},
@@ -68,6 +79,8 @@ var rows = []struct {
 	{"  relays", func(s *Section) any { return s.CPU.Relay.ratio(1) }},
 	{"  gateways", func(s *Section) any { return s.CPU.Gateway.ratio(1) }},
 	{"  load, not included", func(s *Section) any { return s.CPU.Load.ratio(1) }},
+	{"disk written a call, bytes", func(s *Section) any { return s.Disk.Written.ratio(0) }},
+	{"disk kept a call, bytes", func(s *Section) any { return s.Disk.Kept.ratio(0) }},
 	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
 	{"  by other programs", func(s *Section) any { return s.OtherCores.ratio(2) }},
 	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},
@@ -130,6 +143,13 @@ func (r *Report) writeNotes(out io.Writer) {
 			fmt.Fprintf(out, "%q: not over, or not caught up, when the run ended\n", name)
 		} else {
 			fmt.Fprintf(out, "%q: caught up in %s s\n", name, took.text(1))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.RejoinS)) {
+		if took := r.RejoinS[name]; math.IsInf(float64(took), 0) {
+			fmt.Fprintf(out, "%q: had not voted again when the run ended\n", name)
+		} else {
+			fmt.Fprintf(out, "%q: voted again %s s after its start\n", name, took.text(1))
 		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {

@@ -31,6 +31,7 @@ type Call struct {
 	Pair                      uint32
 	RequestBytes, ResultBytes uint32
 	TimeoutMS, StallMS        uint32
+	ExecuteUS                 uint32
 	Behaviour                 Behaviour
 }
 
@@ -248,6 +249,7 @@ func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 		call.Pair = s.pairs[i]
 		call.StallMS = drawStall(random, traffic.App.Stalls)
 	}
+	call.ExecuteUS = uint32(traffic.App.ExecuteUS)
 	call.TimeoutMS = p.drawTimeout(random, traffic.Timeouts, p.Pairs[call.Pair])
 	for bit, share := range [...]float64{traffic.App.Refuse, traffic.App.FollowOn, traffic.App.CallbackFails, p.Clients.DuplicateShare} {
 		if share > 0 && random.Float64() < share {

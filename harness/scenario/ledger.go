@@ -45,10 +45,10 @@ func (g *Group) LongestGap() time.Duration {
 	return time.Duration(g.BlockMS+min(2*g.JitterMS, g.BlockMS)) * time.Millisecond
 }
 
-// Finality is the planned time from a block's cut until it is attested.
+// Finality is the planned time from a block's cut until it is final. On CometBFT there is none.
 func (g *Group) Finality() time.Duration {
 	if g.Engine == EngineComet {
-		return time.Duration(g.BlockMS) * time.Millisecond
+		return 0
 	}
 	return time.Duration(g.FinalityMS) * time.Millisecond
 }

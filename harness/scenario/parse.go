@@ -27,6 +27,7 @@ const (
 	mostRate        = 10_000_000
 	mostRepeats     = 10_000
 	mostBodyBytes   = 256 << 10
+	mostExecuteUS   = 60_000_000
 	longestRunS     = 24 * 3600
 	longestTimeoutS = 7 * 24 * 3600
 	// shareSlack lets three shares of 0.33 pass for a whole.
@@ -296,6 +297,7 @@ func (c *checker) traffic(path string, t Traffic) {
 	within(c, path+"refuse", t.App.Refuse, 0, 1)
 	within(c, path+"follow_on", t.App.FollowOn, 0, 1)
 	within(c, path+"callback_fails", t.App.CallbackFails, 0, 1)
+	within(c, path+"execute_us", t.App.ExecuteUS, 0, mostExecuteUS)
 	within(c, path+"stall_limit_s", t.App.StallLimitS, 0.001, longestTimeoutS)
 	sum := 0.0
 	for i, stall := range t.App.Stalls {
@@ -332,6 +334,9 @@ func (c *checker) load() {
 	}
 	within(c, "clients.retry_after_s", c.Clients.RetryAfterS, 0.01, longestRunS)
 	within(c, "clients.duplicate_share", c.Clients.DuplicateShare, 0, 1)
+	if c.Clients.Keys = cmp.Or(c.Clients.Keys, KeysClient); c.Clients.Keys != KeysClient && c.Clients.Keys != KeysOwn {
+		c.fail("clients.keys", "%q is not %q or %q", c.Clients.Keys, KeysClient, KeysOwn)
+	}
 	if len(c.Classes) > 0 && len(c.Rate) == 0 {
 		c.fail("rate", "is missing")
 	}

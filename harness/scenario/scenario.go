@@ -146,6 +146,7 @@ type App struct {
 	FollowOn      float64 `toml:"follow_on"`
 	CallbackFails float64 `toml:"callback_fails"`
 	StallLimitS   float64 `toml:"stall_limit_s"`
+	ExecuteUS     int     `toml:"execute_us"`
 }
 
 // Stall is a share of all calls, and how long each holds its pair.
@@ -154,8 +155,15 @@ type Stall struct {
 	ForS  Range   `toml:"for_s"`
 }
 
-// Clients is how the load resends.
+// The keys that clients may use.
+const (
+	KeysClient = "client"
+	KeysOwn    = "own"
+)
+
+// Clients is how the load names and resends its calls.
 type Clients struct {
+	Keys           string  `toml:"keys"`
 	RetryAfterS    float64 `toml:"retry_after_s"`
 	DuplicateShare float64 `toml:"duplicate_share"`
 	// Hold has calls wait for others while their block is far off, as the Go client does. It is true if unset.

@@ -23,6 +23,8 @@ const (
 type Usage struct {
 	// CPU is in seconds since they first started, killed runs included.
 	CPU float64
+	// Written is the bytes that they have sent to disks, counted like CPU.
+	Written uint64
 	// Resident is their memory now, in bytes. Largest is the most that one has now or, in a thorough
 	// sample, ever had.
 	Resident, Largest int64
@@ -39,12 +41,14 @@ type Sample struct {
 	MachineCores int
 	// Deliveries and Duplicates are as of the last sample that counted them.
 	Deliveries, Duplicates uint64
+	// Kept is the bytes on the disk of one node of each ledger, as of the last sample that measured them.
+	Kept int64
 }
 
 // counters are what one run of a process adds up.
 type counters struct {
-	cpu                    float64
-	deliveries, duplicates uint64
+	cpu                             float64
+	written, deliveries, duplicates uint64
 }
 
 // account is the present run of a process and the sum of its earlier ones.
@@ -54,7 +58,10 @@ type account struct {
 }
 
 func (a *account) endRun() {
-	a.past = counters{a.past.cpu + a.present.cpu, a.past.deliveries + a.present.deliveries, a.past.duplicates + a.present.duplicates}
+	a.past = counters{
+		a.past.cpu + a.present.cpu, a.past.written + a.present.written,
+		a.past.deliveries + a.present.deliveries, a.past.duplicates + a.present.duplicates,
+	}
 	a.present, a.resident = counters{}, 0
 }
 
@@ -67,6 +74,9 @@ func (a *account) read(pid int, peak bool) {
 	}
 	if stat, err := process.Stat(); err == nil {
 		a.present.cpu, a.resident = stat.CPUTime(), int64(stat.ResidentMemory())
+	}
+	if io, err := process.IO(); err == nil {
+		a.present.written = io.WriteBytes
 	}
 	if !peak {
 		return
@@ -136,6 +146,7 @@ func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 
 func (u *Usage) add(a *account, thorough bool) {
 	u.CPU += a.past.cpu + a.present.cpu
+	u.Written += a.past.written + a.present.written
 	u.Resident += a.resident
 	if u.Largest = max(u.Largest, a.resident); thorough {
 		u.Largest = max(u.Largest, a.peak)
