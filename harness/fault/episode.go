@@ -37,7 +37,8 @@ type side struct {
 // draw is what a target stood for on one occasion. The steps of a wave share one.
 type draw struct {
 	target scenario.Target
-	// units are single processes, or the nodes of whole ledgers. Those of a live draw are set by once.
+	// units are single processes, the nodes of whole ledgers, or all that hosts run.
+	// Those of a live draw are set by once.
 	units [][]netfile.Process
 	once  sync.Once
 }
@@ -142,6 +143,12 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 		d.units = singly(p.choose(present(netfile.RoleRelay), target.Count, at, random))
 	case scenario.SomeGateways:
 		d.units = singly(p.choose(present(netfile.RoleGateway), target.Count, at, random))
+	case scenario.SomeHosts:
+		hosts := hostsOf(present(""))
+		random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+		for _, host := range hosts[:min(cmp.Or(target.Count, len(hosts)), len(hosts))] {
+			d.units = append(d.units, slices.DeleteFunc(present(""), func(process netfile.Process) bool { return process.Host != host }))
+		}
 	case scenario.WholeLedgers, scenario.OneValidator:
 		for _, number := range target.Ledgers {
 			nodes := slices.DeleteFunc(present(netfile.RoleLedger), func(node netfile.Process) bool { return node.Ledger.Name != p.plan.Ledgers[number].Name })
@@ -178,6 +185,17 @@ func (p *planner) dead(name string, at time.Duration) bool {
 
 func (p *planner) where(match func(netfile.Process) bool) []netfile.Process {
 	return slices.DeleteFunc(slices.Clone(p.processes), func(process netfile.Process) bool { return !match(process) })
+}
+
+// hostsOf lists the hosts of some processes, in order. A relay of a network on one machine names none.
+func hostsOf(processes []netfile.Process) (hosts []string) {
+	for _, process := range processes {
+		if process.Host != "" {
+			hosts = append(hosts, process.Host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 func singly(processes []netfile.Process) [][]netfile.Process {

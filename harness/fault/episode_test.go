@@ -12,7 +12,7 @@ import (
 )
 
 // newInjector plans faults on a network whose processes are never started.
-func newInjector(t *testing.T, faults string) *Injector {
+func newInjector(t *testing.T, faults string, hosts ...string) *Injector {
 	t.Helper()
 	s, err := scenario.Parse("test", []byte(`name = "test"
 load_s = 60
@@ -25,7 +25,7 @@ faults = [`+faults+`]`))
 		t.Fatal(err)
 	}
 	plan, layout := scenario.NewPlan(s), netfile.In(t.TempDir())
-	if _, err := testbed.Generate(plan, layout, testbed.Hosts{}); err != nil {
+	if _, err := testbed.Generate(plan, layout, testbed.Hosts{Names: hosts}); err != nil {
 		t.Fatal(err)
 	}
 	bed, err := testbed.Open(plan, layout, "")
@@ -63,6 +63,16 @@ func TestDrawsAvoidTheDeadAndThePausedAndIncludeTheJoined(t *testing.T) {
 	}
 	if got := targets(e[5:]...); len(got) != 4 {
 		t.Errorf("four overlapping pauses took %v", got)
+	}
+}
+
+func TestAHostIsTakenWithAllThatItRuns(t *testing.T) {
+	in := newInjector(t, `{ name = "power", kind = "pause", target = "hosts:2", at_s = 1 }`, "a", "b", "c", "d", "e")
+	taken, hosts := in.episodes[0].a.names(), hostsOf(in.episodes[0].a.members())
+	for _, p := range in.bed.Network.Processes() {
+		if len(hosts) != 2 || taken[p.Name] != slices.Contains(hosts, p.Host) {
+			t.Errorf("the hosts are %v, and %s of host %s is taken: %v", hosts, p.Name, p.Host, taken[p.Name])
+		}
 	}
 }
 

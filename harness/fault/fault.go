@@ -82,7 +82,13 @@ func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)
 	for number, l := range bed.Network.Ledgers {
 		in.numbers[l.Name], in.validators[l.Name] = number, l.Validators
 	}
+	hosts := len(hostsOf(bed.Network.Processes()))
 	for _, e := range in.episodes {
+		for _, d := range []*draw{e.a.draw, e.b.draw} {
+			if d != nil && d.target.Scope == scenario.SomeHosts && hosts < max(2, d.target.Count) {
+				return nil, fmt.Errorf("fault %s: the network has too few hosts to draw from: give `ferry bench prepare` more", e.Name)
+			}
+		}
 		in.events = append(in.events, Event{Name: e.Name, Kind: e.Kind, EndUs: Never})
 	}
 	if err := in.wire(); err != nil {

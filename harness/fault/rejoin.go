@@ -15,18 +15,20 @@ func (in *Injector) awaitVotes(ctx context.Context, e *episode) {
 		return
 	}
 	_ = in.each(e.a.members(), func(p netfile.Process) error {
-		if p.Role != netfile.RoleLedger {
-			return nil
+		if p.Role == netfile.RoleLedger {
+			in.rejoined(e, in.untilVote(ctx, p, e.backAt))
 		}
-		for p.Ledger.Engine == netfile.Comet && !in.bed.HasVoted(ctx, p.Name) {
-			if sleepUntil(ctx, time.Now().Add(retryAfter)) != nil {
-				in.rejoined(e, scenario.Forever)
-				return nil
-			}
-		}
-		in.rejoined(e, time.Since(e.backAt))
 		return nil
 	})
+}
+
+func (in *Injector) untilVote(ctx context.Context, node netfile.Process, since time.Time) time.Duration {
+	for node.Ledger.Engine == netfile.Comet && !in.bed.HasVoted(ctx, node.Name) {
+		if sleepUntil(ctx, time.Now().Add(retryAfter)) != nil {
+			return scenario.Forever
+		}
+	}
+	return time.Since(since)
 }
 
 func (in *Injector) rejoined(e *episode, after time.Duration) {

@@ -73,12 +73,13 @@ const (
 	SomeGateways
 	WholeLedgers
 	OneValidator
+	SomeHosts
 )
 
 // Target is a parsed target.
 type Target struct {
 	Scope Scope
-	// Count is how many relays or gateways, or 0 for all.
+	// Count is how many relays, gateways or hosts, or 0 for all.
 	Count int
 	// Hot is the number of the hot entry whose carriers are meant.
 	Hot int
@@ -111,6 +112,8 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 			gateways += group.Count * group.Gateways
 		}
 		return counted(SomeGateways, rest, gateways)
+	case "hosts":
+		return counted(SomeHosts, rest, mostHosts)
 	case "ledger":
 		ledgers, err := s.Select(rest)
 		return Target{Scope: WholeLedgers, Ledgers: ledgers}, err
@@ -118,7 +121,7 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 		ledgers, err := s.Select(rest)
 		return Target{Scope: OneValidator, Ledgers: ledgers}, err
 	}
-	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, ledger:, validator: or everything", text)
+	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, hosts:, ledger:, validator: or everything", text)
 }
 
 func counted(scope Scope, text string, most int) (Target, error) {

@@ -18,6 +18,7 @@ const (
 	mostFileBytes   = 1 << 20
 	mostLedgers     = 1000
 	mostRelays      = 5000
+	mostHosts       = 1000
 	mostValidators  = 256
 	mostGateways    = 16
 	mostServices    = 256
@@ -178,7 +179,7 @@ func (c *checker) network() {
 
 // defaultGateways is one for each ledger, and a spare if gateways will be killed for good.
 func (c *checker) defaultGateways() int {
-	killsGateways := regexp.MustCompile(`^gateways:\d`)
+	killsGateways := regexp.MustCompile(`^(gateways|hosts):\d`)
 	if slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Kind == Kill && killsGateways.MatchString(f.Target) }) {
 		return 2
 	}

@@ -107,8 +107,9 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	if l.Engine == Comet {
 		nodes = len(l.Validators)
 	}
-	for i := range nodes {
-		host, name := hosts.next(), fmt.Sprintf("%s.node%d", l.Name, i)
+	gateways := cmp.Or(plan.GatewayCount, 1)
+	for i, host := range hosts.nextNodes(nodes, gateways) {
+		name := fmt.Sprintf("%s.node%d", l.Name, i)
 		node := Node{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))}
 		if l.Engine == Comet {
 			node.ConsensusAddress = hosts.address(host)
@@ -118,7 +119,7 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	for i, key := range validators {
 		s.keys[keyFile(s.layout.SigningKeys(&l, i%nodes), identity.Public(key))] = key
 	}
-	for i := range cmp.Or(plan.GatewayCount, 1) {
+	for i := range gateways {
 		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)
 		l.Gateways = append(l.Gateways, Gateway{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))})
 	}

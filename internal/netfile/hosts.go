@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -24,12 +25,14 @@ type hosts struct {
 	// probe is set when any ports will do and the network is local, so that those in use are skipped.
 	probe bool
 	taken map[string]int
+	// gateways counts each host's gateways.
+	gateways map[string]int
 	// err is set once ports have run out.
 	err error
 }
 
 func newHosts(plan Plan) (*hosts, error) {
-	h := &hosts{names: plan.Hosts, base: plan.BasePort, taken: map[string]int{}}
+	h := &hosts{names: plan.Hosts, base: plan.BasePort, taken: map[string]int{}, gateways: map[string]int{}}
 	for _, name := range h.names {
 		if !validHost(name) {
 			return nil, fmt.Errorf("%.80q is not a host's name or IP", name)
@@ -48,6 +51,21 @@ func newHosts(plan Plan) (*hosts, error) {
 func (h *hosts) next() string {
 	h.turn++
 	return h.names[(h.turn-1)%len(h.names)]
+}
+
+// nextNodes deals the hosts of a ledger's nodes. Gateways go with the first nodes, so the hosts that
+// have the fewest gateways come first.
+func (h *hosts) nextNodes(nodes, gateways int) []string {
+	dealt := make([]string, nodes)
+	for i := range dealt {
+		dealt[i] = h.next()
+	}
+	distinct := dealt[:min(nodes, len(h.names))]
+	slices.SortStableFunc(distinct, func(a, b string) int { return h.gateways[a] - h.gateways[b] })
+	for i := range gateways {
+		h.gateways[dealt[i%nodes]]++
+	}
+	return dealt
 }
 
 func (h *hosts) address(host string) string {

@@ -25,3 +25,17 @@ func TestNetworksThatAreNotRunningGetDifferentPorts(t *testing.T) {
 	}
 	_ = listener.Close()
 }
+
+func TestGatewaysAreSpreadOverEveryHost(t *testing.T) {
+	h, err := newHosts(Plan{Hosts: []string{"a", "b", "c", "d", "e", "f", "g", "h"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := map[string]bool{}
+	for range 8 {
+		first[h.nextNodes(4, 1)[0]] = true
+	}
+	if len(first) != 8 {
+		t.Errorf("eight gateways are on the hosts %v", first)
+	}
+}
