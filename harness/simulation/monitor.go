@@ -247,7 +247,7 @@ func (m *monitor) stalls(l *ledger, b *block) {
 	held, _ := b.view.Held("", 1000)
 	movable := int(b.Stats.Backlog)
 	for _, status := range held {
-		movable -= int(status.GetReceived() - status.GetInbound() - status.GetCallback() - 1)
+		movable -= int(status.GetReceived() - status.GetInbound() - status.GetCallback())
 		m.seen[status.GetHold().String()]++
 		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
 			continue
@@ -258,7 +258,13 @@ func (m *monitor) stalls(l *ledger, b *block) {
 		}
 		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
 	}
-	if room := l.broker.Begin(b.state, b.env).Room(); room != l.blockSteps-min(movable, l.blockSteps/2) {
+	// Held heads claim room only after a block in which work moved, or which had no room to ask them.
+	heads := 2 * b.Stats.Steps
+	if b.Stats.Steps > 0 {
+		heads++
+	}
+	most, least := l.blockSteps-min(movable, l.blockSteps/2), l.blockSteps-min(movable+min(heads, len(held)), l.blockSteps/2)
+	if room := l.broker.Begin(b.state, b.env).Room(); room < least || room > most {
 		m.fail("R5: %s leaves %d of %d steps for new calls, with %d messages that can move", l, room, l.blockSteps, movable)
 	}
 }

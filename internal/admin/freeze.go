@@ -17,7 +17,7 @@ func (a *Admin) LastFreeze(ctx context.Context, peer string) (_ *proof.Evidence,
 	if err != nil {
 		return nil, 0, err
 	}
-	said := proof.Accusation{Height: kept.GetHeight(), Taken: kept.GetTaken(), TakenLink: kept.GetTakenLink()}
+	said := proof.Accusation{Height: kept.GetHeight()}
 	request := &ledgerv1.FollowRequest{From: said.Height, To: said.Height, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}}
 	err = a.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		said.TimeMs = response.GetBlock().GetTimeUnixMs()
@@ -35,7 +35,7 @@ func (a *Admin) LastFreeze(ctx context.Context, peer string) (_ *proof.Evidence,
 		return nil, 0, err
 	}
 	evidence := &proof.Evidence{Format: proof.EvidenceFormat, Ledger: peer, Delivery: kept.GetDelivery(), Accusation: said}
-	return evidence, uint64(max(kept.GetAttestedUnixMs(), said.TimeMs) - said.TimeMs), nil
+	return evidence, uint64(max(kept.GetAttestedUnixMs(), said.TimeMs) - said.TimeMs), evidence.ProveFreeze(ctx, a)
 }
 
 // Thaw takes deliveries from a frozen peer again. Nothing that it has attested so far freezes it any more.

@@ -18,7 +18,8 @@ import (
 var (
 	ErrUnknownSigner = errors.New("the signer is not a gateway or the admin of this ledger")
 	ErrOutOfTurn     = errors.New("the batch is not the next of its session")
-	ErrNoRoom        = errors.New("the block has no room for the batch")
+	ErrNoRoom        = errors.New("the block has no room for the transaction")
+	ErrOverRate      = fmt.Errorf("%w: the source is over the intake rate in the terms", ErrNoRoom)
 	ErrUnknownPeer   = errors.New("the source is not a registered peer")
 	ErrFrozen        = errors.New("the source is frozen")
 	ErrPardoned      = errors.New("the source contradicts itself here, but did so before it was thawed")
@@ -74,6 +75,9 @@ type Block struct {
 	stats     Stats
 	rotation  *route.TrustRoot
 	resealing []*peerRoutes
+	freezes   []route.Freeze
+	// rehearsal means that the block has no time, and is never made.
+	rehearsal bool
 	// produced counts the bytes of the results and payloads that handlers made.
 	produced int
 	// workedAhead counts the steps of queued work that were taken before End.
@@ -102,7 +106,7 @@ func (b *Block) set(key, value []byte) {
 // Room is how many more operations the block takes. Waiting calls and receipts that can move have a
 // claim on up to half of it, so deliveries should be applied first.
 func (b *Block) Room() int {
-	return max(0, b.env.Steps-int(min(b.agenda.backlog-b.agenda.blocked, uint64(max(0, b.env.Steps/2-b.workedAhead))))-b.stats.Steps)
+	return max(0, b.env.Steps-int(min(b.agenda.claim(), uint64(max(0, b.env.Steps/2-b.workedAhead))))-b.stats.Steps)
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
@@ -206,6 +210,9 @@ func (b *Block) End() Output {
 	}
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
+	}
+	for _, freeze := range b.freezes {
+		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
 	out.Events, out.Stats = b.release(), b.stats

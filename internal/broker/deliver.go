@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,6 +66,9 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	}
 	before := len(b.arrivals)
 	if err == nil {
+		if b.overRate(r) {
+			return ErrOverRate
+		}
 		err = b.vet(r, delivery.Seal.Ack, checked.Fresh)
 	}
 	if err != nil {
@@ -73,11 +77,13 @@ func (b *Block) deliver(tx *txn.Tx) error {
 			return fmt.Errorf("%w: %s", ErrPardoned, cleanText(err.Error()))
 		}
 		b.freeze(r, tx.Raw, err)
+		b.freezes = append(b.freezes, route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
 		return nil
 	}
 
 	r.dirty = true
 	b.takeAck(r, delivery.Seal.Ack)
+	b.chargeRate(r, b.arrivals[before:], checked.AttestedMs)
 	for position := before; position < len(b.arrivals); position++ {
 		b.prefetchArrivals(b.arrivals[before:], position-before)
 		b.take(r, uint32(position))

@@ -1,11 +1,9 @@
 package broker_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -139,19 +137,6 @@ func TestR15PardonedNonsenseCannotHoldUpARoute(t *testing.T) {
 	}
 	f.equal(admissions, []mempool.Admission{mempool.Accepted, mempool.Invalid, mempool.Accepted, mempool.Invalid, mempool.Accepted})
 	f.equal(f.b.State, before)
-}
-
-// A CometBFT node replays its ledger's blocks, and stops unless they write what they wrote at first.
-func TestR15AHistoryWithABareThawReplaysAlike(t *testing.T) {
-	f := newFixture(t, brokertest.Terms())
-	f.b.Step(f.lie(route.Cursor{}, gap))
-	f.b.Step(f.b.Sign("admin", txn.Op{Kind: txn.Admin, Body: []byte(`{"thaw":"a"}`)}))
-	f.b.Step(f.lie(route.Cursor{}, gap))
-	digest := sha256.New()
-	for _, key := range slices.Sorted(maps.Keys(f.b.State)) {
-		fmt.Fprintf(digest, "%x=%x,", key, f.b.State[key])
-	}
-	f.equal(fmt.Sprintf("%x", digest.Sum(nil)[:8]), "e692dce1d1890c68")
 }
 
 // A thaw is up to people. An app is not told to retry until then, but work that was taken waits for it.

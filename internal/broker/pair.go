@@ -79,10 +79,15 @@ func (s *state) pairByID(id []byte) *pair {
 	if found := s.decoded.pairs[string(id)]; found != nil {
 		return found
 	}
-	r := codec.NewReader(id)
-	source, peer, name := r.Bool(), r.Text(), route.ReadPair(&r)
-	mustDecode("queue", r.Done())
+	source, peer, name := readPairID(id)
 	return s.pair(s.routesWith(peer), source, name)
+}
+
+func readPairID(id []byte) (source bool, peer string, name route.Pair) {
+	r := codec.NewReader(id)
+	source, peer, name = r.Bool(), r.Text(), route.ReadPair(&r)
+	mustDecode("queue", r.Done())
+	return source, peer, name
 }
 
 // addresses writes the pair as contracts see it.
@@ -155,6 +160,7 @@ func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
 	}
 	if p.held() {
 		b.agenda.blocked -= p.received - p.done
+		b.agenda.held--
 	}
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold_HOLD_UNSPECIFIED, 0, ""
 	b.agenda.backlog--
@@ -169,6 +175,7 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 	}
 	if !p.held() {
 		b.agenda.blocked += p.received - p.done - 1
+		b.agenda.held++
 	}
 	if p.hold != hold {
 		p.heldSinceMs = b.nowMs

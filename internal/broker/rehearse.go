@@ -6,9 +6,11 @@ import (
 )
 
 // Rehearse returns a function that takes deliveries, one after another, as the next block would, and
-// returns what Apply would. It runs no contract, and the view's state stays as it is.
+// returns what Apply would once the intake rate allowed it. It runs no contract, and the view's state stays as it is.
 func (v *View) Rehearse() func(delivery *txn.Tx) error {
-	return v.broker.Begin(overlay{v.reader, kv.Memory{}}, Env{}).deliver
+	block := v.broker.Begin(overlay{v.reader, kv.Memory{}}, Env{})
+	block.rehearsal = true
+	return block.deliver
 }
 
 // overlay keeps its writes to itself. A nil value is a deletion.

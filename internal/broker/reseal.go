@@ -38,11 +38,16 @@ func (b *Block) lastOfFormerValidators(r *peerRoutes) uint64 {
 
 // reseal works backwards, so that the segments which are left stay one run.
 func (b *Block) reseal(r *peerRoutes, out *Output) {
+	if b.rotation != nil {
+		return // this block's validators are leaving too
+	}
 	last := b.lastOfFormerValidators(r)
 	for number := last; number > r.acked.Segment && last-number < maxResealed; number-- {
 		record := b.segmentRecord(r, number)
 		record.height, record.position = b.env.Height, uint64(len(out.Statements))
 		b.set(b.keys.numbered(tagSegment, r.id, number), record.append(b.value[:0]))
-		out.Statements = append(out.Statements, b.sealOf(r, record.head).Statement())
+		seal := b.sealOf(r, record.head)
+		seal.Resealed = true
+		out.Statements = append(out.Statements, seal.Statement())
 	}
 }

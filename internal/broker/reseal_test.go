@@ -7,6 +7,7 @@ import (
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
 )
 
 func (f *fixture) rotate(label string) registry.Change {
@@ -49,16 +50,71 @@ func TestR14NewValidatorsResealABacklogForAPeerThatTrustsThemByHand(t *testing.T
 	f.c.Receive(f.a)
 }
 
+// twoRotations leaves a's route to b with a rotation to stolen keys, a call and a rotation to safe keys.
+// The thief has a's state as it was after the first.
+func (f *fixture) twoRotations() (thief *brokertest.Ledger, safe registry.Change) {
+	thief = newFixture(f.T, brokertest.Terms()).a
+	keys, root := brokertest.Validators("stolen")
+	f.admin(thief, registry.Change{Rotate: &root})
+	thief.Keys = keys
+	f.rotate("stolen")
+	f.a.Do(f.calls(0, "ok")...)
+	return thief, f.rotate("safe")
+}
+
+func TestR14AnOldRotationNeverUndoesARootSetByHand(t *testing.T) {
+	for _, last := range []uint64{1, 2} {
+		f := newFixture(t, brokertest.Terms())
+		thief, safe := f.twoRotations()
+		f.admin(f.b, safe)
+		f.reseal()
+		f.equal(f.b.Step(f.a.Delivery("b", 1, last)).Errors, []error{nil})
+		receiver, _, _ := f.b.View().Receiver("a")
+		f.equal(receiver.Root, safe.Trust.Root)
+
+		for range last {
+			thief.Do(f.calls(0, "forged")...)
+		}
+		f.unchanged(f.b, thief.Delivery("b", last+1, last+1), route.ErrProof)
+
+		// A rotation by the validators that were named is followed as ever.
+		f.rotate("later")
+		f.a.Do(f.calls(0, "ok")...)
+		f.roundTrip()
+		f.runs(f.b, "run1 run2")
+	}
+}
+
+func TestR14ARotationInsideADeliveryIsNotFollowed(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	_, safe := f.twoRotations()
+	f.admin(f.b, safe)
+	f.reseal()
+	f.a.Do(f.calls(0, "ok")...)
+	f.equal(f.b.Step(f.a.Delivery("b", 1, 4)).Errors, []error{nil})
+	receiver, _, _ := f.b.View().Receiver("a")
+	f.equal(receiver.Root, safe.Trust.Root)
+}
+
+func TestR14ABlockThatRotatesResealsNothing(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "ok")...)
+	keys, root := brokertest.Validators("next")
+	f.a.Keys = append(f.a.Keys, keys...)
+	f.a.Step(f.a.Sign("admin",
+		txn.Op{Kind: txn.Admin, Body: registry.Change{Rotate: &root}.Encode()},
+		txn.Op{Kind: txn.Admin, Body: registry.Change{Reseal: "b"}.Encode()}))
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	f.runs(f.b, "run1 run2")
+}
+
 func TestR14TrustReplacesTheRootInUseEvenWithTheRegisteredOne(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
+	_, first := brokertest.Validators("a")
 	f.rotate("second")
-	f.a.Do(f.calls(0, "ok")...)
-	trust := f.rotate("third")
-	f.admin(f.b, trust)
-	f.reseal()
-	f.b.Step(f.a.Delivery("b", 1, 1))
-	f.unchanged(f.b, f.a.Delivery("b", 2, 3), route.ErrProof)
-	f.admin(f.b, trust)
-	f.roundTrip()
-	f.runs(f.b, "run1")
+	f.b.Receive(f.a)
+	f.admin(f.b, registry.Change{Trust: &registry.Trust{Peer: "a", Root: first}})
+	receiver, _, _ := f.b.View().Receiver("a")
+	f.equal(receiver.Root, first)
 }

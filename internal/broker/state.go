@@ -42,6 +42,8 @@ type peerRoutes struct {
 	sealedCalls, ackedCalls uint64
 	receivedMs              int64
 	frozen                  string
+	// paidUntilUs is the time that the messages taken so far have used up, at the intake rate.
+	paidUntilUs int64
 
 	// The rest lasts for one block.
 	dirty   bool
@@ -53,7 +55,7 @@ func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls, uint64(r.receivedMs))
-	return codec.AppendBytes(out, r.frozen)
+	return codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs))
 }
 
 func (r *peerRoutes) read(in *codec.Reader) {
@@ -66,6 +68,10 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	r.owedMessages, r.owedBytes, r.unsealedMessages, r.undecided = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.saved, r.settled, r.decided, r.frozenFrom = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.sealedCalls, r.ackedCalls, r.receivedMs, r.frozen = in.Uint(), in.Uint(), in.Int(), in.Text()
+	// The record of rules version 1 ends here.
+	if in.Len() > 0 {
+		r.paidUntilUs = in.Int()
+	}
 }
 
 // routesWith returns nil if the peer is not registered.
@@ -121,7 +127,12 @@ type agenda struct {
 	ready, holding, sealing []*peerRoutes
 	// backlog counts the messages in all inboxes, and blocked those of them behind a head that is held.
 	backlog, blocked uint64
+	// held counts the heads that are held, and expected those that may move in the next block.
+	held, expected uint64
 }
+
+// claim is the number of steps that waiting messages could take.
+func (a *agenda) claim() uint64 { return a.backlog - a.blocked - a.held + min(a.held, a.expected) }
 
 func (a *agenda) due() bool { return a.backlog > 0 || len(a.sealing) > 0 }
 
@@ -132,7 +143,7 @@ func (a *agenda) append(out []byte) []byte {
 			out = append(out, r.id...)
 		}
 	}
-	return codec.AppendUints(out, a.backlog, a.blocked)
+	return codec.AppendUints(out, a.backlog, a.blocked, a.expected)
 }
 
 func (s *state) readAgenda() agenda {
@@ -148,6 +159,13 @@ func (s *state) readAgenda() agenda {
 		}
 	}
 	a.backlog, a.blocked = r.Uint(), r.Uint()
+	// The record of rules version 1 ends here.
+	if r.Len() > 0 {
+		a.expected = r.Uint()
+	}
 	mustDecode("agenda", r.Done())
+	for _, holding := range a.holding {
+		a.held += holding.held.len()
+	}
 	return a
 }

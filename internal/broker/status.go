@@ -10,11 +10,8 @@ import (
 	"tidewater.example/ferry/internal/route"
 )
 
-// Bounds on one answer.
-const (
-	maxInboxBytes = 4 << 20
-	maxHeldScan   = 1 << 18
-)
+// maxInboxBytes bounds one answer.
+const maxInboxBytes = 4 << 20
 
 // find returns this ledger's end of a pair.
 func (v *View) find(named *ferryv1.Pair) (*pair, error) {
@@ -125,14 +122,13 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 // Held returns up to limit pairs whose head cannot move, of one local service or of all, and the
 // number of all held pairs.
 func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, total uint64) {
-	scanned := 0
 	for _, r := range v.readAgenda().holding {
 		total += r.held.len()
-		for position := r.held.head; position < r.held.tail && len(pairs) < limit && scanned < maxHeldScan; position++ {
-			scanned++
-			p := v.pairByID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
-			if service == "" || p.source && p.name.From == service || !p.source && p.name.To == service {
-				pairs = append(pairs, v.pairStatus(p))
+		for position := r.held.head; position < r.held.tail && len(pairs) < limit; position++ {
+			// Other services' pairs are told by their ids, so passing one over costs one read and no memory.
+			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
+			if service == "" || source && name.From == service || !source && name.To == service {
+				pairs = append(pairs, v.pairStatus(v.pair(r, source, name)))
 			}
 		}
 	}

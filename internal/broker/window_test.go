@@ -180,7 +180,7 @@ func TestR5CallsBehindAStallTakeNoRoomFromOtherPairs(t *testing.T) {
 	for _, head := range []string{"stall", "ok"} {
 		f.a.Do(f.calls(0, append([]string{head}, many("ok", 200)...)...)...)
 		f.b.Receive(f.a)
-		f.equal(room(), 99)
+		f.equal(room(), 100)
 	}
 	f.stalling = false
 	f.equal([]int{f.b.Step().Stats.Decided, room()}, []int{100, 50})

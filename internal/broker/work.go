@@ -31,7 +31,11 @@ func (b *Block) step(p *pair) bool {
 
 // retryHeld asks each held pair again, once. They get a quarter of the block at most, so that any
 // number of them leaves room for the pairs that can move (R5).
+//
+// Asking takes no step unless the pair moves. So held pairs claim room in the next block only as far
+// as they moved in this one, and those that wait for a dead peer claim none.
 func (b *Block) retryHeld() {
+	before := b.stats.Steps
 	for _, r := range b.agenda.holding {
 		r.unasked = r.held.len()
 	}
@@ -42,6 +46,9 @@ func (b *Block) retryHeld() {
 		r.unasked--
 		return r.unasked > 0
 	})
+	if b.agenda.expected = 2 * uint64(b.stats.Steps-before); b.full() {
+		b.agenda.expected++
+	}
 }
 
 // workReady takes a step for each of a route's pairs in turn (R9).

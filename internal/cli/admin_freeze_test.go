@@ -15,6 +15,7 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	o := clitest.Running(t)
 	o.Expect("admin evidence customs port", 1, "never was")
 	o.Expect("admin rotate port", 0)
+	o.Expect("admin rotate customs", 0)
 	o.Expect("call port/echo customs/echo", 0, "executed")
 	o.Freeze("k")
 	path := filepath.Join(o.TempDir(), "evidence")
@@ -28,13 +29,23 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	o.Expect("verify "+path, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
 	o.Expect("verify "+path+" --validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
 	var shown struct {
-		Head     map[string]any
-		Unproven struct{ Taken map[string]any }
+		Head, Taken map[string]any
 	}
 	o.Decode(o.OK("verify", path, "--json"), &shown)
-	if head, taken := shown.Head, shown.Unproven.Taken; head["segment"] != taken["segment"] || head["link"] == taken["link"] {
+	if head, taken := shown.Head, shown.Taken; head["segment"] != taken["segment"] || head["link"] == taken["link"] {
 		t.Errorf("the evidence seals %v and customs took %v: want two links for one segment", head, taken)
 	}
+
+	for _, flag := range []string{"--validators=", "--frozen-by-validators=", "--payload="} {
+		o.Expect("verify "+path+" "+flag, 2)
+	}
+	o.Expect("verify "+path+" --frozen-by-validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
+	bare := evidence
+	bare.Freeze = nil
+	encoded, err := json.Marshal(bare)
+	o.Must(err)
+	o.Must(os.WriteFile(path, encoded, 0o600))
+	o.Expect("verify "+path, 1, "NOT proven", "no proof that a ledger froze")
 
 	for _, wantCode := range []int{0, 1} {
 		encoded, err := json.Marshal(evidence)

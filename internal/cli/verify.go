@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/proof"
 )
 
@@ -37,8 +38,11 @@ func (a *app) verifyCommand() *cobra.Command {
 		Use: "verify FILE", Short: "Check a proof, or a freeze's evidence, offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
 	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`")
-	pinned := cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
+	cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
+	cmd.Flags().StringSlice("frozen-by-validators", nil, "for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		// An empty value, as from a script's unset variable, must not pass for a check that was made.
+		withPayload := cmd.Flags().Changed("payload")
 		network, err := a.network()
 		if err != nil {
 			return err
@@ -58,29 +62,25 @@ func (a *app) verifyCommand() *cobra.Command {
 		if source == nil {
 			return WithNext(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger), "name the right file with --network")
 		}
-		sets := [][]identity.PublicKey{source.Validators}
-		for _, rotation := range source.Rotations {
-			sets = append(sets, rotation.Validators)
-		}
-		if len(*pinned) > 0 {
-			validators, err := parseKeys(*pinned)
-			if err != nil {
-				return fmt.Errorf("--validators: %w", err)
-			}
-			sets = [][]identity.PublicKey{validators}
+		sets, err := validatorSets(cmd, "validators", source)
+		if err != nil {
+			return err
 		}
 		if untrusted.Format == proof.EvidenceFormat {
-			if *payloadFile != "" {
+			if withPayload {
 				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
 			}
 			return verifyEvidence(cmd, network, source, sets, encoded)
+		}
+		if cmd.Flags().Changed("frozen-by-validators") {
+			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the proof of a call")}
 		}
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
 		proven, err := proof.Verify(attest.NewVerifiers(), trusted, &untrusted)
 		if err != nil {
 			return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
 		}
-		if *payloadFile != "" {
+		if withPayload {
 			payload, err := os.ReadFile(*payloadFile)
 			if err != nil {
 				return err
@@ -92,7 +92,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		result := verified{
 			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
 			Pair:   inspect.Pair{From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
-			Height: proven.Height, PayloadChecked: *payloadFile != "",
+			Height: proven.Height, PayloadChecked: withPayload,
 		}
 		if proven.Reason != contract.Executed {
 			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
@@ -100,6 +100,23 @@ func (a *app) verifyCommand() *cobra.Command {
 		return Print(cmd, result, result.write)
 	}
 	return cmd
+}
+
+// validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
+func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][]identity.PublicKey, error) {
+	if cmd.Flags().Changed(flag) {
+		texts, _ := cmd.Flags().GetStringSlice(flag) // the flag is of that type
+		validators, err := parseKeys(texts)
+		if err != nil {
+			return nil, fmt.Errorf("--%s: %w", flag, err)
+		}
+		return [][]identity.PublicKey{validators}, nil
+	}
+	sets := [][]identity.PublicKey{ledger.Validators}
+	for _, rotation := range ledger.Rotations {
+		sets = append(sets, rotation.Validators)
+	}
+	return sets, nil
 }
 
 func (v verified) write(w io.Writer) {

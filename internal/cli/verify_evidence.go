@@ -26,9 +26,11 @@ type verifiedEvidence struct {
 	Start      linked               `json:"start"`
 	Head       linked               `json:"head"`
 	Ack        linked               `json:"ack"`
-	Unproven   struct {
+	// FrozenHeight is the block of To that froze From, when To had Taken that segment.
+	FrozenHeight uint64 `json:"frozen_height"`
+	Taken        linked `json:"taken"`
+	Unproven     struct {
 		Reason string `json:"reason"`
-		Taken  linked `json:"taken"`
 	} `json:"unproven"`
 }
 
@@ -51,19 +53,42 @@ func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfil
 	var failure error
 	for _, validators := range sets {
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
-		delivery, block, err := proof.VerifyEvidence(attest.NewVerifiers(), trusted, &untrusted)
+		delivery, block, err := proof.VerifyDelivery(attest.NewVerifiers(), trusted, &untrusted)
 		if failure = err; err != nil {
 			continue
 		}
-		seal, said := &delivery.Seal, &untrusted.Accusation
+		seal := &delivery.Seal
+		freeze, height, err := verifyFreeze(cmd, network, seal, &untrusted)
+		if err != nil {
+			return err
+		}
 		result := verifiedEvidence{
 			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height, Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
-			Start: linkedAt(delivery.Start), Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack),
+			Start: linkedAt(delivery.Start), Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: height, Taken: linkedAt(freeze.Taken),
 		}
-		result.Unproven.Reason, result.Unproven.Taken = said.Reason, linked{said.Taken, hex.EncodeToString(said.TakenLink)}
+		result.Unproven.Reason = untrusted.Accusation.Reason
 		return Print(cmd, result, result.write)
 	}
 	return WithNext(fmt.Errorf("NOT proven: %w", failure), "if %s has had validators that this network file lacks, give them with --validators", source.Name)
+}
+
+func verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence) (route.Freeze, uint64, error) {
+	by := seal.Destination
+	destination := network.Ledger(by)
+	if destination == nil {
+		return route.Freeze{}, 0, WithNext(fmt.Errorf("NOT proven: the network file has no ledger %.64q", by), "name the right file with --network")
+	}
+	sets, err := validatorSets(cmd, "frozen-by-validators", destination)
+	if err != nil {
+		return route.Freeze{}, 0, err
+	}
+	trusted := proof.Trust{Network: network.Name, Ledger: destination.Name, Root: network.TrustRoot(destination, sets[0])}
+	freeze, height, err := proof.VerifyFreeze(attest.NewVerifiers(), trusted, seal, untrusted)
+	if err != nil {
+		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w", untrusted.Ledger, err)
+		return route.Freeze{}, 0, WithNext(err, "do not act on it; ask the admin of %s to export the evidence again", by)
+	}
+	return freeze, height, nil
 }
 
 // lastPrintableMs ends the year 9999, as JSON's times do. A ledger that lies may attest any time.
@@ -75,5 +100,6 @@ func (v verifiedEvidence) write(w io.Writer) {
 	for _, key := range v.Validators {
 		fmt.Fprintf(w, "validator\t%s\n", key)
 	}
-	fmt.Fprintf(w, "\nnot proven\twhat %q says\nreason\t%q\nit took\t%s\n", v.To, v.Unproven.Reason, v.Unproven.Taken)
+	fmt.Fprintf(w, "\nproven\t%s froze %s for it\nblock\t%d\nit took\t%s\n", v.To, v.From, v.FrozenHeight, v.Taken)
+	fmt.Fprintf(w, "\nnot proven\tthat %s was right to\nreason\t%q\n", v.To, v.Unproven.Reason)
 }

@@ -154,10 +154,10 @@ type origin struct {
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
-	return h.admitScreened(raw, from, func(pool *mempool.Pool) *mempool.Candidate { return pool.Screen(raw) })
+	return h.admitScreened(from, func(pool *mempool.Pool) *mempool.Candidate { return pool.Screen(raw) })
 }
 
-func (h *Host) admitScreened(raw []byte, from origin, screen func(*mempool.Pool) *mempool.Candidate) *mempool.Candidate {
+func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Candidate) *mempool.Candidate {
 	in := &h.intake
 	c := &mempool.Candidate{Admission: mempool.Full}
 	if !in.with(func(pool *mempool.Pool) { c = screen(pool) }) {
@@ -167,7 +167,7 @@ func (h *Host) admitScreened(raw []byte, from origin, screen func(*mempool.Pool)
 	decide := func(pool *mempool.Pool) {
 		pool.Add(c)
 		if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
-			h.config.Gossip(raw, from.carrier)
+			h.config.Gossip(c.Raw(), from.carrier)
 		}
 		in.report(c, from)
 	}

@@ -110,9 +110,9 @@ func (c *carry) completePreview(a *ledgerv1.Attestation, from origin) *mempool.C
 	if tx != nil && len(tx.Delivery.Proof.Attestation) == len(a.GetAttestation()) {
 		// Until now nothing else has held these bytes. The decoded attestation is a part of Raw.
 		copy(tx.Delivery.Proof.Attestation, a.GetAttestation())
-		return c.admitScreened(tx.Raw, from, func(pool *mempool.Pool) *mempool.Candidate { return pool.ScreenDelivery(tx) })
+		return c.admitScreened(from, func(pool *mempool.Pool) *mempool.Candidate { return pool.ScreenDelivery(tx) })
 	}
-	return c.admitScreened(nil, from, func(pool *mempool.Pool) *mempool.Candidate {
+	return c.admitScreened(from, func(pool *mempool.Pool) *mempool.Candidate {
 		missing := &mempool.Candidate{Admission: mempool.Gap, Peer: a.GetPeer(), Offered: a.GetSegment()}
 		if now, registered := pool.Route(missing.Peer); registered && missing.Offered <= now.Pending.Segment {
 			missing.Admission = mempool.Duplicate

@@ -44,27 +44,11 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	default:
 		return nil, ErrNoCall
 	}
-	registered, err := source.Registry(ctx, &ledgerv1.RegistryRequest{})
-	if err != nil {
+	proof := &Proof{Format: Format, Ledger: source.Name()}
+	if proof.Rotations, err = proveRotations(ctx, source, call.GetSettledHeight()); err != nil {
 		return nil, err
 	}
-	settings, err := registry.Decode(registered.GetRegistry())
-	if err != nil {
-		return nil, err
-	}
-
-	proof := &Proof{Format: Format, Ledger: source.Name(), Rotations: [][]byte{}}
-	for _, height := range settings.Rotations {
-		if height >= call.GetSettledHeight() {
-			break
-		}
-		_, rotation, err := proveClaim(ctx, source, height, route.RotationTopic)
-		if err != nil {
-			return nil, err
-		}
-		proof.Rotations = append(proof.Rotations, rotation)
-	}
-	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), route.OutcomesTopic, ledgerv1.Section_SECTION_OUTCOMES)
+	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), onTopic(route.OutcomesTopic), ledgerv1.Section_SECTION_OUTCOMES)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +68,38 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	return proof, nil
 }
 
-// proveClaim reads one block, and proves its statement on a topic.
-func proveClaim(ctx context.Context, source Ledger, height uint64, topic route.Topic, sections ...ledgerv1.Section) (*ledgerv1.Block, []byte, error) {
+// proveRotations proves each of the ledger's rotations before a block, oldest first.
+func proveRotations(ctx context.Context, source Ledger, before uint64) ([][]byte, error) {
+	registered, err := source.Registry(ctx, &ledgerv1.RegistryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	settings, err := registry.Decode(registered.GetRegistry())
+	if err != nil {
+		return nil, err
+	}
+	rotations := [][]byte{}
+	for _, height := range settings.Rotations {
+		if height >= before {
+			break
+		}
+		_, rotation, err := proveClaim(ctx, source, height, onTopic(route.RotationTopic))
+		if err != nil {
+			return nil, err
+		}
+		rotations = append(rotations, rotation)
+	}
+	return rotations, nil
+}
+
+func onTopic(topic route.Topic) func([]byte) bool {
+	return func(statement []byte) bool { return bytes.HasPrefix(statement, []byte(topic)) }
+}
+
+var errNoStatement = errors.New("lacks the statement to prove")
+
+// proveClaim reads one block, and proves the first of its statements that is wanted.
+func proveClaim(ctx context.Context, source Ledger, height uint64, wanted func(statement []byte) bool, sections ...ledgerv1.Section) (*ledgerv1.Block, []byte, error) {
 	var block *ledgerv1.Block
 	request := &ledgerv1.FollowRequest{From: height, To: height, Sections: append(sections, ledgerv1.Section_SECTION_PROOF)}
 	if err := source.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
@@ -94,9 +108,9 @@ func proveClaim(ctx context.Context, source Ledger, height uint64, topic route.T
 	}); err != nil {
 		return nil, nil, err
 	}
-	position := slices.IndexFunc(block.GetStatements(), func(statement []byte) bool { return bytes.HasPrefix(statement, []byte(topic)) })
+	position := slices.IndexFunc(block.GetStatements(), wanted)
 	if position < 0 {
-		return nil, nil, fmt.Errorf("block %d of %s has no %s statement", height, source.Name(), topic)
+		return nil, nil, fmt.Errorf("block %d of %s %w", height, source.Name(), errNoStatement)
 	}
 	return block, route.Commit(block.GetStatements()).Prove(position, block.GetAttestation()).Append(nil), nil
 }

@@ -56,21 +56,7 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 	if untrusted.Format != Format {
 		return nil, fmt.Errorf("the format is %.40q, not %s", untrusted.Format, Format)
 	}
-	var rotatedAt uint64
-	for _, encoded := range untrusted.Rotations {
-		claim, err := trusted.check(verifiers, route.RotationTopic, encoded)
-		if err != nil && rotatedAt == 0 {
-			continue // it is from before the trusted root's time
-		}
-		if err != nil || claim.Height <= rotatedAt {
-			return nil, fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
-		}
-		if trusted.Root, err = route.DecodeTrustRoot(claim.Value); err != nil {
-			return nil, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)
-		}
-		rotatedAt = claim.Height
-	}
-	claim, err := trusted.check(verifiers, route.OutcomesTopic, untrusted.Outcomes)
+	claim, err := trusted.follow(verifiers, untrusted.Rotations, route.OutcomesTopic, untrusted.Outcomes)
 	if err != nil {
 		return nil, fmt.Errorf("the outcome's block: %w", err)
 	}
@@ -80,6 +66,29 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 		return nil, fmt.Errorf("block %d did not apply this outcome", claim.Height)
 	}
 	return &Proven{outcome, claim.Height}, nil
+}
+
+// follow checks a claim against the root that the rotations lead to.
+func (t Trust) follow(verifiers *route.Verifiers, rotations [][]byte, topic route.Topic, encoded []byte) (route.Claim, error) {
+	var rotatedAt uint64
+	for _, rotation := range rotations {
+		claim, err := t.check(verifiers, route.RotationTopic, rotation)
+		if err != nil && rotatedAt == 0 {
+			continue // it is from before the trusted root's time
+		}
+		if err != nil || claim.Height <= rotatedAt {
+			return route.Claim{}, fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
+		}
+		if t.Root, err = route.DecodeTrustRoot(claim.Value); err != nil {
+			return route.Claim{}, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)
+		}
+		rotatedAt = claim.Height
+	}
+	claim, err := t.check(verifiers, topic, encoded)
+	if err == nil && claim.Height <= rotatedAt {
+		err = fmt.Errorf("block %d is from before its validators took over, after block %d", claim.Height, rotatedAt)
+	}
+	return claim, err
 }
 
 func (t Trust) check(verifiers *route.Verifiers, topic route.Topic, encoded []byte) (route.Claim, error) {

@@ -86,3 +86,46 @@ func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
 		}
 	}
 }
+
+// R15
+func TestEvidenceProvesOnlyTheDeliveryThatFrozeItsSource(t *testing.T) {
+	specs := []brokertest.Spec{{Name: "bank"}, {Name: "port"}}
+	ledgers, twin := brokertest.New(t, brokertest.Terms(), specs...), brokertest.New(t, brokertest.Terms(), specs...)[0]
+	bank, port := ledgers[0], ledgers[1]
+	for i, l := range []*brokertest.Ledger{bank, twin} {
+		l.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: "k", Peer: contract.Address{Ledger: "port", Service: "echo"}, Body: []byte{byte(i)}})
+	}
+	honest, forked := bank.Delivery("port", 1, 1), twin.Delivery("port", 1, 1)
+	port.Step(honest)
+	port.Step(forked)
+	evidence := proof.Evidence{Format: proof.EvidenceFormat, Ledger: "bank", Delivery: forked, Accusation: proof.Accusation{Height: 2}}
+	if err := evidence.ProveFreeze(t.Context(), memory{port}); err != nil {
+		t.Fatal(err)
+	}
+	trust := func(l *brokertest.Ledger) proof.Trust {
+		return proof.Trust{Network: brokertest.Network, Ledger: l.Name, Root: l.View().Registry().Root}
+	}
+	verify := func() (route.Freeze, error) {
+		delivery, _, err := proof.VerifyDelivery(brokertest.Verifiers(), trust(bank), &evidence)
+		if err != nil {
+			t.Fatal(err)
+		}
+		freeze, _, err := proof.VerifyFreeze(brokertest.Verifiers(), trust(port), &delivery.Seal, &evidence)
+		return freeze, err
+	}
+	head, _, _ := bank.View().Outgoing("port")
+	if freeze, err := verify(); err != nil || freeze.Taken != head {
+		t.Fatalf("got %+v, %v", freeze, err)
+	}
+	for at := range evidence.Freeze {
+		evidence.Freeze[at] ^= 1
+		if _, err := verify(); err == nil {
+			t.Fatalf("the freeze is proven with byte %d changed", at)
+		}
+		evidence.Freeze[at] ^= 1
+	}
+	evidence.Delivery = honest
+	if _, err := verify(); !errors.Is(err, proof.ErrNoFreeze) {
+		t.Errorf("an honest delivery as evidence gives %v", err)
+	}
+}

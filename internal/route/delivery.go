@@ -1,7 +1,9 @@
 package route
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tidewater.example/ferry/internal/codec"
@@ -43,13 +45,13 @@ type Delivery struct {
 
 	hashOnce sync.Once
 	chain    []hashed
-	messages int
 	hashErr  error
 }
 
 // hashed is what hashing learns about one segment.
 type hashed struct {
-	cursor Cursor
+	cursor   Cursor
+	messages int
 	// rotation is the last message, if that is of kind Rotation.
 	rotation []byte
 }
@@ -93,9 +95,26 @@ func (d *Delivery) CheckChain() error {
 
 // Messages counts the messages of a delivery whose chain holds. They are counted while they are
 // hashed, when the bytes are in the processor's cache.
-func (d *Delivery) Messages() int {
-	_, _ = d.hash()
-	return d.messages
+func (d *Delivery) Messages() (count int) {
+	chain, _ := d.hash()
+	for i := range chain {
+		count += chain[i].messages
+	}
+	return count
+}
+
+// After returns the rest of a delivery whose chain holds, past one of its segments but the last, and
+// the encoding of that. The same proof covers it, and nothing is hashed again.
+func (d *Delivery) After(segment uint64) (*Delivery, []byte) {
+	chain, _ := d.hash()
+	known := segment - d.Start.Segment
+	encoded := EncodeDelivery(chain[known-1].cursor.Link, d.Bodies[known:], d.Proof)
+	rest, err := DecodeDelivery(encoded)
+	if err != nil {
+		panic("route: the rest of a delivery does not decode: " + err.Error())
+	}
+	rest.hashOnce.Do(func() { rest.chain = slices.Clone(chain[known:]) })
+	return rest, encoded
 }
 
 // hash walks the chain from Start to the seal. The answer depends on the bytes alone, so it is kept.
@@ -111,12 +130,12 @@ func (d *Delivery) hash() ([]hashed, error) {
 				return
 			}
 			for r := codec.NewReader(body); r.Len() > 0; r.Bytes() {
-				d.messages++
+				d.chain[i].messages++
 			}
 			cursor = cursor.Next(root)
 			d.chain[i].cursor = cursor
 			if len(last) > 0 && Kind(last[0]) == Rotation {
-				d.chain[i].rotation = last
+				d.chain[i].rotation = bytes.Clone(last)
 			}
 		}
 		if cursor != d.Seal.Head {

@@ -74,10 +74,12 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 	cursors := make([]Cursor, 0, len(chain[known:]))
 	for _, segment := range chain[known:] {
 		cursors = append(cursors, segment.cursor)
-		if segment.rotation != nil {
-			// A root that does not decode attests nothing, and the broker freezes its sender.
-			r.Root, _ = DecodeTrustRoot(segment.rotation[1:])
-		}
+	}
+	// Only the block that makes a rotation hands over. Any other rotation is from before the present root,
+	// and to follow it would bring back validators who have left, or whose keys were stolen (R14).
+	if rotation := chain[len(chain)-1].rotation; rotation != nil && !untrusted.Seal.Resealed {
+		// A root that does not decode attests nothing, and the broker freezes its sender.
+		r.Root, _ = DecodeTrustRoot(rotation[1:])
 	}
 	return Intake{AttestedMs: attested.TimeMs, Fresh: untrusted.Bodies[known:], Cursors: cursors, Next: r}, nil
 }

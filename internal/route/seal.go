@@ -8,6 +8,7 @@
 package route
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -19,8 +20,9 @@ import (
 type Hash = merkle.Hash
 
 const (
-	linkDomain = "ferry/link/v1"
-	sealDomain = "ferry/seal/v1"
+	linkDomain   = "ferry/link/v1"
+	sealDomain   = "ferry/seal/v1"
+	resealDomain = "ferry/reseal/v1"
 )
 
 // Cursor is a place on a route: a segment's number and link. The zero Cursor is before segment 1.
@@ -52,11 +54,20 @@ type Seal struct {
 	Head Cursor
 	// Ack is the last segment received from Destination.
 	Ack Cursor
+	// Resealed means that an earlier block cut the segment, under validators who have left since (R14).
+	Resealed bool
+}
+
+func (s Seal) domain() string {
+	if s.Resealed {
+		return resealDomain
+	}
+	return sealDomain
 }
 
 // Statement encodes the seal as a leaf of its block's commitment.
 func (s Seal) Statement() []byte {
-	out := append(make([]byte, 0, 128), sealDomain...)
+	out := append(make([]byte, 0, 128), s.domain()...)
 	out = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(out, s.Network), s.Source), s.Destination)
 	return s.Ack.Append(s.Head.Append(out))
 }
@@ -64,7 +75,9 @@ func (s Seal) Statement() []byte {
 // DecodeSeal decodes a statement that is a seal.
 func DecodeSeal(statement []byte) (Seal, error) {
 	r := codec.NewReader(statement)
-	r.Expect(sealDomain)
-	seal := Seal{Network: r.Text(), Source: r.Text(), Destination: r.Text(), Head: ReadCursor(&r), Ack: ReadCursor(&r)}
+	seal := Seal{Resealed: bytes.HasPrefix(statement, []byte(resealDomain))}
+	r.Expect(seal.domain())
+	seal.Network, seal.Source, seal.Destination = r.Text(), r.Text(), r.Text()
+	seal.Head, seal.Ack = ReadCursor(&r), ReadCursor(&r)
 	return seal, r.Done()
 }

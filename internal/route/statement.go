@@ -14,6 +14,8 @@ const (
 	OutcomesTopic Topic = "ferry/outcomes/v1"
 	// RotationTopic is the encoded trust root that attests later blocks.
 	RotationTopic Topic = "ferry/rotation/v1"
+	// FreezeTopic is a Freeze.
+	FreezeTopic Topic = "ferry/freeze/v1"
 	// StateTopic is an engine's digest of its state, by which validators notice that they differ.
 	StateTopic Topic = "ferry/state/v1"
 )
@@ -38,6 +40,27 @@ func DecodeClaim(topic Topic, statement []byte) (Claim, error) {
 	r.Expect(string(topic))
 	claim := Claim{Topic: topic, Network: r.Text(), Ledger: r.Text(), Height: r.Uint(), Value: r.Rest()}
 	return claim, r.Done()
+}
+
+// Freeze is a block's statement that it froze a peer (R15).
+type Freeze struct {
+	Peer string
+	// Seal is the SHA-256 of the seal that the peer contradicted itself under.
+	Seal Hash
+	// Taken is the last segment taken from the peer, up to the seal's own.
+	Taken Cursor
+}
+
+// Encode gives the value of the claim.
+func (f Freeze) Encode() []byte {
+	return f.Taken.Append(append(codec.AppendBytes(nil, f.Peer), f.Seal[:]...))
+}
+
+// DecodeFreeze decodes what Encode gave.
+func DecodeFreeze(value []byte) (Freeze, error) {
+	r := codec.NewReader(value)
+	freeze := Freeze{Peer: r.Text(), Seal: r.Hash(), Taken: ReadCursor(&r)}
+	return freeze, r.Done()
 }
 
 // Commitment is the Merkle tree of a block's statements. An attestation proves its root.

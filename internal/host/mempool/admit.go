@@ -43,6 +43,9 @@ type Candidate struct {
 	entry    entry
 }
 
+// Raw is an accepted transaction as it waits, which for a delivery may be shorter than it came.
+func (c *Candidate) Raw() []byte { return c.raw }
+
 // Admit decides on one encoded transaction, which the caller never changes again.
 func (p *Pool) Admit(raw []byte) *Candidate {
 	c := p.Screen(raw)
@@ -137,7 +140,9 @@ func (p *Pool) Add(c *Candidate) {
 	}
 	if c.entry.tx.Delivery != nil {
 		if l := p.placeDelivery(c); c.Admission == 0 {
-			c.refuse(p.extend(l, c.entry))
+			if c.refuse(p.extend(l, c.entry)); c.Admission == 0 {
+				c.raw = l.entries[len(l.entries)-1].tx.Raw
+			}
 		}
 	} else if s := p.placeBatch(c); c.Admission == 0 {
 		s.extend(c.entry)

@@ -224,7 +224,8 @@ func (p *Pool) receiverFor(l *lane, d *route.Delivery) route.Receiver {
 	return l.pending
 }
 
-// extend queues a delivery that continues the pending cursor, or proves a fork.
+// extend queues a delivery that continues the pending cursor, or proves a fork. It cuts off the segments
+// that the ledger has, so that a relay cannot fill blocks with them.
 func (p *Pool) extend(l *lane, e entry) error {
 	intake, err := p.receiverFor(l, e.tx.Delivery).Check(p.config.Verifiers, e.tx.Delivery)
 	forks := errors.Is(err, route.ErrFork)
@@ -239,6 +240,11 @@ func (p *Pool) extend(l *lane, e entry) error {
 	if forks {
 		l.frozen = true
 	} else {
+		if len(intake.Fresh) < len(e.tx.Delivery.Bodies) {
+			rest, raw := e.tx.Delivery.After(l.pending.Cursor.Segment)
+			e.tx = &txn.Tx{Raw: raw, Delivery: rest}
+			e.load = loadOf(e.tx)
+		}
 		l.pending = intake.Next
 	}
 	l.push(e)
