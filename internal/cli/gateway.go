@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -22,9 +23,13 @@ func runGateway(ctx context.Context, p *process) error {
 	if l.Engine == netfile.Comet {
 		finality = l.Interval() // a block is attested by the next
 	}
-	return gateway.Run(ctx, gateway.Config{
+	err := gateway.Run(ctx, gateway.Config{
 		Network: p.Network.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l), Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
 		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), finality),
 		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
+	if errors.Is(err, gateway.ErrOtherHistory) {
+		return WithNext(err, "if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data", l.Name)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -20,8 +21,11 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 		}
 		height := g.feed.height()
 		probe, cancel := context.WithTimeout(ctx, probeWait)
-		_, err := g.ledger.Info(probe, &ledgerv1.InfoRequest{})
+		info, err := g.ledger.Info(probe, &ledgerv1.InfoRequest{})
 		cancel()
+		if err == nil && info.Height < height {
+			err = fmt.Errorf("it is at block %d, though it has finalized block %d", info.Height, height)
+		}
 		if err == nil || g.feed.height() > height {
 			failures = 0
 			g.setContact(nil)

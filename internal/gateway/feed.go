@@ -13,7 +13,9 @@ import (
 type feed struct {
 	last atomic.Uint64
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// timeMs is that of the last block.
+	timeMs int64
 	blocks []*ledgerv1.Block
 	bytes  int
 	// grown is closed and replaced at each block.
@@ -26,7 +28,19 @@ func newFeed() *feed { return &feed{grown: make(chan struct{}), lost: make(chan 
 
 func (f *feed) height() uint64 { return f.last.Load() }
 
-func (f *feed) start(height uint64) { f.last.Store(height) }
+// tip returns the height and time of the last block.
+func (f *feed) tip() (height uint64, timeMs int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.height(), f.timeMs
+}
+
+func (f *feed) start(height uint64, timeMs int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.last.Store(height)
+	f.timeMs = timeMs
+}
 
 var errLost = errors.New("the ledger cannot be reached")
 
@@ -73,6 +87,7 @@ func (f *feed) publish(block *ledgerv1.Block) {
 		f.blocks = f.blocks[1:]
 	}
 	f.last.Store(block.Height)
+	f.timeMs = block.TimeUnixMs
 	close(f.grown)
 	f.grown = make(chan struct{})
 }

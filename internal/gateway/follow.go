@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,14 +14,20 @@ import (
 	"tidewater.example/ferry/internal/registry"
 )
 
-// persist repeats step until it succeeds, ctx ends or the ledger refuses the gateway's key.
+// ErrOtherHistory ends a gateway whose ledger no longer has the blocks that the gateway has reported.
+var ErrOtherHistory = errors.New("the ledger has gone back")
+
+// persist repeats step until it succeeds, ctx ends, or the ledger refuses the gateway's key or history.
 func persist(ctx context.Context, step func(context.Context) error, warn func(error)) error {
 	// A ledger that starts together with its gateway is not worth a warning.
 	quietUntil := time.Now().Add(outageGrace)
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		err := step(ctx)
-		if code := connect.CodeOf(err); err == nil || ctx.Err() != nil || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
+		switch code := connect.CodeOf(err); {
+		case err == nil, ctx.Err() != nil, code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
 			return err
+		case code == connect.CodeFailedPrecondition:
+			return fmt.Errorf("%w: %w", ErrOtherHistory, err)
 		}
 		if time.Now().After(quietUntil) {
 			quietUntil = time.Now().Add(time.Minute)
@@ -37,7 +44,7 @@ func (g *gateway) start(ctx context.Context) error {
 		return err
 	}
 	g.queue.fit(info.MaxBatchOps, info.MaxTransactionBytes)
-	g.feed.start(info.Height)
+	g.feed.start(info.Height, info.TimeUnixMs)
 	return g.loadRegistry(ctx, info.Height)
 }
 
@@ -59,7 +66,8 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 
 // follow acts on each finalized block, and puts off the quiet timer while blocks come.
 func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
-	req := &ledgerv1.FollowRequest{From: g.feed.height() + 1, Sections: []ledgerv1.Section{
+	height, timeMs := g.feed.tip()
+	req := &ledgerv1.FollowRequest{From: height + 1, PreviousTimeUnixMs: timeMs, Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
 		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
 	}}

@@ -55,6 +55,7 @@ type Config struct {
 type gateway struct {
 	// life ends when the gateway stops.
 	life    context.Context
+	network string
 	name    string
 	ledger  *ledger.Client
 	log     *slog.Logger
@@ -72,7 +73,7 @@ type gateway struct {
 	lookups           *lookups
 }
 
-// Run serves until ctx ends, or the ledger refuses the gateway's key. It waits for a ledger that is down.
+// Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is down.
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
@@ -82,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
-	g := &gateway{name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
+	g := &gateway{network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
 	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
 	if g.ready == nil {
 		g.ready = func(bool) {}

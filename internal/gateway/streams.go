@@ -30,7 +30,10 @@ type eventStream[Event, Item any] struct {
 }
 
 func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *ferryv1.Cursor) error {
-	start := &ferryv1.Cursor{Height: max(from.GetHeight(), 1), Position: from.GetPosition()}
+	start, err := g.resume(ctx, from)
+	if err != nil {
+		return err
+	}
 	if err := s.send(nil, nil, start); err != nil {
 		return err
 	}
@@ -38,6 +41,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 	return g.blocks(ctx, start.Height, func(block *ledgerv1.Block) error {
 		position, size := uint32(0), 0
 		flush := func(next *ferryv1.Cursor) error {
+			next.Mark = g.mark(block.Height, block.TimeUnixMs)
 			g.metrics.events.Add(float64(len(items)))
 			err := s.send(block, items, next)
 			clear(items)
@@ -59,6 +63,9 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 					return err
 				}
 			}
+		}
+		if block.Height == start.Height && position < start.Position {
+			return foreignCursor("block %d has only %d events", block.Height, position)
 		}
 		// While it reads history, a stream reports few of the blocks that have nothing for it.
 		if len(items) == 0 && block.Height < g.feed.height() && block.Height%feedBlocks != 0 {
@@ -132,7 +139,8 @@ func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, st
 		if from != nil {
 			return fail(invalid("give a cursor or live, not both"))
 		}
-		from = &ferryv1.Cursor{Height: g.feed.height() + 1}
+		height, timeMs := g.feed.tip()
+		from = &ferryv1.Cursor{Height: height + 1, Mark: g.mark(height, timeMs)}
 	}
 	var items slab[struct {
 		outcome ferryv1.Outcome

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -29,12 +30,16 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 	if err := link.SendHeaders(); err != nil {
 		return err
 	}
+	previous := request.GetPreviousTimeUnixMs()
 	for request.GetTo() == 0 || height <= request.GetTo() {
 		// A follower still gets the block that takes its role away, since it may have asked for that itself.
 		if stream.ctx.Err() != nil && height > stream.revokedAt.Load() {
 			return context.Cause(stream.ctx)
 		}
 		latest := s.chain.latest.Load()
+		if err := s.continues(latest, height-1, previous); err != nil {
+			return err
+		}
 		if height > latest.block.GetHeight() {
 			select {
 			case <-latest.superseded:
@@ -56,7 +61,26 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 		if err := link.Send(response); err != nil {
 			return err
 		}
-		height++
+		height, previous = height+1, 0
+	}
+	return nil
+}
+
+// continues refuses a follower whose last block, of the given height and time, is not of this history.
+// Block time never falls, so that may show before this node has reached the height.
+func (h *Host) continues(latest *Publication, height uint64, timeMs int64) error {
+	nearest := min(height, latest.block.GetHeight())
+	if timeMs == 0 || nearest == 0 {
+		return nil
+	}
+	block, err := h.record(latest, nearest)
+	if err != nil {
+		return err
+	}
+	if own := block.GetTimeUnixMs(); own > timeMs || nearest == height && own != timeMs {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"the history has changed: block %d was made at %s, but this node's block %d at %s",
+			height, time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), nearest, time.UnixMilli(own).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }

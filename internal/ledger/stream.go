@@ -100,7 +100,9 @@ func (s *Carry) Close() {
 // broken streams and moves. It returns nil after the block at request.To, and otherwise only handle's
 // error, a Refusal, or the end of ctx or of the client.
 func (c *Client) Follow(ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
-	rest := &ledgerv1.FollowRequest{From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections()}
+	rest := &ledgerv1.FollowRequest{
+		From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections(), PreviousTimeUnixMs: request.GetPreviousTimeUnixMs(),
+	}
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		before := rest.From
 		over, err := c.follow(ctx, rest, handle)
@@ -152,7 +154,7 @@ func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handl
 		if err := handle(response); err != nil || height == rest.To {
 			return true, err
 		}
-		rest.From++
+		rest.From, rest.PreviousTimeUnixMs = height+1, response.GetBlock().GetTimeUnixMs()
 	}
 }
 

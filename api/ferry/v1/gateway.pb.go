@@ -1502,10 +1502,14 @@ func (x *CancelResponse) GetCall() *CallStatus {
 }
 
 // Cursor is the first event that a stream has not yet sent. It is valid at every gateway of the ledger.
+// Store all of it.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Position      uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Position uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Names the history that the cursor is from, so that a ledger which has another refuses it. To resume
+	// in the middle of a response, keep the mark of that response's cursor.
+	Mark          string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1556,13 @@ func (x *Cursor) GetPosition() uint32 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Cursor) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 type OutcomesRequest struct {
@@ -2975,10 +2986,11 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"R\n" +
 	"\x0eCancelResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
-	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\"<\n" +
+	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\"P\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\x9b\x01\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\x9b\x01\n" +
 	"\x0fOutcomesRequest\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12\x12\n" +

@@ -1137,10 +1137,13 @@ type FollowRequest struct {
 	// The first height; 0 for the next to be finalized.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The last height; 0 for no end.
-	To            uint64    `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Sections      []Section `protobuf:"varint,3,rep,packed,name=sections,proto3,enum=ferry.ledger.v1.Section" json:"sections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	To       uint64    `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Sections []Section `protobuf:"varint,3,rep,packed,name=sections,proto3,enum=ferry.ledger.v1.Section" json:"sections,omitempty"`
+	// The time of the block before `from`, if the follower has seen it. A node whose history is
+	// another refuses with `failed_precondition`, as soon as it can tell.
+	PreviousTimeUnixMs int64 `protobuf:"varint,4,opt,name=previous_time_unix_ms,json=previousTimeUnixMs,proto3" json:"previous_time_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -1192,6 +1195,13 @@ func (x *FollowRequest) GetSections() []Section {
 		return x.Sections
 	}
 	return nil
+}
+
+func (x *FollowRequest) GetPreviousTimeUnixMs() int64 {
+	if x != nil {
+		return x.PreviousTimeUnixMs
+	}
+	return 0
 }
 
 type FollowResponse struct {
@@ -2567,11 +2577,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1c\n" +
 	"\n" +
-	"cuts_in_us\x18\x04 \x03(\x03R\bcutsInUs\"i\n" +
+	"cuts_in_us\x18\x04 \x03(\x03R\bcutsInUs\"\x9c\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
-	"\bsections\x18\x03 \x03(\x0e2\x18.ferry.ledger.v1.SectionR\bsections\"p\n" +
+	"\bsections\x18\x03 \x03(\x0e2\x18.ferry.ledger.v1.SectionR\bsections\x121\n" +
+	"\x15previous_time_unix_ms\x18\x04 \x01(\x03R\x12previousTimeUnixMs\"p\n" +
 	"\x0eFollowResponse\x12,\n" +
 	"\x05block\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x05block\x12\x1c\n" +
 	"\n" +
