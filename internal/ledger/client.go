@@ -51,8 +51,10 @@ type Config struct {
 	// Key is the client's own, to which the ledger gives a role.
 	Key ed25519.PrivateKey
 	// Ping is as in rpc.ClientConfig.
-	Ping   time.Duration
-	Logger *slog.Logger
+	Ping time.Duration
+	// OnDemand is for a process with many clients. The nodes are then compared only at Compare, and not all the time.
+	OnDemand bool
+	Logger   *slog.Logger
 }
 
 // Client reaches one ledger. It is safe for concurrent use.
@@ -65,6 +67,8 @@ type Client struct {
 	watcher sync.WaitGroup
 
 	stay atomic.Pointer[stay]
+	// doubts has a value when Compare has been called.
+	doubts chan struct{}
 	// streams counts the open streams, and heard is set whenever one brings a message.
 	streams atomic.Int32
 	heard   atomic.Bool
@@ -89,8 +93,10 @@ func Dial(config Config) (*Client, error) {
 		return nil, fmt.Errorf("ledger %s has no nodes", config.Name)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	c := &Client{config: config}
-	for _, n := range config.Nodes {
+	c := &Client{config: config, doubts: make(chan struct{}, 1)}
+	// Each client has an order of its own, so the clients of a failed node spread over all the others.
+	for _, at := range rand.Perm(len(config.Nodes)) {
+		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
@@ -98,7 +104,7 @@ func Dial(config Config) (*Client, error) {
 		c.nodes = append(c.nodes, node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client)})
 	}
 	c.life, c.close = context.WithCancel(context.Background())
-	c.stay.Store(c.newStay(rand.IntN(len(c.nodes)))) // spreads clients over the nodes
+	c.stay.Store(c.newStay(0))
 	if len(c.nodes) > 1 {
 		c.watcher.Go(c.watch)
 	}

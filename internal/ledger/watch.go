@@ -21,18 +21,30 @@ const (
 
 var errSilent = errors.New("no answer")
 
+// Compare has the client ask every node for its height, and move if its own is silent or behind. It does not block.
+func (c *Client) Compare() {
+	select {
+	case c.doubts <- struct{}{}:
+	default:
+	}
+}
+
 // watch guards the open streams, on which a paused or lagging node looks like a quiet ledger.
 func (c *Client) watch() {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
+	if c.config.OnDemand {
+		ticker.Stop()
+	}
 	for period := 1; ; period++ {
 		select {
 		case <-c.life.Done():
 			return
+		case <-c.doubts:
 		case <-ticker.C:
-		}
-		if busy := c.heard.Swap(false); c.streams.Load() == 0 || (busy && period%busyPeriods != 0) {
-			continue
+			if busy := c.heard.Swap(false); c.streams.Load() == 0 || (busy && period%busyPeriods != 0) {
+				continue
+			}
 		}
 		from := c.stay.Load()
 		heights := c.probe()

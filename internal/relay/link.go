@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/relay/decide"
 )
 
 const (
@@ -36,10 +37,12 @@ type link struct {
 	fetches chan struct{}
 	// tried is closed when the first stream has been answered or has failed.
 	tried chan struct{}
+	// mayDoubtAt is when the nodes may next be compared.
+	mayDoubtAt atomic.Int64
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
-	client, err := ledger.Dial(ledger.Config{Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, Logger: r.config.Logger})
+	client, err := ledger.Dial(ledger.Config{Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger})
 	if err != nil {
 		return nil, err
 	}
@@ -95,11 +98,13 @@ func (l *link) run() {
 func (l *link) serve(reached func()) error {
 	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
+	slow := time.AfterFunc(2*doubtSilence, l.doubt) // one for the handshake, and one for the greeting
+	defer slow.Stop()
 	carry, err := l.client.Carry(ctx)
 	if err != nil {
 		return err
 	}
-	s := newStream(ctx, cancel, l.relay.now)
+	s := newStream(ctx, cancel, l.relay.now, l.doubt)
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
@@ -126,6 +131,7 @@ func (l *link) serve(reached func()) error {
 		s.heard(time.Duration(response.GetEcho()), response.GetCutsInUs())
 		if l.stream.Load() == nil {
 			greeting.Stop()
+			slow.Stop()
 			reached()
 			l.setStream(s)
 		}
@@ -171,6 +177,14 @@ func (l *link) dispatch(response *ledgerv1.CarryResponse) {
 
 // roundTrip is zero while the ledger is not reached.
 func (l *link) roundTrip() time.Duration { return l.stream.Load().roundTrip() }
+
+// spread is how far apart the ledger's nodes may see one event.
+func (l *link) spread() time.Duration {
+	if len(l.nodes) == 1 {
+		return 0
+	}
+	return decide.NodeSpread
+}
 
 // sleep reports whether the whole time passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {

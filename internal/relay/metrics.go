@@ -32,6 +32,7 @@ type metrics struct {
 	bytes, fetches, previews     prometheus.Counter
 	takeovers                    *prometheus.CounterVec
 	handovers, sweeps, neglected prometheus.Counter
+	comparisons                  prometheus.Counter
 
 	watched, carried, backlog, up, roundTrip *prometheus.Desc
 }
@@ -66,6 +67,7 @@ func newMetrics(r *relay) *metrics {
 	m.handovers = counter("handovers_total", "Times that this relay left a route to another.")
 	m.sweeps = counter("sweeps_total", "Rounds of the sweep.")
 	m.neglected = counter("neglected_routes_total", "Routes that a sweep found neglected.")
+	m.comparisons = counter("node_comparisons_total", "Times that this relay doubted a ledger's node, and compared it with the others.")
 
 	m.watched = gauge("watched_routes", "Routes that this relay follows.", "role")
 	m.carried = gauge("carried_routes", "Routes on which this relay delivers without waiting.", "role")

@@ -71,6 +71,11 @@ type relay struct {
 	prompts chan string
 	// doubts are those of the last sweep to end.
 	doubts atomic.Pointer[sweep.Doubts]
+	// lateness is shared by all routes. Its lock is the last that anyone takes.
+	lateness struct {
+		sync.Mutex
+		decide.Lateness
+	}
 	// workers counts every goroutine but the tracks' timers.
 	workers sync.WaitGroup
 
@@ -253,6 +258,18 @@ func (r *relay) allTracks() []*track {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return slices.Collect(maps.Values(r.tracks))
+}
+
+func (r *relay) observe(now, late time.Duration) {
+	r.lateness.Lock()
+	defer r.lateness.Unlock()
+	r.lateness.Observe(now, late)
+}
+
+func (r *relay) allowance(now time.Duration) time.Duration {
+	r.lateness.Lock()
+	defer r.lateness.Unlock()
+	return r.lateness.Allowance(now)
 }
 
 // now is never zero, which as an echo or a deadline means none.

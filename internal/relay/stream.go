@@ -56,6 +56,8 @@ type stream struct {
 	ctx   context.Context
 	abort context.CancelCauseFunc
 	now   func() time.Duration
+	// doubt is called when an answer is overdue.
+	doubt func()
 	wake  chan struct{}
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
@@ -73,9 +75,9 @@ type stream struct {
 	clock    roundTripClock
 }
 
-func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration) *stream {
+func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration, doubt func()) *stream {
 	return &stream{
-		ctx: ctx, abort: abort, now: now, wake: make(chan struct{}, 1),
+		ctx: ctx, abort: abort, now: now, doubt: doubt, wake: make(chan struct{}, 1),
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
 	}
 }
@@ -127,6 +129,8 @@ func (s *stream) queued(bytes int) {
 		s.giveUpAt = now + silenceTimeout
 	} else if now > s.giveUpAt {
 		s.abort(errSilent)
+	} else if now > s.giveUpAt-silenceTimeout+doubtSilence {
+		s.doubt()
 	}
 	s.giveUpAt += silencePerKiB * time.Duration(bytes>>10)
 	select {

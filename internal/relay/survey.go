@@ -148,11 +148,12 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		}
 		var farthest time.Duration
 		for _, lag := range batch {
-			farthest = max(farthest, v.links[lag.Source].roundTrip())
+			farthest = max(farthest, v.links[lag.Source].roundTrip()+v.links[lag.Source].spread())
 		}
 		// On an overloaded machine the surveys are late, and so is every owner.
 		late := min(r.now()-began, maxLateness)
-		if !sleep(ctx, sweep.Grace(decide.Wait(farthest+destination.roundTrip(), 0))+2*late) {
+		wait := max(decide.Wait(farthest+destination.roundTrip()+destination.spread(), 0), r.allowance(r.now()))
+		if !sleep(ctx, sweep.Grace(wait)+2*late) {
 			return
 		}
 		survey, ok := destination.survey()

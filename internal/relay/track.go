@@ -48,6 +48,7 @@ type track struct {
 func newTrack(r *relay, e ends) *track {
 	unit := rank.Route(e.source.name, e.destination.name)
 	t := &track{relay: r, ends: e, unit: unit, core: decide.New(r.rank(r.view.Load(), unit))}
+	t.core.SetSpread(e.source.spread() + e.destination.spread())
 	t.carrying = t.core.Status().Carrying
 	return t
 }
@@ -88,6 +89,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	}
 	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
 	now := t.relay.now()
+	t.core.SetAllowance(t.relay.allowance(now))
 	if event != nil {
 		event(now)
 	}
@@ -122,6 +124,12 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	}
 	if fx.UnwatchDestination {
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
+	}
+	if fx.Late > 0 {
+		t.relay.observe(now, fx.Late)
+	}
+	if fx.DoubtSource {
+		t.source.doubt()
 	}
 	t.vouch = t.vouch || fx.Vouch
 	// A read that outlasts the core's patience is left to finish: on a very

@@ -29,7 +29,7 @@ func (d *doze) vouchedWithin(now, span time.Duration) bool {
 func (r *Route) sawProgress(now time.Duration) {
 	switch d := &r.doze; {
 	case d.asleep:
-	case d.vouchedWithin(now, Wait(r.roundTrips, 0)):
+	case d.vouchedWithin(now, Wait(r.roundTrips, 0)+r.spread):
 		d.seconded++
 	default:
 		d.seconded, d.vouch = 0, true
@@ -47,7 +47,7 @@ func (r *Route) dozeOrWake(now time.Duration, fx *Effects) {
 		d.asleep, d.seconded = false, 0
 	case !d.asleep && d.seconded >= secondedToDoze:
 		d.asleep, fx.UnwatchDestination = true, true
-	case d.asleep && r.head.Segment > r.cursor.Pending && d.vouchedWithin(now, baseWait):
+	case d.asleep && r.head.Segment > r.cursor.Pending && d.vouchedWithin(now, baseWait+r.spread):
 		r.cursor = Cursor{Pending: r.head.Segment}
 	}
 }

@@ -42,7 +42,7 @@ func (r *Route) watchPreviews(now time.Duration, fx *Effects) {
 	if !r.previewMissing() || r.role.carrying || r.doze.asleep || r.cursor.Blocked || !r.cursorKnown() {
 		return
 	}
-	wait := r.role.turn() * r.role.patience(now) * Wait(r.roundTrips, min(r.early.size, maxDeliveryBytes))
+	wait := r.role.turn() * r.wait(now, r.early.size)
 	if due := r.early.since + wait; now < due {
 		fx.wake(due)
 		return

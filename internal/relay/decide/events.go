@@ -87,6 +87,11 @@ type Effects struct {
 	// Vouch asks for a call of [Route.Vouched] on the other routes of the unit.
 	// It only saves notices, so it may be ignored.
 	Vouch bool
+	// Late, if not zero, is by how much a higher-ranked relay's delivery took longer than its distance
+	// and size explain. It is for [Lateness.Observe].
+	Late time.Duration
+	// DoubtSource means that the source's node may be silent or behind the ledger's other nodes.
+	DoubtSource bool
 	// Fetch asks the source for the deliveries after segment FetchAfter. Report
 	// the result, or the failure, with [Route.Fetched].
 	Fetch      bool
@@ -112,6 +117,12 @@ func (r *Route) SetRank(rank int) {
 
 // SetRoundTrips reports the sum of the measured round trips to both ledgers.
 func (r *Route) SetRoundTrips(sum time.Duration) { r.roundTrips = sum }
+
+// SetSpread reports the sum of [NodeSpread] over the route's ledgers that have several nodes.
+func (r *Route) SetSpread(sum time.Duration) { r.spread = sum }
+
+// SetAllowance reports [Lateness.Allowance].
+func (r *Route) SetAllowance(allowance time.Duration) { r.allowance = allowance }
 
 // SourceConnected reports a new stream to the source, or the loss of one.
 func (r *Route) SourceConnected(up bool) {
@@ -172,7 +183,7 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		}
 	}
 	r.early.taken(now, cursor.Previewed)
-	old := r.cursor
+	old, waited := r.cursor, r.behind
 	r.cursor = cursor
 	if cursor.Pending != old.Pending || cursor.Blocked != old.Blocked {
 		// Whoever carries the route gets a whole wait to make the next move.
@@ -194,6 +205,10 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		}
 		if cursor.Pending > old.Pending {
 			r.sawProgress(now)
+		}
+		if cursor.Pending > old.Pending && waited {
+			r.late = now - r.behindAt - (Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) - baseWait)
+			r.late = max(r.late, 0)
 		}
 	case Lower:
 		if cursor.Pending > old.Pending {

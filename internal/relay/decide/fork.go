@@ -24,22 +24,25 @@ func (r *Route) Doubted(now time.Duration) {
 }
 
 func (r *Route) accuse(now time.Duration, fx *Effects) {
-	// Evidence does not continue the cursor, so it bypasses the pipe.
-	fx.Deliver, r.fork.evidence = append(fx.Deliver, r.fork.evidence...), nil
-
 	var unknown [32]byte
 	head, cursor := r.head, r.cursor
 	behind := head.Segment < cursor.Pending
 	differs := head.Segment == cursor.Pending && cursor.Link != unknown && cursor.Link != head.Link
+	// Evidence does not continue the cursor, so it bypasses the pipe. A head that was only stale needs none.
+	if behind || differs || head.Link == unknown {
+		fx.Deliver = append(fx.Deliver, r.fork.evidence...)
+	}
+	r.fork.evidence = nil
 	if !behind && !differs || head.Segment == 0 || head.Link == unknown || cursor.Blocked || !r.cursorKnown() {
 		r.fork.dueAt = 0
 		return
 	}
 	if behind && r.fork.dueAt == 0 && now >= r.doubtedUntil {
-		r.fork.dueAt = now + forkWait + r.roundTrips
+		r.fork.dueAt = now + forkWait + r.roundTrips + r.allowance
 	}
 	if now >= r.fork.dueAt && !r.fetch.open && now >= r.retryAt {
 		r.fetchFrom(now, head.Segment-1, fx)
+		fx.DoubtSource = behind
 		// The head is asked for again, in case it was only stale.
 		r.fork, r.source.wanted = fork{dueAt: now + forkWait + r.roundTrips, fetching: true}, true
 	}

@@ -6,6 +6,10 @@ import "time"
 // standbys. A relay of this rank or a later one is an adopter.
 const Watchers = 3
 
+// NodeSpread is what a wait allows for each ledger that has several nodes. A standby's node may publish a
+// block before the owner's does, and hears of a delivery only when the owner's node has passed it on.
+const NodeSpread = 40 * time.Millisecond
+
 const (
 	// baseWait covers the owner's own work and its share of a busy machine.
 	// Each millisecond here makes a takeover 0.1% likelier to miss a 1 s block.

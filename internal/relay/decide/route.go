@@ -10,6 +10,10 @@ type Route struct {
 	role       role
 	pipe       pipe
 	roundTrips time.Duration
+	// spread is added to every wait, and no wait is shorter than allowance.
+	spread, allowance time.Duration
+	// late is owed to the caller as Effects.Late.
+	late time.Duration
 
 	sourceUp, destinationUp bool
 	// source and destination are the watches, whose answers are a head and a cursor.
@@ -76,7 +80,8 @@ func (r *Route) Status() Status {
 // Next returns what to do now.
 func (r *Route) Next(now time.Duration) Effects {
 	clear(r.deliver)
-	fx := Effects{Deliver: r.deliver[:0]}
+	fx := Effects{Deliver: r.deliver[:0], Late: r.late}
+	r.late = 0
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
 		r.dozeOrWake(now, &fx)
@@ -147,7 +152,7 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	if !r.behind {
 		r.behind, r.behindAt = true, now
 	}
-	if due := r.behindAt + r.role.turn()*r.role.patience(now)*r.wait(); now < due {
+	if due := r.behindAt + r.role.turn()*r.wait(now, r.nextBytes()); now < due {
 		fx.wake(due)
 		return
 	}
@@ -239,19 +244,25 @@ func (r *Route) timeout(bytes int) time.Duration {
 	return baseTimeout + 4*r.roundTrips + timeoutPerKiB*time.Duration(bytes>>10)
 }
 
-// wait allows for the next delivery: the newest segment, or a piece of a backlog.
-func (r *Route) wait() time.Duration {
+// wait is how long the first standby lets a delivery of this size take.
+func (r *Route) wait(now time.Duration, bytes int) time.Duration {
+	transfer := Wait(r.roundTrips, min(bytes, maxDeliveryBytes))
+	return max(r.role.patience(now)*transfer+r.spread, transfer-baseWait+r.allowance)
+}
+
+// nextBytes is what the next delivery has to move: the newest segment, or a piece of a backlog.
+func (r *Route) nextBytes() int {
 	if r.early.previewed > r.cursor.Pending {
-		return Wait(r.roundTrips, 0)
+		return 0
 	}
 	older := min(r.head.Segment-r.cursor.Pending-1, maxDeliveryBytes/backlogSegmentBytes)
-	return Wait(r.roundTrips, min(r.head.Size+int(older)*backlogSegmentBytes, maxDeliveryBytes))
+	return r.head.Size + int(older)*backlogSegmentBytes
 }
 
 // inTime is stricter than the wait, so that a relay on the edge of it does not
 // gain and lose the route by turns.
 func (r *Route) inTime(now time.Duration) time.Duration {
-	return r.role.patience(now) * Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) * 3 / 4
+	return r.wait(now, r.head.Size) * 3 / 4
 }
 
 func (fx *Effects) wake(at time.Duration) {

@@ -53,6 +53,9 @@ func TestScripts(t *testing.T) {
 type script struct {
 	t     *testing.T
 	route *decide.Route
+	// A script that is learning feeds the route's own lateness back to it.
+	learning bool
+	lateness decide.Lateness
 }
 
 var (
@@ -73,6 +76,8 @@ func (s *script) play(words []string) string {
 	case "start", "adopt":
 		s.route = decide.New(s.number(options["rank"]))
 		s.route.SetRoundTrips(time.Duration(s.number(options["trips"])) * time.Millisecond)
+		s.route.SetSpread(time.Duration(s.number(options["spread"])) * time.Millisecond)
+		s.lateness, s.learning = decide.Lateness{}, has("learning")
 		s.route.SourceConnected(true)
 		s.route.DestinationConnected(true)
 		if verb == "adopt" {
@@ -116,7 +121,12 @@ func (s *script) play(words []string) string {
 	default:
 		s.t.Fatalf("unknown event %q", verb)
 	}
-	return describe(s.route.Next(now))
+	s.route.SetAllowance(s.lateness.Allowance(now))
+	fx := s.route.Next(now)
+	if s.learning {
+		s.lateness.Observe(now, fx.Late)
+	}
+	return describe(fx)
 }
 
 // parcel reads "first-last". Fetched parcels are as large as segments can be.
@@ -148,6 +158,7 @@ func describe(fx decide.Effects) string {
 	add(fx.WatchDestination, "ask cursor")
 	add(fx.UnwatchDestination, "doze")
 	add(fx.Vouch, "vouch")
+	add(fx.DoubtSource, "doubt source")
 	add(fx.Fetch, "fetch after %d", fx.FetchAfter)
 	for _, parcel := range fx.Deliver {
 		add(true, "deliver %d-%d", parcel.After+1, parcel.Last)

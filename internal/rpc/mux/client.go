@@ -11,7 +11,7 @@ import (
 )
 
 // A Transport is a connect.Transport to one server. It has at most one connection, made when a call
-// needs it. It is safe for concurrent use.
+// needs it and ended after Config.Ping without one. It is safe for concurrent use.
 type Transport struct {
 	config Config
 	dial   func(context.Context) (net.Conn, error)
@@ -95,6 +95,10 @@ func (t *Transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 
 	c := a.conn
 	c.mu.Lock()
+	if errors.Is(context.Cause(c.ctx), errUnused) {
+		c.mu.Unlock()
+		return t.NewClientStream(ctx, spec)
+	}
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
 		return nil, remote(c.lost())

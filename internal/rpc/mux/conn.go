@@ -86,12 +86,27 @@ func (c *conn) watch() error {
 			return errors.New("no answer to a ping")
 		case now-heard < c.config.Ping:
 			timer.Reset(heard + c.config.Ping - now)
+		case c.endIfUnused():
+			return nil
 		default:
 			pinged = now
 			c.send(0, kindPing, nil)
 			timer.Reset(c.config.PingTimeout)
 		}
 	}
+}
+
+var errUnused = errors.New("no call uses it")
+
+// endIfUnused ends a client's connection that has no call, which would otherwise be pinged for ever.
+func (c *conn) endIfUnused() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unused := c.accept == nil && len(c.streams) == 0
+	if unused {
+		c.fail(errUnused)
+	}
+	return unused
 }
 
 // queue adds a frame, under the lock. It goes out at the next flush.

@@ -287,6 +287,19 @@ func TestPingsKeepAQuietLinkAndEndASilentOne(t *testing.T) {
 	})
 }
 
+func TestAnUnusedConnectionIsClosed(t *testing.T) {
+	inBubble(t, func(t *testing.T, l *link) {
+		l.must(l.echo(t.Context(), nil))
+		start := time.Now()
+		if <-l.socket.closed; time.Since(start) != config.Ping {
+			t.Errorf("it was closed after %v", time.Since(start))
+		}
+		if l.must(l.echo(t.Context(), nil)); l.dials.Load() != 2 {
+			t.Errorf("%d connections were made", l.dials.Load())
+		}
+	})
+}
+
 func TestCloseFailsCallsNowAndLater(t *testing.T) {
 	inBubble(t, func(t *testing.T, l *link) {
 		time.AfterFunc(time.Second, l.transport.Close)

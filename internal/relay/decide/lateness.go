@@ -1,0 +1,38 @@
+package decide
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// lateFactor times the latest carrier of recent blocks is what a standby lets pass.
+	lateFactor = 3
+	// lateHalfLife is how fast a late carrier is forgotten.
+	lateHalfLife = 3 * time.Second
+	// maxAllowance bounds what a busy machine, or an owner that dawdles on purpose, adds to a takeover.
+	maxAllowance = 2 * time.Second
+)
+
+// Lateness is how late a relay has recently seen other relays deliver, on any of its routes. When machines
+// get busy every carrier slows down, and the waits grow before a standby's duplicates can add to the load.
+// A dead carrier delivers nothing, so it teaches no patience. The zero value has seen nothing.
+type Lateness struct {
+	peak, at time.Duration
+}
+
+// Observe takes an Effects.Late.
+func (l *Lateness) Observe(now, late time.Duration) {
+	if late = min(late, maxAllowance); late > l.faded(now) {
+		l.peak, l.at = late, now
+	}
+}
+
+// Allowance returns the least wait that the recent past calls for.
+func (l *Lateness) Allowance(now time.Duration) time.Duration {
+	return min(lateFactor*l.faded(now), maxAllowance)
+}
+
+func (l *Lateness) faded(now time.Duration) time.Duration {
+	return time.Duration(float64(l.peak) * math.Exp2(-float64(max(now-l.at, 0))/float64(lateHalfLife)))
+}
