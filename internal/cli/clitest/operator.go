@@ -28,13 +28,18 @@ const patience = 90 * time.Second
 
 // Main runs the tests or, in a process that a test started, the command line.
 func Main(m *testing.M) {
+	MainWith(m, map[string]contract.Contract{
+		"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
+			return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
+		}},
+		"broken": {Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") }},
+	})
+}
+
+// MainWith is Main for tests that bring their own contracts.
+func MainWith(m *testing.M, contracts map[string]contract.Contract) {
 	if launch.IsChild() || os.Getenv(asFerry) != "" {
-		cli.Main(cli.Options{Contracts: map[string]contract.Contract{
-			"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
-				return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
-			}},
-			"broken": {Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") }},
-		}})
+		cli.Main(cli.Options{Contracts: contracts})
 	}
 	os.Exit(m.Run())
 }
@@ -166,5 +171,16 @@ func (o *Operator) Stop(names ...string) {
 	o.Helper()
 	for _, name := range names {
 		o.Must(o.Group.Process(name).Stop())
+	}
+}
+
+// LogOnFailure shows the end of each process's log if the test has failed.
+func (o *Operator) LogOnFailure() {
+	if !o.Failed() {
+		return
+	}
+	for _, p := range o.Group.Processes() {
+		log, _ := os.ReadFile(p.Log)
+		o.Logf("%s:\n%s", p.Name, log[max(0, len(log)-2000):])
 	}
 }
