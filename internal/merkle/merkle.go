@@ -26,19 +26,21 @@ func nodeHash(left, right *Hash) Hash {
 
 // Builder finds the root of a stream of leaves without allocating for each. Its zero value is empty.
 type Builder struct {
-	digest hash.Hash
-	sum    []byte
-	count  uint64
+	digest      hash.Hash
+	prefix, sum []byte
+	count       uint64
 	// peaks are the roots of the complete subtrees so far, largest first.
 	peaks []Hash
 }
 
-func (b *Builder) leafHash(leaf []byte) Hash {
+func (b *Builder) leafHash(leaf []byte) Hash { return b.hash(leafPrefix, leaf) }
+
+func (b *Builder) hash(prefix, leaf []byte) Hash {
 	if b.digest == nil {
 		b.digest = sha256.New()
 	}
 	b.digest.Reset()
-	b.digest.Write(leafPrefix)
+	b.digest.Write(prefix)
 	b.digest.Write(leaf)
 	b.sum = b.digest.Sum(b.sum[:0])
 	return Hash(b.sum)

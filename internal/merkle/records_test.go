@@ -25,5 +25,12 @@ func TestLongRunsOfRecordsHaveTheRootOfTheirTree(t *testing.T) {
 		if err != nil || root != merkle.NewTree(leaves).Root() || !bytes.Equal(last, want) {
 			t.Errorf("%d records: the root is %x and the last %q (%v)", size, root, last, err)
 		}
+		salt := func(out []byte, position uint64) []byte { return fmt.Appendf(out, "salt %d", position) }
+		for i := range leaves {
+			leaves[i] = append(salt(nil, uint64(i)), leaves[i]...)
+		}
+		if root, _, err := builder.HashSalted(records, salt); err != nil || root != merkle.NewTree(leaves).Root() {
+			t.Errorf("%d salted records: the root is %x (%v)", size, root, err)
+		}
 	}
 }
