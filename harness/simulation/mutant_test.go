@@ -25,8 +25,8 @@ var mutants = []mutant{
 		"handler := handlers.Rollback",
 		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler := handlers.Rollback", "split outcome"},
 	{"cursor check is skipped", "internal/route/receiver.go",
-		"if err := r.Place(untrusted); err != nil {",
-		"r.Cursor = untrusted.Start; if err := r.Place(untrusted); err != nil {", "froze honest"},
+		"if err := r.Place(&untrusted.Heading); err != nil {",
+		"r.Cursor = untrusted.Start; if err := r.Place(&untrusted.Heading); err != nil {", "froze honest"},
 	{"unfinalized block is attested", "harness/simulation/ledger.go",
 		"l.chain = append(l.chain, b)", "l.chain = append(l.chain, b); l.publish(b)", "R11"},
 

@@ -32,6 +32,8 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		err = b.waive(change.Waive)
 	case change.Rotate != nil:
 		err = b.rotate(*change.Rotate)
+	case change.RetireKey:
+		b.retireKey()
 	default:
 		err = b.register(change, field)
 	}
@@ -84,6 +86,8 @@ func (b *Block) trust(t *registry.Trust, field string) error {
 
 func (b *Block) replaceRoot(peer *registry.Peer) {
 	b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+	// Whoever held the replaced validators' keys may have announced an encryption key, under any number.
+	b.store.Delete(peerKey(nil, tagPeerKey, peer.Name))
 	b.endPardon(peer.Name)
 }
 
@@ -118,6 +122,8 @@ func (b *Block) rotate(root route.TrustRoot) error {
 	next.Root, next.Rotations = root, append(slices.Clip(next.Rotations), b.env.Height)
 	b.setRegistry(&next, "rotate")
 	b.rotation = &root
+	// Those who leave know the old secret, and a peer that has followed the rotation cannot check the old key.
+	b.retireKey()
 	b.notice(event.Rotated, "", "this ledger has new validators")
 	return nil
 }

@@ -36,6 +36,8 @@ type Env struct {
 	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
 	// itself bounds the bytes of its transactions.
 	Steps, Bytes int
+	// Proposal comes from the node that proposed the block, and must be the same on all.
+	Proposal Proposal
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
 }
@@ -74,6 +76,7 @@ type Block struct {
 
 	stats     Stats
 	rotation  *route.TrustRoot
+	adopted   *route.Key
 	resealing []*peerRoutes
 	freezes   []route.Freeze
 	// rehearsal means that the block has no time, and is never made.
@@ -95,6 +98,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
 	block.agenda = block.readAgenda()
 	block.handler.block = block
+	block.adoptKey()
 	return block
 }
 
@@ -110,15 +114,20 @@ func (b *Block) Room() int {
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
-func (b *Block) Apply(tx *txn.Tx) error {
-	if tx.Delivery != nil {
-		if err := b.deliver(tx); err != nil {
-			return err
-		}
-		b.stats.ProofBytes += tx.Delivery.ProofBytes()
-	} else if err := b.runBatch(tx.Batch); err != nil {
+func (b *Block) Apply(tx *txn.Tx) (err error) {
+	var proofBytes int
+	switch {
+	case tx.Delivery != nil:
+		proofBytes, err = tx.Delivery.ProofBytes(), b.deliver(tx)
+	case tx.Announcement != nil:
+		proofBytes, err = len(tx.Raw), b.takeKey(tx)
+	default:
+		err = b.runBatch(tx.Batch)
+	}
+	if err != nil {
 		return err
 	}
+	b.stats.ProofBytes += proofBytes
 	b.stats.TransactionBytes += len(tx.Raw)
 	return nil
 }
@@ -203,19 +212,26 @@ func (b *Block) End() Output {
 		b.store.Delete(agendaKey)
 	}
 
+	seed := &b.env.Proposal.Seed
 	if len(b.events.Outcomes) > 0 {
-		root, _, err := b.hasher.HashRecords(b.events.Outcomes)
+		root, _, err := b.hasher.HashSalted(b.events.Outcomes, seed.AppendOutcomeSalt)
 		mustDecode("outcome", err)
 		out.Statements = append(out.Statements, b.claim(route.OutcomesTopic, root[:]))
 	}
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
 	}
+	if b.adopted != nil {
+		out.Statements = append(out.Statements, b.claim(route.KeyTopic, b.adopted.Append(nil)))
+	}
 	for _, freeze := range b.freezes {
 		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
 	out.Events, out.Stats = b.release(), b.stats
+	if len(out.Events.Outcomes) > 0 {
+		out.Events.Seed = slices.Clone(seed[:])
+	}
 	b.broker.keepScratch(b.scratch, b.stats.Steps)
 	b.scratch = nil
 	return out

@@ -74,7 +74,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	if err != nil {
 		b.arrivals = slices.Delete(b.arrivals, before, len(b.arrivals))
 		if b.pardons(r, delivery.Seal.Ack, checked.AttestedMs) {
-			return fmt.Errorf("%w: %s", ErrPardoned, cleanText(err.Error()))
+			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R17)
 		}
 		b.freeze(r, tx.Raw, err)
 		b.freezes = append(b.freezes, route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
@@ -107,7 +107,7 @@ func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
 		return err
 	}
 	for i, body := range bodies {
-		if err := b.vetSegment(r, body); err != nil {
+		if err := b.vetSegment(r, route.Unsalted(body)); err != nil {
 			return fmt.Errorf("segment %d: %w", r.cursor.Segment+uint64(i)+1, err)
 		}
 	}

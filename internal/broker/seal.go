@@ -128,7 +128,10 @@ func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 }
 
 func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output) {
-	body := make([]byte, 0, size)
+	body := make([]byte, 0, route.SaltMessageBytes+size)
+	if len(messages) > 0 {
+		body = b.env.Proposal.Seed.AppendSaltMessage(body, uint64(len(out.Statements)))
+	}
 	for i := range messages {
 		if body = messages[i].message.AppendTo(body); messages[i].message.Kind == route.Call {
 			r.sealedCalls++

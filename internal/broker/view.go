@@ -43,7 +43,9 @@ func (v *View) Receiver(peer string) (receiver route.Receiver, frozen, known boo
 	if r == nil {
 		return route.Receiver{}, false, false
 	}
-	return v.receiver(r), r.frozen != "", true
+	receiver = v.receiver(r)
+	receiver.Key = v.peerKey(r)
+	return receiver, r.frozen != "", true
 }
 
 // Rewound is a registered peer's Receiver as it stood after an earlier segment. If its Check finds

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/headroom"
+	"tidewater.example/ferry/internal/keyring"
+	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -55,4 +58,10 @@ func afterLedger(err error) error {
 		return WithNext(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
 	}
 	return WithNext(err, "check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes through each cause")
+}
+
+// keyringOf describes where a node of a replicated ledger finds the ledger's decryption key.
+func keyringOf(p *process) keyring.Config {
+	siblings := slices.Delete(ledger.NodesOf(p.Ledger), p.Index, p.Index+1)
+	return keyring.Config{Dir: p.Layout.DecryptionKeys(p.Name), Siblings: siblings, Key: p.PrivateKey}
 }

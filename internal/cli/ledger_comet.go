@@ -33,6 +33,7 @@ func runComet(ctx context.Context, p *process, allowFaults bool) error {
 		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
+		Keyring:     keyringOf(p),
 		AllowFaults: allowFaults, Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready,

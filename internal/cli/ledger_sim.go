@@ -20,11 +20,12 @@ func runSim(ctx context.Context, p *process) error {
 		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
 		Schedule: schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()},
 		Finality: l.Finality(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
-		Assist:     l.Assists(),
-		DataDir:    p.Layout.NodeData(p.Name),
-		Watermark:  filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),
-		Validators: func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
-		Key:        p.PrivateKey, Listener: p.Listener,
+		Assist:         l.Assists(),
+		DataDir:        p.Layout.NodeData(p.Name),
+		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),
+		Watermark:      filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),
+		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
+		Key:            p.PrivateKey, Listener: p.Listener,
 		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) },
 	})
 }

@@ -16,6 +16,8 @@ import (
 // Block is the sections of one block.
 type Block struct {
 	Results, Outcomes, Verdicts, Offers, Logs, Notices []byte
+	// Seed salts the Outcomes in their tree, and is empty if there are none.
+	Seed []byte
 }
 
 // record appends what write appends, after its length.
@@ -171,6 +173,8 @@ const (
 	Waived
 	// Rotated is this ledger's own rotation if Peer is empty.
 	Rotated
+	// KeyReplaced has this ledger's new encryption key as its Text.
+	KeyReplaced
 )
 
 // Notice is a rare event for operators.

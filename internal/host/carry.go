@@ -41,6 +41,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	defer s.closeStream(stream)
 	c := &carry{Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{}}
 	defer s.prompter.join(stream.key, c.outbox)()
+	defer s.announcer.join(c.outbox)()
 	s.readers.Go(func() {
 		defer c.unwatch()
 		stream.end(c.receive(link))
@@ -105,8 +106,13 @@ func refusalOf(err error) error {
 }
 
 func (c *carry) handle(request *ledgerv1.CarryRequest) error {
-	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+len(request.GetAttestations()), maxRequestTransactions); err != nil {
+	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+len(request.GetAttestations())+len(request.GetAnnouncements()), maxRequestTransactions); err != nil {
 		return err
+	}
+	for _, raw := range request.GetAnnouncements() {
+		if err := c.admitAnnouncement(raw); err != nil {
+			return err
+		}
 	}
 	if err := c.expect(request.GetForecasts()); err != nil {
 		return err

@@ -143,6 +143,7 @@ func (wanted *sections) of(block *ledgerv1.Block) *ledgerv1.Block {
 		Steps: block.GetSteps(), TransactionBytes: block.GetTransactionBytes(), ProofBytes: block.GetProofBytes(),
 		Results:     pick(ledgerv1.Section_SECTION_RESULTS, block.GetResults()),
 		Outcomes:    pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetOutcomes()),
+		Seed:        pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetSeed()),
 		Verdicts:    pick(ledgerv1.Section_SECTION_VERDICTS, block.GetVerdicts()),
 		Offers:      pick(ledgerv1.Section_SECTION_OFFERS, block.GetOffers()),
 		Logs:        pick(ledgerv1.Section_SECTION_LOGS, block.GetLogs()),

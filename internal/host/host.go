@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,9 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
@@ -63,7 +66,9 @@ type Config struct {
 	Cuts func(now time.Time) []time.Time
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery. It must not block or call the host.
-	Gossip  func(raw []byte, carrier string)
+	Gossip func(raw []byte, carrier string)
+	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
+	Keyring keyring.Config
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -86,14 +91,18 @@ type Host struct {
 	counts  counts
 
 	// Each has a lock of its own, so that publishing never waits for admission.
-	chain    chain
-	feed     feed
-	intake   intake
-	streams  streams
-	prompter prompter
-	budget   budget
-	// readers are the goroutines that receive from Carry streams.
-	readers sync.WaitGroup
+	chain     chain
+	feed      feed
+	intake    intake
+	streams   streams
+	prompter  prompter
+	budget    budget
+	senders   senders
+	announcer announcer
+	ring      *keyring.Ring
+	// readers are the goroutines that receive from Carry streams, and the one that fetches keys.
+	readers  sync.WaitGroup
+	stopRing context.CancelFunc
 }
 
 // New returns a host, which answers Unavailable until Start.
@@ -102,8 +111,12 @@ func New(config Config) (*Host, error) {
 		return nil, errors.New("a host needs a broker, verifiers, a history and a block capacity")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	ring, err := keyring.Open(config.Keyring, config.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("read the decryption keys: %w", err)
+	}
 	h := &Host{
-		config: config,
+		config: config, ring: ring,
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
@@ -114,19 +127,26 @@ func New(config Config) (*Host, error) {
 			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]string{},
 			expected: map[string]forecast{}, arrived: make(chan struct{}, 1),
 		},
-		streams: streams{open: map[*stream]struct{}{}},
+		streams:   streams{open: map[*stream]struct{}{}},
+		senders:   senders{byPeer: map[string]*envelope.Sender{}},
+		announcer: announcer{boxes: map[*outbox]struct{}{}},
 	}
+	h.intake.senders = &h.senders
 	h.faults.Store(&Faults{})
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {
 			return nil, err
 		}
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	h.stopRing = stop
+	h.readers.Go(func() { ring.Run(ctx, func() { raise(h.intake.arrived) }) })
 	return h, nil
 }
 
-// Register adds the LedgerService to a server, whose handlers must learn the caller's key by rpc.Caller.
+// Register adds the LedgerService and the KeyringService to a server, whose handlers must learn the caller's key by rpc.Caller.
 func (h *Host) Register(server *connect.Server) {
+	h.ring.Register(server)
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.
@@ -148,8 +168,10 @@ type service struct{ *Host }
 // Start is called once, with the last final block and the state after the last executed one. Height 0
 // is the genesis, whose record needs only a time. Segments are not needed.
 func (h *Host) Start(final Final, tip State) {
+	view := h.config.Broker.View(tip)
+	key := view.OwnKey()
 	h.intake.mu.Lock()
-	h.intake.tip, h.intake.pool = tip, mempool.New(h.limits, h.config.Broker.View(tip))
+	h.intake.tip, h.intake.pool = tip, mempool.New(h.limits, view)
 	h.intake.announceAll()
 	h.intake.mu.Unlock()
 
@@ -157,6 +179,7 @@ func (h *Host) Start(final Final, tip State) {
 	first.heads = headsIn(h.config.Broker.View(final.State))
 	h.chain.prepared = first
 	h.Publish(first)
+	h.setKey(key)
 }
 
 // SetServing with false ends all streams and answers every request with Unavailable, which sends clients to
@@ -173,6 +196,7 @@ func (h *Host) SetFaults(faults Faults) { h.faults.Store(&faults) }
 // returned, and releases any Publication that it did not publish with Discard.
 func (h *Host) Close() {
 	h.SetServing(false)
+	h.stopRing()
 	h.readers.Wait()
 	h.chain.close()
 	h.intake.mu.Lock()

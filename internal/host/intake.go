@@ -36,6 +36,8 @@ type intake struct {
 	// expected is the last forecast of each route.
 	expected map[string]forecast
 	arrived  chan struct{}
+	// senders follow the keys in told.
+	senders *senders
 }
 
 // with runs f under the lock, unless the host has not started or is closed.
@@ -100,6 +102,7 @@ func (h *Host) Reorg(tip State, orphans []*txn.Tx) {
 
 func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
 	state := h.config.Broker.View(tip)
+	h.setKey(state.OwnKey())
 	h.intake.with(func(pool *mempool.Pool) {
 		move(pool, state)
 		h.intake.announceAll()
@@ -134,11 +137,11 @@ func (h *Host) Pending() (txs []*txn.Tx) {
 	return txs
 }
 
-// Backlogged reports whether any transaction waits for a block.
+// Backlogged reports whether any transaction waits for a block, or the ledger needs one for a new encryption key.
 func (h *Host) Backlogged() bool {
 	waiting := 0
 	h.intake.with(func(pool *mempool.Pool) { waiting, _ = pool.Size() })
-	return waiting > 0
+	return waiting > 0 || h.ring.Wanted()
 }
 
 // Arrived has a value after a transaction is accepted. It is for one receiver, which then asks Backlogged.
@@ -192,7 +195,7 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 		if offered && from.carrier != "" {
 			notice.Carrier, notice.Offered = from.carrier, c.Offered
 		}
-		if c.Admission == mempool.Accepted {
+		if c.Admission == mempool.Accepted && c.Offered > 0 {
 			in.carriers[c.Peer] = from.carrier
 		}
 		if changed || notice.Carrier != "" {
@@ -212,6 +215,9 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bool) {
 	told, known := in.told[now.Peer]
 	in.told[now.Peer] = now
+	if now.Key != told.Key {
+		in.senders.set(now.Peer, now.Key.Public)
+	}
 	notice = cursorOf(now)
 	if !known || !told.Root.Equal(now.Root) {
 		notice.TrustRoot = now.Root.Encode()

@@ -13,8 +13,8 @@ import (
 
 // counts are totals since the process started.
 type counts struct {
-	// deliveries and batches are those that clients brought, by their admission.
-	deliveries, batches                 [mempool.Frozen + 1]atomic.Uint64
+	// These are those that clients brought, by their admission.
+	deliveries, announcements, batches  [mempool.Frozen + 1]atomic.Uint64
 	steps, transactionBytes, proofBytes atomic.Uint64
 	dropped, shed                       atomic.Uint64
 }
@@ -59,6 +59,7 @@ func (c collector) collectTraffic(emit emitter) {
 	for admission := mempool.Accepted; admission <= mempool.Frozen; admission++ {
 		labels := prometheus.Labels{"admission": strings.ToLower(strings.TrimPrefix(ledgerv1.Admission(admission).String(), "ADMISSION_"))}
 		emit("deliveries_total", "Deliveries that relays submitted.", float64(c.counts.deliveries[admission].Load()), labels)
+		emit("announcements_total", "Peers' encryption keys that relays brought.", float64(c.counts.announcements[admission].Load()), labels)
 		emit("batches_total", "Batches that members submitted.", float64(c.counts.batches[admission].Load()), labels)
 	}
 

@@ -22,13 +22,14 @@ type outbox struct {
 	// ready has a value when the writer should look, and drained when it has taken a response.
 	ready, drained chan struct{}
 
-	mu        sync.Mutex
-	heads     []*ledgerv1.Head
-	bodyBytes int
-	cursors   []*ledgerv1.Cursor
-	forecasts []forecast
-	echo      uint64
-	sweep     bool
+	mu           sync.Mutex
+	heads        []*ledgerv1.Head
+	bodyBytes    int
+	cursors      []*ledgerv1.Cursor
+	forecasts    []forecast
+	echo         uint64
+	sweep        bool
+	announcement []byte
 	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
 	keptHeads, keptCursors int
 	// shed counts the bodies lost since the writer last asked.
@@ -117,6 +118,12 @@ func (b *outbox) setEcho(echo uint64) {
 	b.echo = echo
 }
 
+func (b *outbox) setAnnouncement(announcement []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.announcement = announcement
+}
+
 func (b *outbox) prompt() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -134,10 +141,11 @@ func (b *outbox) congested() bool {
 func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep {
+	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
+	response.Announcement, b.announcement = b.announcement, nil
 	if response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil; len(response.Forecasts) > 0 {
 		return response, shed // In a large response they would arrive late, and so tell a later time.
 	}

@@ -33,8 +33,8 @@ func Record(height uint64, blockTime, cut time.Time, out broker.Output) *ledgerv
 		Height: height, TimeUnixMs: blockTime.UnixMilli(), CutUnixUs: cut.UnixMicro(),
 		Results: out.Events.Results, Outcomes: out.Events.Outcomes, Verdicts: out.Events.Verdicts,
 		Offers: out.Events.Offers, Logs: out.Events.Logs, Notices: out.Events.Notices,
-		Statements: out.Statements,
-		Steps:      uint64(out.Stats.Steps), TransactionBytes: uint64(out.Stats.TransactionBytes), ProofBytes: uint64(out.Stats.ProofBytes),
+		Statements: out.Statements, Seed: out.Events.Seed,
+		Steps: uint64(out.Stats.Steps), TransactionBytes: uint64(out.Stats.TransactionBytes), ProofBytes: uint64(out.Stats.ProofBytes),
 	}
 }
 
@@ -43,6 +43,9 @@ type Publication struct {
 	block *ledgerv1.Block
 	state State
 	roles *roles
+	// key is the ledger's encryption key, and announcement its proof.
+	key          broker.OwnKey
+	announcement []byte
 	// heads has the bare head of every route that has a segment.
 	heads  map[string]*ledgerv1.Head
 	pushes []push
@@ -71,11 +74,21 @@ func (p push) to(w watcher) *ledgerv1.Head {
 func (h *Host) newPublication(final Final) *Publication {
 	p := &Publication{block: final.Block, state: final.State, superseded: make(chan struct{})}
 	p.holders.Store(1)
-	current := h.config.Broker.View(final.State).Registry()
-	if last := h.chain.prepared; last != nil && last.roles.registry == current {
+	view, last := h.config.Broker.View(final.State), h.chain.prepared
+	current := view.Registry()
+	if last != nil && last.roles.registry == current {
 		p.roles = last.roles
 	} else {
 		p.roles = newRoles(current)
+	}
+	if p.key = view.OwnKey(); last != nil && last.key.Key == p.key.Key {
+		p.announcement = last.announcement
+	}
+	if p.announcement == nil && !p.key.Public.IsZero() {
+		var err error
+		if p.announcement, err = h.announce(p); err != nil {
+			h.config.Logger.Error("cannot announce the ledger's encryption key", "error", err)
+		}
 	}
 	return p
 }
@@ -116,6 +129,8 @@ func (h *Host) Publish(p *Publication) {
 		h.review()
 	}
 	h.feed.publish(p.heads, p.pushes)
+	h.ring.SetFinal(p.key.Public)
+	h.announcer.publish(p.announcement)
 	p.pushes = nil
 	h.counts.published(p.block)
 	if last != nil {

@@ -45,6 +45,11 @@ func (l Layout) ProcessKey(process string) string {
 	return filepath.Join(l.ProcessKeys(process), "identity.key")
 }
 
+// DecryptionKeys is the directory in which a node keeps the secret that opens its ledger's deliveries.
+func (l Layout) DecryptionKeys(node string) string {
+	return filepath.Join(l.ProcessKeys(node), "decryption")
+}
+
 // NodeData is a node's data directory.
 func (l Layout) NodeData(node string) string { return filepath.Join(l.Data, node) }
 

@@ -87,7 +87,7 @@ func VerifyFreeze(verifiers *route.Verifiers, trusted Trust, seal *route.Seal, u
 	if len(untrusted.Freeze) == 0 {
 		return route.Freeze{}, 0, ErrNoFreeze
 	}
-	claim, err := trusted.follow(verifiers, untrusted.Rotations, route.FreezeTopic, untrusted.Freeze)
+	claim, err := trusted.Follow(verifiers, untrusted.Rotations, route.FreezeTopic, untrusted.Freeze)
 	if err != nil {
 		return route.Freeze{}, 0, fmt.Errorf("the freeze's block: %w", err)
 	}

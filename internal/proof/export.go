@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +47,10 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	if proof.Rotations, err = proveRotations(ctx, source, call.GetSettledHeight()); err != nil {
 		return nil, err
 	}
-	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), onTopic(route.OutcomesTopic), ledgerv1.Section_SECTION_OUTCOMES)
+	onOutcomes := func(statement []byte) bool {
+		return route.OutcomesTopic.Matches(statement) || route.UnsaltedOutcomesTopic.Matches(statement)
+	}
+	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), onOutcomes, ledgerv1.Section_SECTION_OUTCOMES)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +66,18 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	if position < 0 {
 		return nil, fmt.Errorf("block %d of %s lacks the outcome that it is said to have", block.GetHeight(), source.Name())
 	}
-	proof.Outcomes, proof.Record, proof.Path = outcomes, records[position], merkle.NewTree(records).Path(position).Append(nil)
+	proof.Outcomes, proof.Record = outcomes, records[position]
+	if len(block.GetSeed()) == 0 {
+		proof.Format = unsaltedFormat
+	} else {
+		var seed route.Seed
+		copy(seed[:], block.GetSeed())
+		proof.Salt = seed.AppendOutcomeSalt(nil, uint64(position))
+		for i, record := range records {
+			records[i] = append(seed.AppendOutcomeSalt(nil, uint64(i)), record...)
+		}
+	}
+	proof.Path = merkle.NewTree(records).Path(position).Append(nil)
 	return proof, nil
 }
 
@@ -83,17 +96,13 @@ func proveRotations(ctx context.Context, source Ledger, before uint64) ([][]byte
 		if height >= before {
 			break
 		}
-		_, rotation, err := proveClaim(ctx, source, height, onTopic(route.RotationTopic))
+		_, rotation, err := proveClaim(ctx, source, height, route.RotationTopic.Matches)
 		if err != nil {
 			return nil, err
 		}
 		rotations = append(rotations, rotation)
 	}
 	return rotations, nil
-}
-
-func onTopic(topic route.Topic) func([]byte) bool {
-	return func(statement []byte) bool { return bytes.HasPrefix(statement, []byte(topic)) }
 }
 
 var errNoStatement = errors.New("lacks the statement to prove")

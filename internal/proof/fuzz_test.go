@@ -31,9 +31,9 @@ func FuzzVerify(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.Add(valid.Rotations[0], valid.Outcomes, valid.Path, valid.Record)
-	f.Fuzz(func(t *testing.T, rotation, outcomes, path, record []byte) {
-		untrusted := &proof.Proof{Format: proof.Format, Ledger: "bank", Rotations: [][]byte{rotation}, Outcomes: outcomes, Path: path, Record: record}
+	f.Add(valid.Rotations[0], valid.Outcomes, valid.Path, valid.Salt, valid.Record)
+	f.Fuzz(func(t *testing.T, rotation, outcomes, path, salt, record []byte) {
+		untrusted := &proof.Proof{Format: proof.Format, Ledger: "bank", Rotations: [][]byte{rotation}, Outcomes: outcomes, Path: path, Salt: salt, Record: record}
 		if got, err := proof.Verify(verifiers, trusted, untrusted); err == nil && !reflect.DeepEqual(got, want) {
 			t.Fatalf("proved %+v", got)
 		}

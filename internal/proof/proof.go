@@ -6,8 +6,8 @@
 package proof
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/codec"
@@ -17,8 +17,12 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// Format names the encoding of a Proof.
-const Format = "ferry/proof/v1"
+const (
+	// Format names the encoding of a Proof.
+	Format = "ferry/proof/v2"
+	// unsaltedFormat is for an outcome that was applied under rules version 1.
+	unsaltedFormat = "ferry/proof/v1"
+)
 
 // Proof is the content of a proof file. It has no readable copy of the outcome, since a reader might believe it unchecked.
 type Proof struct {
@@ -27,18 +31,15 @@ type Proof struct {
 	Ledger string `json:"ledger"`
 	// Rotations are route.Proofs of the ledger's rotations before the outcome, oldest first.
 	Rotations [][]byte `json:"rotations"`
-	// Outcomes is the route.Proof of the block's tree of outcomes, and Path leads from Record to its root.
+	// Outcomes is the route.Proof of the block's tree of outcomes, and Path leads from Salt and Record to its root.
 	Outcomes []byte `json:"outcomes"`
 	Path     []byte `json:"path"`
+	Salt     []byte `json:"salt,omitempty"`
 	Record   []byte `json:"record"`
 }
 
 // Trust is what the verifier knows beforehand about the source ledger.
-type Trust struct {
-	Network, Ledger string
-	// Root is any that the ledger had up to the outcome.
-	Root route.TrustRoot
-}
+type Trust = route.Trust
 
 // Proven is an outcome that the source ledger's validators finalized.
 type Proven struct {
@@ -53,54 +54,22 @@ func (p *Proven) Sent(payload []byte) bool {
 
 // Verify returns the outcome only if the proof leads to it from the trusted root.
 func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Proven, error) {
-	if untrusted.Format != Format {
-		return nil, fmt.Errorf("the format is %.40q, not %s", untrusted.Format, Format)
+	topic := route.OutcomesTopic
+	switch {
+	case untrusted.Format == Format && len(untrusted.Salt) == route.SaltBytes:
+	case untrusted.Format == unsaltedFormat && len(untrusted.Salt) == 0:
+		topic = route.UnsaltedOutcomesTopic
+	default:
+		return nil, fmt.Errorf("the format is %.40q with %d bytes of salt, not %s with %d", untrusted.Format, len(untrusted.Salt), Format, route.SaltBytes)
 	}
-	claim, err := trusted.follow(verifiers, untrusted.Rotations, route.OutcomesTopic, untrusted.Outcomes)
+	claim, err := trusted.Follow(verifiers, untrusted.Rotations, topic, untrusted.Outcomes)
 	if err != nil {
 		return nil, fmt.Errorf("the outcome's block: %w", err)
 	}
 	path, record := codec.NewReader(untrusted.Path), codec.NewReader(untrusted.Record)
-	root, outcome := merkle.ReadPath(&path).Root(untrusted.Record), event.ReadOutcome(&record)
+	root, outcome := merkle.ReadPath(&path).Root(slices.Concat(untrusted.Salt, untrusted.Record)), event.ReadOutcome(&record)
 	if path.Done() != nil || record.Done() != nil || string(root[:]) != string(claim.Value) {
 		return nil, fmt.Errorf("block %d did not apply this outcome", claim.Height)
 	}
 	return &Proven{outcome, claim.Height}, nil
-}
-
-// follow checks a claim against the root that the rotations lead to.
-func (t Trust) follow(verifiers *route.Verifiers, rotations [][]byte, topic route.Topic, encoded []byte) (route.Claim, error) {
-	var rotatedAt uint64
-	for _, rotation := range rotations {
-		claim, err := t.check(verifiers, route.RotationTopic, rotation)
-		if err != nil && rotatedAt == 0 {
-			continue // it is from before the trusted root's time
-		}
-		if err != nil || claim.Height <= rotatedAt {
-			return route.Claim{}, fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
-		}
-		if t.Root, err = route.DecodeTrustRoot(claim.Value); err != nil {
-			return route.Claim{}, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)
-		}
-		rotatedAt = claim.Height
-	}
-	claim, err := t.check(verifiers, topic, encoded)
-	if err == nil && claim.Height <= rotatedAt {
-		err = fmt.Errorf("block %d is from before its validators took over, after block %d", claim.Height, rotatedAt)
-	}
-	return claim, err
-}
-
-func (t Trust) check(verifiers *route.Verifiers, topic route.Topic, encoded []byte) (route.Claim, error) {
-	r := codec.NewReader(encoded)
-	proof := route.ReadProof(&r)
-	claim, err := route.DecodeClaim(topic, proof.Statement)
-	if err := errors.Join(r.Done(), err); err != nil {
-		return route.Claim{}, err
-	}
-	if claim.Network != t.Network || claim.Ledger != t.Ledger {
-		return route.Claim{}, fmt.Errorf("it is of ledger %.64q in network %.64q", claim.Ledger, claim.Network)
-	}
-	_, err = verifiers.Check(t.Root, proof)
-	return claim, err
 }

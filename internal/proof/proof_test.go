@@ -31,7 +31,9 @@ func (m memory) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.
 
 func (m memory) Follow(_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
 	block := m.ledger.Blocks[request.GetFrom()-1]
-	return handle(&ledgerv1.FollowResponse{Block: &ledgerv1.Block{Outcomes: block.Events.Outcomes, Statements: block.Statements, Attestation: block.Attestation}})
+	return handle(&ledgerv1.FollowResponse{Block: &ledgerv1.Block{
+		Outcomes: block.Events.Outcomes, Seed: block.Events.Seed, Statements: block.Statements, Attestation: block.Attestation,
+	}})
 }
 
 func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
@@ -76,7 +78,7 @@ func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
 	if _, err := verify("port", roots[0]); err == nil {
 		t.Error("the proof holds for another ledger")
 	}
-	for part, data := range append(exported.Rotations, exported.Outcomes, exported.Path, exported.Record) {
+	for part, data := range append(exported.Rotations, exported.Outcomes, exported.Path, exported.Salt, exported.Record) {
 		for at := range data {
 			data[at] ^= 1
 			if _, err := verify("bank", roots[0]); err == nil {

@@ -32,7 +32,9 @@ type Change struct {
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
-	Trust  *Trust           `json:"trust,omitempty"`
+	// RetireKey has the next block replace this ledger's encryption key (R18).
+	RetireKey bool   `json:"retire_key,omitempty"`
+	Trust     *Trust `json:"trust,omitempty"`
 	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the
 	// segments that wait for it, and the answer is event.TooLate once they have attested all.
 	Reseal string `json:"reseal,omitempty"`

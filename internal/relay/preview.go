@@ -32,7 +32,7 @@ func (t *track) upcoming(now time.Duration, notice *ledgerv1.Head) {
 	}
 	delivery, err := route.DecodeDelivery(notice.GetDelivery())
 	if err == nil {
-		err = errors.Join(t.receiverAt(delivery.Start).Place(delivery), delivery.CheckChain())
+		err = errors.Join(t.receiverAt(delivery.Start).Place(&delivery.Heading), delivery.CheckChain())
 	}
 	if err != nil {
 		t.relay.metrics.unverified.Inc()

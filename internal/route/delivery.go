@@ -20,26 +20,27 @@ const (
 // EncodeDelivery encodes consecutive segments' bodies, the link before the first, and the proof of
 // the last one's seal.
 func EncodeDelivery(start Hash, bodies [][]byte, proof Proof) []byte {
-	size := 64 + len(proof.Statement) + len(proof.Path.Siblings)*len(start) + len(proof.Attestation)
-	for _, body := range bodies {
-		size += len(body) + 4
-	}
-	out := append(append(make([]byte, 0, size), DeliveryTag), start[:]...)
-	out = codec.AppendUints(proof.Append(out), uint64(len(bodies)))
+	out := AppendHeading(append(make([]byte, 0, MaxDeliverySize(bodies, proof)), DeliveryTag), start, proof, len(bodies))
 	for _, body := range bodies {
 		out = codec.AppendBytes(out, body)
 	}
 	return out
 }
 
+// MaxDeliverySize bounds the length of what EncodeDelivery gives.
+func MaxDeliverySize(bodies [][]byte, proof Proof) int {
+	size := 64 + len(proof.Statement) + len(proof.Path.Siblings)*len(Hash{}) + len(proof.Attestation)
+	for _, body := range bodies {
+		size += len(body) + 4
+	}
+	return size
+}
+
 // Delivery is a decoded delivery. Nothing in it is trusted until a Receiver has checked it. It
 // must not be changed, and may be shared between goroutines.
 type Delivery struct {
-	// Start is the place before the first segment, and Seal.Head the place after the last.
-	Start  Cursor
+	Heading
 	Bodies [][]byte
-	Seal   Seal
-	Proof  Proof
 	// Size is the length of the encoding.
 	Size int
 
@@ -62,18 +63,14 @@ func DecodeDelivery(encoded []byte) (*Delivery, error) {
 	if r.Byte() != DeliveryTag {
 		r.Fail()
 	}
-	d := &Delivery{Start: Cursor{Link: r.Hash()}, Proof: ReadProof(&r), Size: len(encoded)}
-	d.Bodies = make([][]byte, r.UpTo(uint64(min(MaxDeliverySegments, r.Len()))))
+	d := &Delivery{Heading: ReadHeading(&r), Size: len(encoded)}
+	d.Bodies = make([][]byte, d.Segments())
 	for i := range d.Bodies {
 		d.Bodies[i] = r.Bytes()
 	}
-	var err error
-	d.Seal, err = DecodeSeal(d.Proof.Statement)
-	count := uint64(len(d.Bodies))
-	if err != nil || r.Done() != nil || count == 0 || count > d.Seal.Head.Segment {
-		return nil, fmt.Errorf("delivery: %w", codec.ErrMalformed)
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("delivery: %w", err)
 	}
-	d.Start.Segment = d.Seal.Head.Segment - count
 	return d, nil
 }
 
@@ -129,7 +126,7 @@ func (d *Delivery) hash() ([]hashed, error) {
 				d.hashErr = fmt.Errorf("%w: segment %d: %w", ErrProof, cursor.Segment+1, err)
 				return
 			}
-			for r := codec.NewReader(body); r.Len() > 0; r.Bytes() {
+			for r := codec.NewReader(Unsalted(body)); r.Len() > 0; r.Bytes() {
 				d.chain[i].messages++
 			}
 			cursor = cursor.Next(root)

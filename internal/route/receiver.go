@@ -21,6 +21,8 @@ type Receiver struct {
 	Cursor                       Cursor
 	// Root attests the segment after Cursor.
 	Root TrustRoot
+	// Key is the last encryption key that the source announced. Only CheckKey reads it.
+	Key Key
 }
 
 // Intake is what an accepted delivery brings.
@@ -35,7 +37,7 @@ type Intake struct {
 }
 
 // Place makes the checks that need no hashing: it returns ErrMisaddressed, ErrReplay, ErrGap or nil.
-func (r Receiver) Place(untrusted *Delivery) error {
+func (r Receiver) Place(untrusted *Heading) error {
 	seal := &untrusted.Seal
 	switch {
 	case seal.Network != r.Network || seal.Source != r.Source || seal.Destination != r.Destination:
@@ -51,7 +53,7 @@ func (r Receiver) Place(untrusted *Delivery) error {
 // Check is R12. Beside the errors of Place, it returns ErrProof unless the delivery hashes to a seal
 // that Root attests, and ErrFork if it does but has another link at the cursor.
 func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, error) {
-	if err := r.Place(untrusted); err != nil {
+	if err := r.Place(&untrusted.Heading); err != nil {
 		return Intake{}, err
 	}
 	attested, err := verifiers.Check(r.Root, untrusted.Proof)

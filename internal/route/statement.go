@@ -1,6 +1,8 @@
 package route
 
 import (
+	"bytes"
+
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/merkle"
 )
@@ -10,8 +12,12 @@ type Topic string
 
 // What a block says beside its seals.
 const (
-	// OutcomesTopic is the Merkle root of the outcomes that the block applied.
-	OutcomesTopic Topic = "ferry/outcomes/v1"
+	// OutcomesTopic is the Merkle root of the outcomes that the block applied, each after its salt.
+	OutcomesTopic Topic = "ferry/outcomes/v2"
+	// UnsaltedOutcomesTopic is what blocks of rules version 1 said in its place.
+	UnsaltedOutcomesTopic Topic = "ferry/outcomes/v1"
+	// KeyTopic is the Key that the block adopted.
+	KeyTopic Topic = "ferry/key/v1"
 	// RotationTopic is the encoded trust root that attests later blocks.
 	RotationTopic Topic = "ferry/rotation/v1"
 	// FreezeTopic is a Freeze.
@@ -19,6 +25,9 @@ const (
 	// StateTopic is an engine's digest of its state, by which validators notice that they differ.
 	StateTopic Topic = "ferry/state/v1"
 )
+
+// Matches reports whether a statement is on the topic.
+func (t Topic) Matches(statement []byte) bool { return bytes.HasPrefix(statement, []byte(t)) }
 
 // Claim is a statement that is not a seal.
 type Claim struct {

@@ -1,7 +1,7 @@
 // Package txn is the format of a ledger's transactions.
 //
-// A transaction is a delivery, which proves itself, or a signed batch of operations. A batch runs
-// only as the next of its session, so it runs at most once and after all that its signer sent before.
+// A transaction is a delivery or an announcement, which prove themselves, or a signed batch of operations.
+// A batch runs only as the next of its session, so it runs at most once and after all that its signer sent before.
 package txn
 
 import (
@@ -73,11 +73,12 @@ func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
 	return append(out, ed25519.Sign(key, target.signedBytes(out))...)
 }
 
-// Tx is a parsed transaction: a Delivery or a Batch. It shares Raw's memory and must not be changed.
+// Tx is a parsed transaction: a Delivery, an Announcement or a Batch. It shares Raw's memory and must not be changed.
 type Tx struct {
-	Raw      []byte
-	Delivery *route.Delivery
-	Batch    *Batch
+	Raw          []byte
+	Delivery     *route.Delivery
+	Announcement *route.Announcement
+	Batch        *Batch
 }
 
 // Steps is the block capacity that the transaction takes at once. A delivery's messages take theirs
@@ -104,7 +105,7 @@ func readHead(r *codec.Reader) Batch {
 }
 
 // Parse decodes a transaction, and checks a batch's operations and signature. It does not know
-// whether the signer is registered. A delivery is only decoded: route.Receiver checks it.
+// whether the signer is registered. A delivery or announcement is only decoded: route.Receiver checks it.
 func Parse(target Target, raw []byte) (*Tx, error) {
 	if len(raw) > 0 && raw[0] == route.DeliveryTag {
 		delivery, err := route.DecodeDelivery(raw)
@@ -112,6 +113,13 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 			return nil, err
 		}
 		return &Tx{Raw: raw, Delivery: delivery}, nil
+	}
+	if len(raw) > 0 && raw[0] == route.AnnouncementTag {
+		announcement, err := route.DecodeAnnouncement(raw)
+		if err != nil {
+			return nil, err
+		}
+		return &Tx{Raw: raw, Announcement: announcement}, nil
 	}
 	r := codec.NewReader(raw)
 	batch := readHead(&r)

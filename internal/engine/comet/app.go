@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -43,14 +44,14 @@ type app struct {
 	last *executed
 	root route.TrustRoot
 	// signers decide the next block, and seated says that the keyring has one of them.
-	keyring keyring
+	keyring validatorKeys
 	signers route.TrustRoot
 	seated  bool
 }
 
 // open resumes from the last stored block.
 func (a *app) open() error {
-	a.keyring = keyring{dir: a.cfg.ValidatorKeys, read: map[string]bool{}}
+	a.keyring = validatorKeys{dir: a.cfg.ValidatorKeys, read: map[string]bool{}}
 	if err := a.keyring.refresh(); err != nil {
 		return fmt.Errorf("read the validator keys: %w", err)
 	}
@@ -94,7 +95,8 @@ func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, erro
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	a.sleep(a.pacer.untilCut(a.cfg.now()))
 	cut := a.cfg.now()
-	txs := [][]byte{stamp(cut)}
+	proposal := a.host.Proposal()
+	txs := [][]byte{slices.Concat(stamp(cut), proposal.Seed[:], proposal.Key[:])}
 	switch {
 	case req.Height == 1:
 		txs = append(txs, a.cfg.Genesis.Encode())
@@ -169,6 +171,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	if draft.Height() != uint64(req.Height) {
 		return nil, fmt.Errorf("CometBFT decided block %d, but block %d is next", req.Height, draft.Height())
 	}
+	a.executor.proposal = proposalIn(req.Txs)
 	block, err := a.executor.execute(draft, req.Time, cut, txs)
 	if err != nil {
 		return nil, fmt.Errorf("execute block %d: %w", req.Height, err)

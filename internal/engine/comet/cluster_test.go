@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/route"
@@ -146,6 +148,7 @@ func (c *cluster) tryStart(node int) error {
 	for _, n := range l.Nodes {
 		cfg.Nodes = append(cfg.Nodes, comet.Node{Name: n.Name, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
 	}
+	cfg.Keyring = keyring.Config{Dir: c.layout.DecryptionKeys(self.Name), Siblings: slices.Delete(ledger.NodesOf(l), node, node+1), Key: cfg.Key}
 	if c.edit != nil {
 		c.edit(node, &cfg)
 	}

@@ -30,6 +30,7 @@ import (
 	attest "tidewater.example/ferry/internal/attest/comet"
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 )
@@ -68,6 +69,7 @@ type Config struct {
 	// Watermark is a file beside the keys, outside DataDir. The last signature is kept in its directory too.
 	Watermark string
 	DataDir   string
+	Keyring   keyring.Config
 	// Listener is for the ledger interface. Run closes it.
 	Listener net.Listener
 	Logger   *slog.Logger

@@ -15,8 +15,9 @@ import (
 
 // executor is the deterministic part of the app.
 type executor struct {
-	cfg    *Config
-	broker *broker.Broker
+	cfg      *Config
+	broker   *broker.Broker
+	proposal broker.Proposal
 	// parse is txn.Parse, or anything quicker with the same results.
 	parse func(raw []byte) (*txn.Tx, error)
 }
@@ -53,12 +54,12 @@ func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]
 		txs = nil
 	}
 	block := e.broker.Begin(draft, broker.Env{
-		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
+		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes, Proposal: e.proposal,
 	})
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
 	// Each is parsed only in its turn, because that can take a hundred times its bytes.
-	for _, tag := range []byte{route.DeliveryTag, txn.BatchTag} {
+	for _, tag := range []byte{route.DeliveryTag, route.AnnouncementTag, txn.BatchTag} {
 		for _, raw := range txs {
 			if len(raw) == 0 || raw[0] != tag {
 				continue
@@ -73,6 +74,7 @@ func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]
 	// With the digest in the app hash, a node whose state differs stops at the next block. A block
 	// that wrote nothing says nothing, for CometBFT goes idle only when the app hash stays the same.
 	if digest := draft.Digest(); digest != unwritten {
+		digest = e.proposal.Seed.Conceal(digest)
 		claim := route.Claim{Topic: route.StateTopic, Network: e.cfg.Network, Ledger: e.cfg.Ledger, Height: height, Value: digest[:]}
 		out.Statements = append(out.Statements, claim.Statement())
 	}
@@ -93,4 +95,13 @@ func (e executor) writeGenesis(draft *store.Draft, txs [][]byte) error {
 		return err
 	}
 	return e.broker.Genesis(draft, *genesis)
+}
+
+// proposalIn reads what follows the time in a block's stamp.
+func proposalIn(txs [][]byte) (proposal broker.Proposal) {
+	if len(txs) > 0 && len(txs[0]) == stampBytes+64 {
+		copy(proposal.Seed[:], txs[0][stampBytes:])
+		copy(proposal.Key[:], txs[0][stampBytes+32:])
+	}
+	return proposal
 }

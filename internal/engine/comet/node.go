@@ -75,6 +75,7 @@ func (n *node) openHost(ctx context.Context) (err error) {
 	n.forwarder = &forwarder{interval: cfg.Interval, maxBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes)}
 	n.forwarder.BaseReactor, n.forwarder.sessions.ctx = *p2p.NewBaseReactor("forwarder", n.forwarder), ctx
 	n.host, err = host.New(host.Config{
+		Keyring: cfg.Keyring,
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: n.executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval,
 		Blocks: n.disk.store, Cuts: n.pacer.cuts, Gossip: n.forwarder.forward, Logger: cfg.Logger, Metrics: cfg.Metrics,

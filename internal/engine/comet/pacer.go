@@ -92,7 +92,7 @@ func stamp(cut time.Time) []byte { return binary.BigEndian.AppendUint64(nil, uin
 
 // unstamp splits a block's transactions. Without a stamp, the block's own time stands in.
 func unstamp(txs [][]byte, blockTime time.Time) (cut time.Time, rest [][]byte) {
-	if len(txs) == 0 || len(txs[0]) != stampBytes {
+	if len(txs) == 0 || len(txs[0]) != stampBytes && len(txs[0]) != stampBytes+64 {
 		return blockTime, txs
 	}
 	return time.UnixMicro(int64(binary.BigEndian.Uint64(txs[0]))), txs[1:]

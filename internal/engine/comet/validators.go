@@ -21,8 +21,8 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// keyring is the validator keys that a node has found in its directory since it started.
-type keyring struct {
+// validatorKeys is the validator keys that a node has found in its directory since it started.
+type validatorKeys struct {
 	dir string
 	// keys is replaced and never edited, because the signer shares it.
 	keys map[address]crypto.PrivKey
@@ -30,7 +30,7 @@ type keyring struct {
 }
 
 // refresh reads the files that are new. With an error it still keeps those that it could read.
-func (k *keyring) refresh() error {
+func (k *validatorKeys) refresh() error {
 	entries, err := os.ReadDir(k.dir)
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != ".key" || k.read[entry.Name()] {

@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/store"
 	"tidewater.example/ferry/internal/txn"
@@ -73,6 +74,15 @@ func (c *chain) open() (err error) {
 			return err
 		}
 	}
+	c.host, err = host.New(host.Config{
+		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
+		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
+		Blocks: c.store, Cuts: c.nextCuts, Logger: c.Logger, Keyring: keyring.Config{Dir: c.DecryptionKeys},
+		Metrics: c.Metrics,
+	})
+	if err != nil {
+		return err
+	}
 	if c.store.Height() == 0 {
 		if err := c.commitGenesis(); err != nil {
 			return fmt.Errorf("genesis: %w", err)
@@ -85,14 +95,6 @@ func (c *chain) open() (err error) {
 	}
 	c.timeMs = last.GetTimeUnixMs()
 	if err := c.resume(); err != nil {
-		return err
-	}
-	c.host, err = host.New(host.Config{
-		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
-		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
-		Blocks: c.store, Cuts: c.nextCuts, Logger: c.Logger, Metrics: c.Metrics,
-	})
-	if err != nil {
 		return err
 	}
 	c.host.Start(host.Final{Block: last, State: c.store.Final()}, c.store.Tip())

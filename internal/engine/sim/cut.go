@@ -105,7 +105,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
 	return broker.Env{
 		Height: height, Time: blockTime, Interval: c.Schedule.Interval,
-		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.adopt,
+		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.adopt, Proposal: c.host.Proposal(),
 	}
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	// Watermark is the path of the file that records what the validators have signed. It belongs
 	// with their keys, outside DataDir.
 	Watermark string
+	// DecryptionKeys is the directory for the secret that opens deliveries. If it is empty, each start makes a new key.
+	DecryptionKeys string
 	// Validators returns every validator key that this process holds. It is called at the start, and
 	// when the admin asks for a rotation.
 	Validators func() ([]ed25519.PrivateKey, error)

@@ -58,7 +58,7 @@ func (p *Pool) Admit(raw []byte) *Candidate {
 func (p *Pool) Screen(raw []byte) *Candidate {
 	c := &Candidate{config: &p.config, raw: raw}
 	var err error
-	if len(raw) > 0 && raw[0] == route.DeliveryTag {
+	if len(raw) > 0 && (raw[0] == route.DeliveryTag || raw[0] == route.AnnouncementTag) {
 		var tx *txn.Tx
 		if tx, err = txn.Parse(p.config.Target, raw); err == nil {
 			return p.ScreenDelivery(tx)
@@ -70,10 +70,14 @@ func (p *Pool) Screen(raw []byte) *Candidate {
 	return c
 }
 
-// ScreenDelivery is Screen for a delivery that is parsed, and perhaps hashed, already.
+// ScreenDelivery is Screen for a delivery or announcement that is parsed, and perhaps hashed, already.
 func (p *Pool) ScreenDelivery(tx *txn.Tx) *Candidate {
-	seal := &tx.Delivery.Seal
-	c := &Candidate{Peer: seal.Source, Offered: seal.Head.Segment, config: &p.config, raw: tx.Raw, entry: entry{tx: tx}}
+	c := &Candidate{config: &p.config, raw: tx.Raw, entry: entry{tx: tx}}
+	if tx.Delivery != nil {
+		c.Peer, c.Offered = tx.Delivery.Seal.Source, tx.Delivery.Seal.Head.Segment
+	} else {
+		c.Peer = tx.Announcement.Ledger
+	}
 	p.placeDelivery(c)
 	return c
 }
@@ -87,11 +91,15 @@ func (p *Pool) placeDelivery(c *Candidate) *lane {
 		c.refuse(fmt.Errorf("a delivery of %d bytes is over the terms' limit of %d", len(c.raw), l.maxDeliveryBytes))
 	case l.frozen:
 		c.Admission = Frozen
+	case c.entry.tx.Announcement != nil:
+		c.receiver = l.pending
+		c.refuse(c.entry.tx.Announcement.Place(l.pending.Key))
 	default:
 		c.receiver = p.receiverFor(l, c.entry.tx.Delivery)
-		if c.refuse(c.receiver.Place(c.entry.tx.Delivery)); c.Admission == 0 && p.laneFull(l) {
-			c.Admission = Full
-		}
+		c.refuse(c.receiver.Place(&c.entry.tx.Delivery.Heading))
+	}
+	if c.Admission == 0 && p.laneFull(l) {
+		c.Admission = Full
 	}
 	return l
 }
@@ -121,7 +129,9 @@ func (c *Candidate) Verify() {
 		return
 	}
 	var err error
-	if c.entry.tx != nil {
+	if c.entry.tx != nil && c.entry.tx.Announcement != nil {
+		err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)
+	} else if c.entry.tx != nil {
 		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
 			err = nil
 		}
@@ -138,7 +148,7 @@ func (p *Pool) Add(c *Candidate) {
 	if c.Admission != 0 {
 		return
 	}
-	if c.entry.tx.Delivery != nil {
+	if c.entry.tx.Batch == nil {
 		if l := p.placeDelivery(c); c.Admission == 0 {
 			if c.refuse(p.extend(l, c.entry)); c.Admission == 0 {
 				c.raw = l.entries[len(l.entries)-1].tx.Raw

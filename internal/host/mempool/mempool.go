@@ -227,6 +227,9 @@ func (p *Pool) receiverFor(l *lane, d *route.Delivery) route.Receiver {
 // extend queues a delivery that continues the pending cursor, or proves a fork. It cuts off the segments
 // that the ledger has, so that a relay cannot fill blocks with them.
 func (p *Pool) extend(l *lane, e entry) error {
+	if e.tx.Announcement != nil {
+		return p.extendKey(l, e)
+	}
 	intake, err := p.receiverFor(l, e.tx.Delivery).Check(p.config.Verifiers, e.tx.Delivery)
 	forks := errors.Is(err, route.ErrFork)
 	if err != nil && !forks {
@@ -252,6 +255,17 @@ func (p *Pool) extend(l *lane, e entry) error {
 	return nil
 }
 
+// extendKey queues the announcement of a later key among the peer's deliveries, which may change its trust root.
+func (p *Pool) extendKey(l *lane, e entry) error {
+	if err := l.pending.CheckKey(p.config.Verifiers, e.tx.Announcement); err != nil {
+		return err
+	}
+	l.pending.Key = e.tx.Announcement.Key
+	l.push(e)
+	p.delivered = p.delivered.plus(e.load)
+	return nil
+}
+
 // rehearse finds out whether a block would take a pardoned delivery as the lane's next. One that it would
 // not take freezes nobody, so a relay could offer it for ever to keep the true segments out.
 func (p *Pool) rehearse(l *lane, tx *txn.Tx) error {
@@ -259,7 +273,9 @@ func (p *Pool) rehearse(l *lane, tx *txn.Tx) error {
 		l.rehearse = p.state.Rehearse()
 	}
 	for ; l.rehearsed < len(l.entries); l.rehearsed++ {
-		_ = l.rehearse(l.entries[l.rehearsed].tx) // it is queued already; if it freezes the peer, so the answer below says
+		if queued := l.entries[l.rehearsed].tx; queued.Delivery != nil {
+			_ = l.rehearse(queued) // if it freezes the peer, so the answer below says
+		}
 	}
 	err := l.rehearse(tx)
 	if err == nil {
@@ -291,6 +307,9 @@ func (p *Pool) queueOf(raw []byte) *queue {
 	}
 	if d, err := route.DecodeDelivery(raw); err == nil && p.byPeer[d.Seal.Source] != nil {
 		return &p.byPeer[d.Seal.Source].queue
+	}
+	if a, err := route.DecodeAnnouncement(raw); err == nil && p.byPeer[a.Ledger] != nil {
+		return &p.byPeer[a.Ledger].queue
 	}
 	return nil
 }
@@ -345,6 +364,8 @@ type Route struct {
 	// Root must attest the segment after Pending.
 	Root         route.TrustRoot
 	Frozen, Full bool
+	// Key is the last that the peer announced, in a block or the pool.
+	Key route.Key
 }
 
 // Route returns the route from a peer, if that is registered.
@@ -366,5 +387,5 @@ func (p *Pool) Routes() []Route {
 }
 
 func (p *Pool) route(l *lane) Route {
-	return Route{l.peer, l.included, l.pending.Cursor, l.pending.Root, l.frozen, p.laneFull(l)}
+	return Route{l.peer, l.included, l.pending.Cursor, l.pending.Root, l.frozen, p.laneFull(l), l.pending.Key}
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/route"
@@ -40,6 +41,7 @@ type Memory struct {
 	key        ed25519.PrivateKey
 	validators []ed25519.PrivateKey
 	broker     *broker.Broker
+	keyring    keyring.Config
 	stop       func()
 	// lent counts the states that the host has yet to release.
 	lent atomic.Int64
@@ -65,6 +67,7 @@ func NewMemory(t *testing.T, spec Spec) *Memory {
 	m.spec.Genesis.Root = m.NextRoot()
 	m.blocks = []memoryBlock{{record: &ledgerv1.Block{}, state: kv.Memory{}}}
 	must(t, m.broker.Genesis(m.blocks[0].state, m.spec.Genesis))
+	m.keyring.Dir = t.TempDir()
 	m.Start()
 	t.Cleanup(m.Stop)
 	return m
@@ -76,9 +79,13 @@ func (m *Memory) Start() {
 	var err error
 	m.Host, err = host.New(host.Config{
 		Network: m.spec.Network, Ledger: m.spec.Ledger, Engine: "memory", Broker: m.broker, Verifiers: m.spec.Verifiers,
-		BlockSteps: m.spec.BlockSteps, BlockBytes: m.spec.BlockBytes, Blocks: m, Metrics: m.Metrics,
+		BlockSteps: m.spec.BlockSteps, BlockBytes: m.spec.BlockBytes, Blocks: m, Metrics: m.Metrics, Keyring: m.keyring,
 	})
 	must(m.t, err)
+	if genesis := &m.blocks[0]; genesis.record.GetAttestation() == nil {
+		genesis.record.Statements = m.broker.Begin(genesis.state, m.env(0, time.Now())).End().Statements
+		must(m.t, m.attest(genesis.record, m.Root()))
+	}
 	last := m.blocks[m.final]
 	m.Host.Start(host.Final{Block: last.record, State: m.lend(last)}, m.lend(last))
 
@@ -116,7 +123,7 @@ func (m *Memory) Execute() {
 	height, last := uint64(len(m.blocks)), m.blocks[len(m.blocks)-1]
 	now := time.UnixMilli(max(time.Now().UnixMilli(), last.record.GetTimeUnixMs()))
 	next := memoryBlock{state: maps.Clone(last.state)}
-	block := m.broker.Begin(next.state, broker.Env{Height: height, Time: now, Interval: time.Second, Steps: m.spec.BlockSteps, Bytes: m.spec.BlockBytes})
+	block := m.broker.Begin(next.state, m.env(height, now))
 	m.Host.Fill(host.Into(block, func(tx *txn.Tx) { next.txs = append(next.txs, tx) }))
 	out := block.End()
 	next.record, next.segments = host.Record(height, now, now, out), out.Segments
@@ -124,6 +131,10 @@ func (m *Memory) Execute() {
 	m.blocks = append(m.blocks, next)
 	m.mu.Unlock()
 	m.Host.Executed(m.lend(next))
+}
+
+func (m *Memory) env(height uint64, now time.Time) broker.Env {
+	return broker.Env{Height: height, Time: now, Interval: time.Second, Steps: m.spec.BlockSteps, Bytes: m.spec.BlockBytes, Proposal: m.Host.Proposal()}
 }
 
 // Undo loses the last block, which is not final, with its transactions unless they are kept.
@@ -144,12 +155,16 @@ func (m *Memory) Prepare() (*host.Publication, error) {
 	root := m.broker.View(m.blocks[m.final].state).Registry().Root
 	m.final++
 	block := m.blocks[m.final]
-	header := quorum.Header{Height: block.record.GetHeight(), TimeMs: block.record.GetTimeUnixMs(), Commitment: route.Commit(block.record.GetStatements()).Root()}
-	var err error
-	if block.record.Attestation, err = quorum.Attest(root, m.validators, header); err != nil {
+	if err := m.attest(block.record, root); err != nil {
 		return nil, err
 	}
 	return m.Host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: m.lend(block), Planned: m.Planned})
+}
+
+func (m *Memory) attest(record *ledgerv1.Block, root route.TrustRoot) (err error) {
+	header := quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: route.Commit(record.GetStatements()).Root()}
+	record.Attestation, err = quorum.Attest(root, m.validators, header)
+	return err
 }
 
 // Step executes a block, and publishes the oldest that is not final.

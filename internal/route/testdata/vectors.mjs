@@ -34,7 +34,7 @@ const start = Buffer.alloc(32);
 const link1 = link(start, 1, messages);
 const link2 = link(link1, 2, []);
 const seal = cat("ferry/seal/v1", bytes("tidewater"), bytes("bank"), bytes("port"), uint(2), link2, uint(5), sha("ack"));
-const claim = cat("ferry/outcomes/v1", bytes("tidewater"), bytes("bank"), uint(9), sha("outcomes"));
+const claim = cat("ferry/outcomes/v2", bytes("tidewater"), bytes("bank"), uint(9), sha("outcomes"));
 
 const pkcs8 = Buffer.from("302e020100300506032b657004220420", "hex");
 const validators = [1, 2, 3, 4]

@@ -285,7 +285,9 @@ type CarryRequest struct {
 	// A ledger takes a request's previews first, then these, then its deliveries.
 	Attestations []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// Deliveries that will come at about the time of a block, which may then wait for them. Not answered.
-	Forecasts     []*Forecast `protobuf:"bytes,7,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
+	Forecasts []*Forecast `protobuf:"bytes,7,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
+	// Peers' announcements of their encryption keys. Taken before all else, and not answered.
+	Announcements [][]byte `protobuf:"bytes,12,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *CarryRequest) GetAttestations() []*Attestation {
 func (x *CarryRequest) GetForecasts() []*Forecast {
 	if x != nil {
 		return x.Forecasts
+	}
+	return nil
+}
+
+func (x *CarryRequest) GetAnnouncements() [][]byte {
+	if x != nil {
+		return x.Announcements
 	}
 	return nil
 }
@@ -503,7 +512,9 @@ type CarryResponse struct {
 	// With each echo. As in SubmitResponse.
 	CutsInUs []int64 `protobuf:"varint,5,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
 	// No relay has surveyed this node for a while, and this one is asked to sweep.
-	Sweep         bool `protobuf:"varint,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Sweep bool `protobuf:"varint,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// The announcement of this ledger's encryption key, for the sources of its routes. Sent first, and when it changes.
+	Announcement  []byte `protobuf:"bytes,12,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +589,13 @@ func (x *CarryResponse) GetSweep() bool {
 		return x.Sweep
 	}
 	return false
+}
+
+func (x *CarryResponse) GetAnnouncement() []byte {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
 }
 
 // Head is the last attested segment of an outgoing route.
@@ -825,7 +843,9 @@ type ReadRouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	// The deliveries start after this segment.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The peer's announcement, in case this node lacks its latest key.
+	Announcement  []byte `protobuf:"bytes,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,8 +894,16 @@ func (x *ReadRouteRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *ReadRouteRequest) GetAnnouncement() []byte {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
 type ReadRouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// None while the peer has announced no key.
 	// Consecutive, each within the peer's terms and ending at or before a rotation.
 	Deliveries    [][]byte `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	Head          *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
@@ -1289,7 +1317,9 @@ type Block struct {
 	// How long this node took to execute it, or takes to store a block if that is longer.
 	BusyUs int64 `protobuf:"varint,15,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	// The node's speed of execution as of this block.
-	StepsPerS     uint64 `protobuf:"varint,16,opt,name=steps_per_s,json=stepsPerS,proto3" json:"steps_per_s,omitempty"`
+	StepsPerS uint64 `protobuf:"varint,16,opt,name=steps_per_s,json=stepsPerS,proto3" json:"steps_per_s,omitempty"`
+	// What salts the outcomes in their tree. It comes with them, and is empty if the tree is unsalted.
+	Seed          []byte `protobuf:"bytes,20,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1464,13 @@ func (x *Block) GetStepsPerS() uint64 {
 		return x.StepsPerS
 	}
 	return 0
+}
+
+func (x *Block) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
 }
 
 type InfoRequest struct {
@@ -2508,7 +2545,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
 	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\x12\x1a\n" +
-	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\xc1\x02\n" +
+	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\xe7\x02\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
@@ -2518,7 +2555,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1a\n" +
 	"\bpreviews\x18\x05 \x03(\fR\bpreviews\x12@\n" +
 	"\fattestations\x18\x06 \x03(\v2\x1c.ferry.ledger.v1.AttestationR\fattestations\x127\n" +
-	"\tforecasts\x18\a \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\"X\n" +
+	"\tforecasts\x18\a \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12$\n" +
+	"\rannouncements\x18\f \x03(\fR\rannouncements\"X\n" +
 	"\bForecast\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1e\n" +
@@ -2526,7 +2564,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vAttestation\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation\"\xf0\x01\n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\"\x94\x02\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
@@ -2534,7 +2572,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tforecasts\x18\x04 \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
-	"\x05sweep\x18\x06 \x01(\bR\x05sweep\"\xb8\x01\n" +
+	"\x05sweep\x18\x06 \x01(\bR\x05sweep\x12\"\n" +
+	"\fannouncement\x18\f \x01(\fR\fannouncement\"\xb8\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
@@ -2557,10 +2596,11 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
 	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
-	"\tpreviewed\x18\f \x01(\x04R\tpreviewed\"<\n" +
+	"\tpreviewed\x18\f \x01(\x04R\tpreviewed\"`\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"^\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\"\n" +
+	"\fannouncement\x18\x03 \x01(\fR\fannouncement\"^\n" +
 	"\x11ReadRouteResponse\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\fR\n" +
@@ -2587,7 +2627,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x05block\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x02 \x03(\x03R\bcutsInUs\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xd8\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xec\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2609,7 +2649,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vproof_bytes\x18\x0e \x01(\x04R\n" +
 	"proofBytes\x12\x17\n" +
 	"\abusy_us\x18\x0f \x01(\x03R\x06busyUs\x12\x1e\n" +
-	"\vsteps_per_s\x18\x10 \x01(\x04R\tstepsPerS\"\r\n" +
+	"\vsteps_per_s\x18\x10 \x01(\x04R\tstepsPerS\x12\x12\n" +
+	"\x04seed\x18\x14 \x01(\fR\x04seed\"\r\n" +
 	"\vInfoRequest\"\xfa\x02\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +

@@ -1,0 +1,104 @@
+package host
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Proposal returns what the next block needs beside its transactions. The engine of the node that
+// proposes calls it once for the block, and every node gives the same value to the broker. It works before Start.
+func (h *Host) Proposal() (proposal broker.Proposal) {
+	_, _ = rand.Read(proposal.Seed[:]) // documented never to fail
+	proposal.Key = h.ring.Propose()
+	return proposal
+}
+
+// setKey reports the ledger's key after its last executed block.
+func (h *Host) setKey(key broker.OwnKey) {
+	if h.ring.SetTip(key.Public, key.Retired); h.ring.Wanted() {
+		raise(h.intake.arrived)
+	}
+}
+
+// announcer tells every relay's stream of the ledger's key, for the relay to show to the peers (R18).
+type announcer struct {
+	mu      sync.Mutex
+	current []byte
+	boxes   map[*outbox]struct{}
+}
+
+// join has the announcement go with the stream's first response.
+func (a *announcer) join(box *outbox) (leave func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.boxes[box] = struct{}{}
+	box.setAnnouncement(a.current)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.boxes, box)
+	}
+}
+
+func (a *announcer) publish(announcement []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if bytes.Equal(announcement, a.current) {
+		return
+	}
+	a.current = announcement
+	for box := range a.boxes {
+		box.setAnnouncement(announcement)
+		box.wake()
+	}
+}
+
+// announce proves the key of a publication. The rotations let a peer check it even though the segments
+// that tell it of them wait for this very key.
+func (h *Host) announce(p *Publication) ([]byte, error) {
+	heights := p.roles.registry.Rotations
+	before, _ := slices.BinarySearch(heights, p.key.Height)
+	var rotations [][]byte
+	for _, height := range heights[max(0, before-route.MaxAnnouncedRotations):before] {
+		rotation, err := h.proveClaim(p, height, route.RotationTopic)
+		if err != nil {
+			return nil, err
+		}
+		rotations = append(rotations, rotation)
+	}
+	proof, err := h.proveClaim(p, p.key.Height, route.KeyTopic)
+	if err != nil {
+		return nil, err
+	}
+	return route.EncodeAnnouncement(rotations, proof), nil
+}
+
+func (h *Host) proveClaim(p *Publication, height uint64, topic route.Topic) ([]byte, error) {
+	block, err := h.record(p, height)
+	if err != nil {
+		return nil, err
+	}
+	position := slices.IndexFunc(block.GetStatements(), topic.Matches)
+	if position < 0 {
+		return nil, fmt.Errorf("block %d has no %s statement", height, topic)
+	}
+	return route.Commit(block.GetStatements()).Prove(position, block.GetAttestation()).Append(nil), nil
+}
+
+// admitAnnouncement takes a peer's key from a relay. Nothing answers it: a peer refuses what is
+// encrypted to its old key, and the relay then brings the announcement again.
+func (h *Host) admitAnnouncement(raw []byte) error {
+	if len(raw) == 0 || raw[0] != route.AnnouncementTag {
+		return connect.NewError(connect.CodeInvalidArgument, "that is not the announcement of a key")
+	}
+	h.counts.announcements[h.admit(raw, origin{client: true}).Admission].Add(1)
+	return nil
+}

@@ -1,0 +1,80 @@
+package host
+
+import (
+	"errors"
+	"sync"
+
+	"tidewater.example/ferry/internal/envelope"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope
+// and keepPreview (R17). Blocks, and what the ledger's nodes pass to each other, are in the clear.
+
+// senders encrypt to each peer's latest key. A key counts from its admission to the mempool: its proof
+// has been checked by then, and the block only makes the node remember it.
+type senders struct {
+	mu     sync.Mutex
+	byPeer map[string]*envelope.Sender
+}
+
+func (s *senders) set(peer string, key route.PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byPeer[peer] = envelope.NewSender(key); key.IsZero() {
+		delete(s.byPeer, peer)
+	}
+}
+
+// encrypt returns nil while the peer has announced no key that works. The route then waits.
+func (h *Host) encrypt(peer string, start route.Hash, bodies [][]byte, proof route.Proof) []byte {
+	h.senders.mu.Lock()
+	sender := h.senders.byPeer[peer]
+	h.senders.mu.Unlock()
+	if sender == nil {
+		return nil
+	}
+	encrypted, err := sender.Encrypt(start, bodies, proof)
+	if err != nil {
+		h.config.Logger.Warn("the peer announced an unfit encryption key; its admin must replace it", "peer", peer, "error", err)
+		h.senders.set(peer, route.PublicKey{})
+	}
+	return encrypted
+}
+
+// admitEnvelope opens an envelope and admits its delivery. One that does not open leaves no trace, so
+// it cannot stand in the way of a sound copy.
+func (h *Host) admitEnvelope(encoded []byte, from origin) *mempool.Candidate {
+	sealed, err := envelope.Decode(encoded)
+	if err != nil {
+		return h.refuse(&mempool.Candidate{Admission: mempool.Invalid, Detail: err.Error()}, from)
+	}
+	delivery, err := sealed.Open(h.ring.Keys()...)
+	if err == nil {
+		return h.admit(delivery, from)
+	}
+	refusal := &mempool.Candidate{Admission: mempool.Invalid, Detail: err.Error(), Peer: sealed.Seal.Source, Offered: sealed.Seal.Head.Segment}
+	if errors.Is(err, envelope.ErrOtherKey) {
+		// An honest relay meets this when a key is replaced. It reads the segments again, as after any gap.
+		refusal.Admission = mempool.Gap
+	}
+	return h.refuse(refusal, from)
+}
+
+// refuse answers a relay about an offer that never reached the mempool.
+func (h *Host) refuse(refusal *mempool.Candidate, from origin) *mempool.Candidate {
+	h.intake.with(func(*mempool.Pool) { h.intake.report(refusal, from) })
+	return refusal
+}
+
+// openPreview returns the delivery in an envelope of one segment. Many tiny segments would take far
+// more to hold than the bytes that they are counted for.
+func (h *Host) openPreview(encoded []byte) (raw []byte, ok bool) {
+	sealed, err := envelope.Decode(encoded)
+	if err != nil || sealed.Segments() != 1 {
+		return nil, false
+	}
+	raw, err = sealed.Open(h.ring.Keys()...)
+	return raw, err == nil
+}
