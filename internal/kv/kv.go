@@ -34,6 +34,17 @@ func (f Failure) Error() string { return "state is unreadable: " + f.Err.Error()
 
 func (f Failure) Unwrap() error { return f.Err }
 
+// Catch, when deferred, turns the panic of a Failure into an error.
+func Catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case Failure:
+		*err = cause
+	default:
+		panic(cause)
+	}
+}
+
 // Memory is a Store for tests and simulations. maps.Clone takes a snapshot.
 type Memory map[string][]byte
 

@@ -85,7 +85,7 @@ func (v *Verifiers) CheckRoot(root TrustRoot) error {
 
 // Check succeeds if a block that the root attests made the proof's statement. Its errors wrap ErrProof.
 func (v *Verifiers) Check(trusted TrustRoot, untrusted Proof) (Attested, error) {
-	attested, err := v.verify(trusted, untrusted.Attestation)
+	attested, err := v.Attested(trusted, untrusted.Attestation)
 	if err != nil {
 		return Attested{}, fmt.Errorf("%w: %w", ErrProof, err)
 	}
@@ -95,7 +95,8 @@ func (v *Verifiers) Check(trusted TrustRoot, untrusted Proof) (Attested, error) 
 	return attested, nil
 }
 
-func (v *Verifiers) verify(root TrustRoot, attestation []byte) (Attested, error) {
+// Attested returns what an attestation proves, if the root made it.
+func (v *Verifiers) Attested(root TrustRoot, attestation []byte) (Attested, error) {
 	verifier, known := v.kinds[root.Kind]
 	if !known || len(attestation) > MaxAttestationBytes {
 		return Attested{}, errors.New("unknown kind of trust root, or oversized attestation")

@@ -43,19 +43,19 @@ func (s *Store) rotateIfFull() error {
 	}
 	s.drawTarget()
 	s.unsaved = true
-	return s.beginEpoch(full.successor(), full)
+	return s.beginEpoch(full.successor(), full, full.height())
 }
 
-// beginEpoch needs everything before previous to be in the tables.
-func (s *Store) beginEpoch(active, previous *generation) error {
+// beginEpoch needs everything before previous to be in the tables. The epoch can be read from a height on.
+func (s *Store) beginEpoch(active, previous *generation, height uint64) error {
 	pinned, err := s.tables.pin()
 	if err != nil {
 		return err
 	}
-	next := &epoch{active: active, previous: previous, tables: pinned}
+	next := &epoch{active: active, previous: previous, tables: pinned, earliest: height}
 	s.mu.Lock()
 	ended := s.epoch
-	s.epoch = next.hold()
+	s.epoch, s.height = next.hold(), height
 	s.mu.Unlock()
 	if ended != nil {
 		ended.release()
@@ -82,12 +82,18 @@ func (s *Store) checkpointIfDue() {
 // hot records, and the segments of calls that have since settled. Nobody can miss those, because the
 // next generation is durable in the log, and stands in front of these tables for every reader.
 func (s *Store) checkpoint(g, next *generation) error {
-	if err := s.tables.ingest(g.height(), g.sortedWithout(next)); err != nil {
-		return err
-	}
 	attested, err := s.history.sync()
 	if err != nil {
 		return err
 	}
-	return s.log.trim(min(g.height(), attested))
+	whole := s.Height()
+	if s.shared.Load() {
+		// A peer may need the state of the last attested block, even after a restart.
+		whole = min(whole, attested)
+	}
+	whole = max(whole, g.height())
+	if err := s.tables.ingest(g.height(), whole, g.sortedWithout(next, whole)); err != nil {
+		return err
+	}
+	return s.log.trim(min(g.height(), attested), s.keptLogBytes())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -14,8 +15,9 @@ const (
 	lockName   = "lock"
 	formatName = "format"
 
-	// formatVersion covers every file in the directory and the layout of keys in Pebble.
-	formatVersion = 1
+	// formatVersion covers every file in the directory and the layout of keys in Pebble. A directory
+	// of format 1 is also one of format 2.
+	formatVersion = 2
 	formatText    = "ferry store %d salt %08x\n"
 )
 
@@ -85,7 +87,8 @@ func (d directory) format() (salt, error) {
 		if slices.Contains(names, historyName) || slices.Contains(names, tablesName) {
 			return 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
 		}
-		return d.writeFormat()
+		s := salt(rand.Uint32())
+		return s, d.replace(formatName, fmt.Appendf(nil, formatText, formatVersion, s))
 	}
 	text, err := d.readSynced(formatName)
 	if err != nil {
@@ -94,28 +97,43 @@ func (d directory) format() (salt, error) {
 	var version int
 	var s salt
 	_, err = fmt.Sscanf(string(text), formatText, &version, &s)
-	if version != 0 && version != formatVersion {
-		return 0, fmt.Errorf("it has format %d and this program reads format %d; run the release that wrote it", version, formatVersion)
-	}
-	if err != nil || version == 0 {
+	switch {
+	case version > formatVersion:
+		return 0, fmt.Errorf("it has format %d and this program reads up to format %d; run the release that wrote it", version, formatVersion)
+	case err != nil || version < 1:
 		return 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
+	case version < formatVersion:
+		return s, d.replace(formatName, fmt.Appendf(nil, formatText, formatVersion, s))
 	}
 	return s, d.sync()
 }
 
-func (d directory) writeFormat() (salt, error) {
-	const temporary = formatName + ".new"
-	s := salt(rand.Uint32())
+// replace gives a small file new contents, durably and all at once.
+func (d directory) replace(name string, contents []byte) error {
+	temporary := name + ".new"
 	file, err := d.create(temporary)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	_, err = fmt.Fprintf(file, formatText, formatVersion, s)
+	_, err = file.WriteAt(contents, 0)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, err
+		return err
 	}
-	if err := d.fs.Rename(d.join(temporary), d.join(formatName)); err != nil {
-		return 0, err
+	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
+		return err
 	}
-	return s, d.sync()
+	return d.sync()
+}
+
+// readAt fills p from a part of the file that must exist.
+func readAt(file vfs.File, p []byte, offset int64) error {
+	n, err := file.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: a file is shorter than it was written", ErrCorrupt)
+	default:
+		return err
+	}
 }

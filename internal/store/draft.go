@@ -1,16 +1,11 @@
 package store
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"tidewater.example/ferry/internal/kv"
 )
-
-// digestPrefix separates the digest from every other hash in Ferry.
-const digestPrefix = "ferry/writes/v1\x00"
 
 // Draft is the kv.Store of the block being made. It ends with Seal or Abandon.
 type Draft struct {
@@ -25,6 +20,7 @@ type workspace struct {
 	entries []entry
 	keys    []byte
 	wished  wishes
+	digest  digester
 }
 
 type draftSlot struct{ tag, entry uint32 }
@@ -87,27 +83,6 @@ func (d *Draft) write(key, value []byte) {
 	}
 	e := &d.work.entries[slot.entry]
 	e.value, e.written = value, true
-}
-
-// Digest hashes the last write to each key, in key order. It depends on the Sets and Deletes alone,
-// not on their order, on reads or on what is cached. It costs nothing unless called.
-func (d *Draft) Digest() [sha256.Size]byte {
-	w := d.work
-	written := make([]*entry, 0, len(w.entries))
-	for i := range w.entries {
-		if w.entries[i].written {
-			written = append(written, &w.entries[i])
-		}
-	}
-	slices.SortFunc(written, func(a, b *entry) int { return bytes.Compare(w.key(a), w.key(b)) })
-	hash := sha256.New()
-	hash.Write([]byte(digestPrefix))
-	var encoded []byte
-	for _, e := range written {
-		encoded = appendWrite(encoded[:0], w.key(e), e.value)
-		hash.Write(encoded)
-	}
-	return [sha256.Size]byte(hash.Sum(nil))
 }
 
 // Seal makes the draft the newest unfinalized block.

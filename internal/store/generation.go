@@ -39,16 +39,21 @@ func (g *generation) successor() *generation {
 // get reads a key as it was at a height, which is not below the base.
 func (g *generation) get(tag uint32, key []byte, height uint64) (value []byte, found bool) {
 	g.mu.RLock()
-	v := *g.slot(tag, key)
+	p, found := g.asOf(*g.slot(tag, key), height)
+	if found {
+		_, value = g.write(p)
+	}
+	g.mu.RUnlock()
+	return value, found
+}
+
+// asOf goes back from a key's newest version to its last write by a height.
+func (g *generation) asOf(v version, height uint64) (write position, found bool) {
 	visible := uint32(height - g.base)
 	for v.block >= visible && v.previous != 0 {
 		v = g.older[v.previous-1]
 	}
-	if found = v.tag != 0 && v.block < visible; found {
-		_, value = g.write(v.position)
-	}
-	g.mu.RUnlock()
-	return value, found
+	return v.position, v.tag != 0 && v.block < visible
 }
 
 // slot returns the key's slot, or the empty one that it would take.
@@ -167,8 +172,8 @@ func (g *generation) slotsWithRoom(more int) []version {
 // height returns the height of its last block. It is for the writer, or for a finished generation.
 func (g *generation) height() uint64 { return g.base + uint64(len(g.blocks)) }
 
-// without returns the last write to each key of a finished generation that another does not hold.
-func (g *generation) without(other *generation) []position {
+// without returns the last write to each key of a finished generation that another has not written by a height.
+func (g *generation) without(other *generation, height uint64) []position {
 	writes := make([]position, 0, g.keys)
 	var m matcher
 	for piece := range slices.Chunk(g.slots, 2*groupKeys) {
@@ -177,7 +182,7 @@ func (g *generation) without(other *generation) []position {
 		}
 		other.mu.RLock()
 		m.match(g, other, func(_ uint32, write position, slot *version) {
-			if slot.tag == 0 {
+			if _, found := other.asOf(*slot, height); !found {
 				writes = append(writes, write)
 			}
 		})

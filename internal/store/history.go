@@ -1,164 +1,181 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"slices"
+	"strings"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
 const (
-	historyName = "history"
-	offsetsName = "offsets"
+	// runsName lists every run but the last, a line each. The file is absent until there are two.
+	runsName = "runs"
+	runsLine = "holds %d to %d, next from %d\n"
 )
 
-// history keeps every attested record as a frame, and beside it the offset at which each ends.
-// Both are synced only before log files are deleted, since the log holds the same records.
+// history keeps every attested record. It is one run, and one more for each import, which leaves a gap
+// behind it until Backfill has closed that.
+//
+// The last run is synced only before log files are retired, since the log holds the same records.
+// The others count as far as the file runsName says.
 type history struct {
-	writer
-	frames, offsets vfs.File
-	height          atomic.Uint64
-	end             atomic.Int64
-	encoder         encoder
+	dir  directory
+	salt salt
+	// runs is replaced and never edited.
+	runs atomic.Pointer[[]*run]
 }
 
-func openHistory(dir directory, salt salt) (*history, error) {
-	frames, err := dir.fs.OpenReadWrite(dir.join(historyName), vfs.WriteCategoryUnspecified)
-	if err != nil {
+func openHistory(dir directory, salt salt) (_ *history, err error) {
+	var text []byte
+	if _, err = dir.fs.Stat(dir.join(runsName)); err == nil {
+		text, err = dir.readSynced(runsName)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	offsets, err := dir.fs.OpenReadWrite(dir.join(offsetsName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, errors.Join(err, frames.Close())
+	h := &history{dir: dir, salt: salt}
+	h.runs.Store(new([]*run))
+	if err := h.openRuns(string(text)); err != nil {
+		return nil, errors.Join(err, h.close())
 	}
-	return &history{writer: writer{dir: dir, salt: salt}, frames: frames, offsets: offsets}, nil
+	return h, nil
 }
 
-// recover finds the end of the history, which is known to be synced up to a height. Whatever
-// follows the last intact frame is overwritten by the next append.
-func (h *history) recover(synced uint64) error {
-	info, err := h.frames.Stat()
-	if err != nil {
+func (h *history) openRuns(list string) error {
+	if err := h.open(1); err != nil {
 		return err
 	}
-	end, err := h.endOf(synced)
-	if err != nil {
-		return err
-	}
-	h.height.Store(synced)
-	h.end.Store(end)
-	if synced > 0 {
-		if _, err := h.read(synced); err != nil {
+	for line := range strings.Lines(list) {
+		var first, last, next uint64
+		if _, err := fmt.Sscanf(line, runsLine, &first, &last, &next); err != nil || first != h.last().first || last >= next {
+			return fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, runsName)
+		}
+		if err := h.last().seek(last); err != nil {
+			return err
+		}
+		if err := h.open(next); err != nil {
 			return err
 		}
 	}
-	if end > info.Size() {
-		return fmt.Errorf("%w: %s ends before block %d", ErrCorrupt, historyName, synced)
-	}
-	tail := make([]byte, info.Size()-end)
-	if err := readAt(h.frames, tail, end); err != nil {
-		return err
-	}
-	for {
-		body, ok := h.salt.body(tail, h.height.Load()+1)
-		if !ok {
-			return nil
-		}
-		if err := h.advance(frameHeaderBytes + len(body)); err != nil {
-			return err
-		}
-		tail = tail[frameHeaderBytes+len(body):]
-	}
-}
-
-func (h *history) append(record *ledgerv1.Block) error {
-	parts, err := h.encoder.encode(frameHeaderBytes, record)
-	if err != nil {
-		return err
-	}
-	size, err := h.write(historyName, h.frames, h.end.Load(), record.GetHeight(), parts)
-	if err != nil {
-		return err
-	}
-	return h.advance(size)
-}
-
-// advance makes the frame at the end readable.
-func (h *history) advance(frameBytes int) error {
-	end := h.end.Load() + int64(frameBytes)
-	if _, err := h.offsets.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(end)), 8*int64(h.height.Load())); err != nil {
-		return err
-	}
-	h.end.Store(end)
-	h.height.Add(1)
 	return nil
 }
 
-func (h *history) read(height uint64) (*ledgerv1.Block, error) {
-	if height == 0 || height > h.height.Load() {
-		return nil, ErrNoBlock
+func (h *history) open(first uint64) error {
+	r, err := openRun(h.dir, h.salt, first)
+	if err == nil {
+		h.runs.Store(new(append(slices.Clip(h.all()), r)))
 	}
-	start, err := h.endOf(height - 1)
-	if err != nil {
-		return nil, err
-	}
-	// The header is checked first, so that a damaged offset cannot ask for gigabytes.
-	header := make([]byte, frameHeaderBytes)
-	if err := readAt(h.frames, header, start); err != nil {
-		return nil, err
-	}
-	_, length, ok := h.salt.header(header)
-	end, err := h.endOf(height)
-	if err != nil {
-		return nil, err
-	}
-	if !ok || uint64(end-start) != frameHeaderBytes+length {
-		return nil, fmt.Errorf("%w: %s and %s disagree on block %d", ErrCorrupt, historyName, offsetsName, height)
-	}
-	frame := make([]byte, end-start)
-	if err := readAt(h.frames, frame, start); err != nil {
-		return nil, err
-	}
-	body, ok := h.salt.body(frame, height)
-	if !ok {
-		return nil, fmt.Errorf("%w: block %d in %s fails its checksum", ErrCorrupt, height, historyName)
-	}
-	record := new(ledgerv1.Block)
-	return record, proto.Unmarshal(body, record)
+	return err
 }
 
-func (h *history) endOf(height uint64) (int64, error) {
-	if height == 0 {
-		return 0, nil
-	}
-	var offset [8]byte
-	err := readAt(h.offsets, offset[:], 8*int64(height-1))
-	return int64(binary.BigEndian.Uint64(offset[:]) & (1<<62 - 1)), err
+func (h *history) all() []*run { return *h.runs.Load() }
+
+func (h *history) last() *run {
+	runs := h.all()
+	return runs[len(runs)-1]
 }
 
-// sync returns a height up to which the history is durable.
-func (h *history) sync() (uint64, error) {
-	height := h.height.Load()
-	return height, errors.Join(h.frames.SyncData(), h.offsets.SyncData())
-}
-
-func (h *history) close() error { return errors.Join(h.frames.Close(), h.offsets.Close()) }
-
-// readAt fills p from a part of the file that must exist.
-func readAt(file vfs.File, p []byte, offset int64) error {
-	n, err := file.ReadAt(p, offset)
-	switch {
-	case n == len(p):
-		return nil
-	case errors.Is(err, io.EOF):
-		return fmt.Errorf("%w: a file is shorter than it was written", ErrCorrupt)
-	default:
+// recover finds the end of the history, which is known to be synced up to a height.
+func (h *history) recover(synced uint64) error {
+	if err := h.last().seek(synced); err != nil {
 		return err
 	}
+	return h.last().extend()
+}
+
+// resume goes on from a later block, durably. What the history holds so far must be synced.
+func (h *history) resume(record *ledgerv1.Block) error {
+	next, err := openRun(h.dir, h.salt, record.GetHeight())
+	if err != nil {
+		return err
+	}
+	runs := append(slices.Clip(h.all()), next)
+	if err = next.append(record); err == nil {
+		_, err = next.sync()
+	}
+	if err := errors.Join(err, h.dir.sync()); err != nil {
+		return errors.Join(err, next.close())
+	}
+	h.runs.Store(&runs)
+	return h.writeRuns()
+}
+
+func (h *history) writeRuns() error {
+	var text []byte
+	runs := h.all()
+	for i, r := range runs[:len(runs)-1] {
+		text = fmt.Appendf(text, runsLine, r.first, r.height.Load(), runs[i+1].first)
+	}
+	return h.dir.replace(runsName, text)
+}
+
+// gap returns the first run that ends early, and the last height that it lacks.
+func (h *history) gap() (short *run, last uint64) {
+	runs := h.all()
+	for i, r := range runs[:len(runs)-1] {
+		if last := runs[i+1].first - 1; r.height.Load() < last {
+			return r, last
+		}
+	}
+	return nil, 0
+}
+
+func (h *history) read(height uint64) (*ledgerv1.Block, error) {
+	for _, r := range slices.Backward(h.all()) {
+		if r.first <= height && height <= r.height.Load() {
+			return r.read(height)
+		}
+	}
+	return nil, ErrNoBlock
+}
+
+// sync returns a height up to which the last run is durable.
+func (h *history) sync() (uint64, error) { return h.last().sync() }
+
+func (h *history) close() (err error) {
+	for _, r := range h.all() {
+		err = errors.Join(err, r.close())
+	}
+	return err
+}
+
+// Gap returns the first heights that an import has left out of the history, if there are any.
+func (s *Store) Gap() (first, last uint64, found bool) {
+	short, last := s.history.gap()
+	if short == nil {
+		return 0, 0, false
+	}
+	return short.height.Load() + 1, last, true
+}
+
+// Backfill adds attested records from the start of the gap, and syncs them. One goroutine at a time may call
+// it, beside the ledger's own work but not beside an import.
+func (s *Store) Backfill(records []*ledgerv1.Block) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	short, last := s.history.gap()
+	if short == nil {
+		return errors.New("backfill: the history has no gap")
+	}
+	for _, record := range records {
+		if height, next := record.GetHeight(), short.height.Load()+1; height != next || height > last {
+			return fmt.Errorf("backfill block %d: the history lacks blocks %d to %d", height, next, last)
+		}
+		if err := short.append(record); err != nil {
+			return s.fail(fmt.Errorf("record block %d: %w", record.GetHeight(), err))
+		}
+	}
+	_, err := short.sync()
+	if err == nil {
+		err = s.history.writeRuns()
+	}
+	if err != nil {
+		return s.fail(fmt.Errorf("sync the history: %w", err))
+	}
+	return nil
 }

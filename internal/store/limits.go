@@ -38,6 +38,13 @@ const (
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 
+	// A shared store keeps old log files up to one keptLogShare-th of its state's size: a node that
+	// is further behind than that does about as well to copy the state. During an export it keeps as
+	// much as the state and exportLogBytes more, for the blocks that are made meanwhile.
+	keptLogShare    = 8
+	maxKeptLogBytes = 4 << 30
+	exportLogBytes  = 1 << 30
+
 	// tableBytes keeps each table's bloom filter, which is read whole, near 100 KiB.
 	tableBytes = 4 << 20
 	// tableBlockBytes is what one read of an old key takes from the disk.

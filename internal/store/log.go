@@ -6,13 +6,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
-const logPrefix = "log-"
+const (
+	logPrefix = "log-"
+	// keptPrefix names a log file that recovery no longer needs, and that a node which is behind may ask for.
+	keptPrefix = "kept-"
+)
 
 // blockLog holds the committed blocks that Pebble or the history may still lack. Each file is named
 // for its first height and counts only up to the first height of the next, so a torn tail is cut
@@ -23,6 +28,8 @@ type blockLog struct {
 	file    vfs.File
 	size    int64
 	encoder encoder
+	// naming is held to retire files, and to find and open one for another node.
+	naming sync.Mutex
 }
 
 // loggedBlock is a frame's body: the record's length in 4 bytes, the record, and the writes.
@@ -31,7 +38,14 @@ type loggedBlock struct {
 	record, writes []byte
 }
 
-func logName(first uint64) string { return fmt.Sprintf("%s%020d", logPrefix, first) }
+func splitLogged(height uint64, body []byte) loggedBlock {
+	split := 4 + binary.BigEndian.Uint32(body)
+	return loggedBlock{height: height, record: body[4:split], writes: body[split:]}
+}
+
+func numberedName(prefix string, first uint64) string { return fmt.Sprintf("%s%020d", prefix, first) }
+
+func logName(first uint64) string { return numberedName(logPrefix, first) }
 
 // start ends the present file and begins the one for the blocks from first on.
 func (l *blockLog) start(first uint64) error {
@@ -71,15 +85,15 @@ func (l *blockLog) close() error {
 	return file.Close()
 }
 
-// files returns the first height of each file, rising.
-func (l *blockLog) files() ([]uint64, error) {
+// files returns the first height of each file of a kind, rising.
+func (l *blockLog) files(prefix string) ([]uint64, error) {
 	names, err := l.dir.fs.List(l.dir.path)
 	if err != nil {
 		return nil, err
 	}
 	var firsts []uint64
 	for _, name := range names {
-		if first, err := strconv.ParseUint(strings.TrimPrefix(name, logPrefix), 10, 64); err == nil && name == logName(first) {
+		if first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil && name == numberedName(prefix, first) {
 			firsts = append(firsts, first)
 		}
 	}
@@ -87,19 +101,37 @@ func (l *blockLog) files() ([]uint64, error) {
 	return firsts, nil
 }
 
-// trim deletes the files that hold nothing after a height.
-func (l *blockLog) trim(height uint64) error {
-	firsts, err := l.files()
+// trim retires the files that hold nothing after a height. Up to keepBytes of the newest are kept for other nodes.
+func (l *blockLog) trim(height uint64, keepBytes int64) error {
+	l.naming.Lock()
+	defer l.naming.Unlock()
+	firsts, err := l.files(logPrefix)
 	if err != nil {
 		return err
 	}
 	for i := 0; i+1 < len(firsts) && firsts[i+1] <= height+1; i++ {
-		if err := l.dir.fs.Remove(l.dir.join(logName(firsts[i]))); err != nil {
+		if err := l.dir.fs.Rename(l.dir.join(logName(firsts[i])), l.dir.join(numberedName(keptPrefix, firsts[i]))); err != nil {
 			return err
 		}
 		// Otherwise a crash could bring back this file without the next, and leave a gap.
 		if err := l.dir.sync(); err != nil {
 			return err
+		}
+	}
+	kept, err := l.files(keptPrefix)
+	if err != nil {
+		return err
+	}
+	for _, first := range slices.Backward(kept) {
+		path := l.dir.join(numberedName(keptPrefix, first))
+		info, err := l.dir.fs.Stat(path)
+		if err != nil {
+			return err
+		}
+		if keepBytes -= info.Size(); keepBytes <= 0 {
+			if err := l.dir.fs.Remove(path); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -122,8 +154,7 @@ func (l *blockLog) read(firsts []uint64) ([]loggedBlock, error) {
 				}
 				return nil, fmt.Errorf("%w: block %d in %s is damaged or missing", ErrCorrupt, height, name)
 			}
-			split := 4 + binary.BigEndian.Uint32(body)
-			blocks = append(blocks, loggedBlock{height: height, record: body[4:split], writes: body[split:]})
+			blocks = append(blocks, splitLogged(height, body))
 			data = data[frameHeaderBytes+len(body):]
 		}
 	}

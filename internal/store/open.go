@@ -51,14 +51,14 @@ func (s *Store) recover(dir directory) (err error) {
 	if s.tables, err = openTables(dir, s.options.Logger, s.fail); err != nil {
 		return err
 	}
-	checkpoint, err := s.tables.height()
+	checkpoint, whole, err := s.tables.height()
 	if err != nil {
 		return err
 	}
-	if err := s.beginEpoch(newGeneration(checkpoint), newGeneration(checkpoint)); err != nil {
+	if err := s.finishInstall(); err != nil {
 		return err
 	}
-	firsts, err := s.log.files()
+	firsts, err := s.log.files(logPrefix)
 	if err != nil {
 		return err
 	}
@@ -83,6 +83,10 @@ func (s *Store) recover(dir directory) (err error) {
 		return fmt.Errorf("%w: block %d was attested, but the log ends at %d", ErrCorrupt, s.Attested(), s.height)
 	}
 
+	if err := s.beginEpoch(newGeneration(checkpoint), newGeneration(checkpoint), s.height); err != nil {
+		return err
+	}
+	s.epoch.earliest = min(whole, s.height)
 	for _, block := range blocks[checkpoint-trimmed:] {
 		s.epoch.active.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}

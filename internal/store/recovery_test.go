@@ -288,8 +288,8 @@ func TestDamagedTableIsNeverReadAsState(t *testing.T) {
 
 func TestLaterFormatIsRefused(t *testing.T) {
 	dir, _, _ := filled(t)
-	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 2\n") })
-	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 2") {
+	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 3\n") })
+	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -13,6 +13,8 @@ type epoch struct {
 	// previous is checkpointed during this epoch.
 	previous *generation
 	tables   *pinnedTables
+	// earliest is the first height whose state is whole here.
+	earliest uint64
 	holders  atomic.Int64
 }
 

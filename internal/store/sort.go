@@ -9,9 +9,9 @@ import (
 )
 
 // sortedWithout yields, in key order, the last write to each key of a finished generation that
-// another does not hold.
-func (g *generation) sortedWithout(other *generation) iter.Seq2[[]byte, []byte] {
-	writes := g.without(other)
+// another has not written by a height.
+func (g *generation) sortedWithout(other *generation, height uint64) iter.Seq2[[]byte, []byte] {
+	writes := g.without(other, height)
 	// The keys are scattered over megabytes of values. Sorting looks at each many times, so they are copied together.
 	list := keyList{ends: make([]int, 0, len(writes)), keys: make([]byte, 0, len(writes)*usualKeyBytes)}
 	for key := range g.each(writes) {

@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,6 +60,9 @@ type Store struct {
 	target        int           // the weight at which the active generation is full
 	unsaved       bool          // the previous generation's checkpoint has not started
 	checkpointing chan struct{} // closed unless a checkpoint is running
+
+	shared  atomic.Bool  // other nodes may ask for the log
+	exports atomic.Int32 // those that are open
 
 	mu      sync.Mutex
 	height  uint64
@@ -120,12 +124,12 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 		return s.fail(fmt.Errorf("write block %d: %w", next, err))
 	}
 	s.epoch.active.add(pending[0], logged)
-	s.checkpointIfDue()
 
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.height = next
 	s.pending = slices.Clone(s.pending[1:])
+	s.mu.Unlock()
+	s.checkpointIfDue()
 	return nil
 }
 
@@ -139,21 +143,21 @@ func (s *Store) Attest(record *ledgerv1.Block) error {
 	if next := s.Attested() + 1; height != next || height > s.Height() {
 		return fmt.Errorf("attest block %d: block %d is next, and %d are committed", height, next, s.Height())
 	}
-	if err := s.history.append(record); err != nil {
+	if err := s.history.last().append(record); err != nil {
 		return s.fail(fmt.Errorf("record block %d: %w", height, err))
 	}
 	return nil
 }
 
 // Attested returns the last height in the history.
-func (s *Store) Attested() uint64 { return s.history.height.Load() }
+func (s *Store) Attested() uint64 { return s.history.last().height.Load() }
 
-// Unattested hands over, once, the records that Open found committed but not in the history, as
+// Unattested hands over, once, the records that Open found committed and the history still lacks, as
 // Commit got them and in order. The engine owes an Attest for each.
 func (s *Store) Unattested() []*ledgerv1.Block {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	records := s.unattested
+	records := slices.DeleteFunc(s.unattested, func(record *ledgerv1.Block) bool { return record.GetHeight() <= s.Attested() })
 	s.unattested = nil
 	return records
 }

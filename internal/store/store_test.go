@@ -123,7 +123,7 @@ func TestMemoryAndLogStayBoundedAsHistoryGrows(t *testing.T) {
 	s := mustOpen(t, "data", Options{FS: vfs.NewMem(), GenerationBytes: tiny})
 	defer s.Close()
 	fill(t, s, 1000)
-	files, err := s.log.files()
+	files, err := s.log.files(logPrefix)
 	must(t, err)
 	if weight := s.epoch.active.weight + s.epoch.previous.weight; weight > 3*tiny || len(files) > 2 {
 		t.Fatalf("%d bytes are cached and %d log files are kept", weight, len(files))
@@ -170,7 +170,7 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 		}
 		g := newGeneration(0)
 		g.add(readLayer(writes), 0)
-		for key := range g.sortedWithout(newGeneration(0)) {
+		for key := range g.sortedWithout(newGeneration(0), 0) {
 			got = append(got, string(key))
 		}
 		if slices.Sort(want); !slices.Equal(got, want) {
@@ -190,13 +190,18 @@ func TestDigestDependsOnTheWritesAlone(t *testing.T) {
 		return hex.EncodeToString(sum[:])
 	}
 	a, b, c := []byte("a"), []byte("b"), []byte("c")
-	// printf 'ferry/writes/v1\0\1\1ab\1\0b' | sha256sum
-	const want = "85b51b2ca190660be50dd488bf7ac3a2fb381918f4a1e431029b6a64043bfcce"
+	parent := s.Begin()
+	parent.Set(b, a)
+	parent.Seal()
+	// printf 'ferry/writes/v2\0\1\1ab\1\0b' | sha256sum
+	const want = "acbd5ee10024d636654569c2816abe07b7b02c7448011f061792082a5dad3bf0"
 	for name, write := range map[string]func(d *Draft){
 		"in order":    func(d *Draft) { d.Set(a, b); d.Delete(b) },
 		"reversed":    func(d *Draft) { d.Delete(b); d.Set(a, b) },
 		"overwritten": func(d *Draft) { d.Set(a, c); d.Set(b, c); d.Set(a, b); d.Delete(b) },
 		"prefetched":  func(d *Draft) { d.Prefetch(slices.Values([][]byte{c, b})); d.Set(a, b); d.Delete(b) },
+		"of nothing":  func(d *Draft) { d.Delete(c); d.Set(a, b); d.Delete(b) },
+		"short-lived": func(d *Draft) { d.Get(c); d.Set(c, a); d.Delete(c); d.Set(a, b); d.Delete(b) },
 		"after reads": func(d *Draft) { d.Get(c); d.Get(b); d.Set(a, b); d.Delete(b) },
 	} {
 		if got := digest(write); got != want {

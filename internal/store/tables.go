@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,9 +23,10 @@ const (
 	tablesName  = "state"
 	stagingName = "staging"
 
-	// In Pebble, heightKey holds the last checkpoint's height and sorts before the ledger's own
-	// keys, which follow statePrefix.
+	// In Pebble, heightKey holds the last checkpoint's height, and installKey what the last import
+	// needs to finish. They sort before the ledger's keys, which follow statePrefix.
 	heightKey   = "h"
+	installKey  = "i"
 	statePrefix = 's'
 )
 
@@ -102,74 +103,42 @@ func classify(err error) error {
 	return err
 }
 
-// height returns the height of the last checkpoint.
-func (t *tables) height() (uint64, error) {
-	value, closer, err := t.db.Get([]byte(heightKey))
+// own reads one of the store's own keys, or nil.
+func (t *tables) own(key string) ([]byte, error) {
+	value, closer, err := t.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
+		return nil, nil
 	}
 	if err != nil {
-		return 0, classify(err)
+		return nil, classify(err)
 	}
 	defer closer.Close()
-	return binary.BigEndian.Uint64(value), nil
+	return slices.Clone(value), nil
+}
+
+// height returns the height of the last checkpoint, and one by which the log has every key that it left out.
+func (t *tables) height() (checkpoint, whole uint64, err error) {
+	value, err := t.own(heightKey)
+	switch len(value) {
+	case 0:
+		return 0, 0, err
+	case 8: // format 1 does not say
+		return binary.BigEndian.Uint64(value), math.MaxUint64, nil
+	}
+	return binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:]), nil
 }
 
 // ingest adds sorted writes and their height, durably and all at once.
-func (t *tables) ingest(height uint64, writes iter.Seq2[[]byte, []byte]) error {
-	var paths []string
-	var table *sstable.Writer
-	begin := func() error {
-		name := fmt.Sprintf("%d.sst", len(paths))
-		file, err := t.staging.create(name)
-		if err != nil {
-			return err
-		}
-		paths = append(paths, t.staging.join(name))
-		table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options.MakeWriterOptions(0, t.db.TableFormat()))
-		return nil
-	}
-	if err := begin(); err != nil {
-		return err
-	}
-	err := table.Set([]byte(heightKey), binary.BigEndian.AppendUint64(nil, height))
-	stored := []byte{statePrefix, 0}
-	var sizes [256]int
+func (t *tables) ingest(height, whole uint64, writes iter.Seq2[[]byte, []byte]) error {
+	staged := t.stage(height, whole)
 	for key, value := range writes {
-		if err != nil {
-			break
-		}
-		last, kind := kindOf(stored[1:]), kindOf(key)
-		sizes[kind] += len(key) + len(value)
-		// In tables of its own, a kind whose keys rise overlaps nothing, and is never compacted.
-		if table.Raw().EstimatedSize() >= tableBytes || kind != last && (t.large[kind] || t.large[last]) {
-			if err := table.Close(); err != nil {
-				return err
-			}
-			if err := begin(); err != nil {
-				return err
-			}
-		}
-		if stored = append(stored[:1], key...); value == nil {
-			err = table.Delete(stored)
-		} else {
-			err = table.Set(stored, value)
-		}
+		staged.add(key, value)
 	}
-	if err := errors.Join(err, table.Close()); err != nil {
+	paths, err := staged.finish()
+	if err != nil {
 		return err
-	}
-	for kind, size := range sizes {
-		t.large[kind] = size >= tableBytes/4
 	}
 	return t.db.Ingest(context.Background(), paths)
-}
-
-func kindOf(key []byte) byte {
-	if len(key) == 0 {
-		return 0
-	}
-	return key[0]
 }
 
 // pinnedTables reads the tables as they were at one moment.

@@ -2,7 +2,10 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
+
+	"tidewater.example/ferry/internal/codec"
 )
 
 // writes are those of one block. In the log they are one byte string: for each key, the lengths of
@@ -65,4 +68,32 @@ func writeAt(packed []byte, at uint32) (key, value []byte, next uint32) {
 		value = packed[split:next:next]
 	}
 	return packed[at:split:split], value, next
+}
+
+// cutWrite is writeAt for bytes that may be malformed.
+func cutWrite(packed []byte) (key, value, rest []byte, ok bool) {
+	r := codec.NewReader(packed)
+	keyLen, valueLen := r.Uint(), r.Uint()
+	if key = r.Take(keyLen); valueLen > 0 {
+		value = r.Take(valueLen)
+	}
+	rest = r.Rest()
+	return key, value, rest, r.Done() == nil
+}
+
+// all yields each write. The value of a deletion is nil.
+func (w *writes) all() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for at := uint32(0); int(at) < len(w.packed); {
+			key, value, next := writeAt(w.packed, at)
+			if at = next; !yield(key, value) {
+				return
+			}
+		}
+		for _, write := range w.large {
+			if !yield(write.key, write.value) {
+				return
+			}
+		}
+	}
 }

@@ -1,0 +1,118 @@
+package catchup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+)
+
+// Level brings the store to at least a height, and as near the peers' tip as it can. It tries until it has,
+// or the context ends. Meanwhile nothing else may write to the store, and no block may be sealed.
+//
+// Afterwards every block is attested, but for the last few if no peer has their attestations either.
+// The history may have a gap, for Backfill.
+func (n *Node) Level(ctx context.Context, atLeast uint64) error {
+	if len(n.config.Peers) == 0 {
+		if height := n.store.Height(); height < atLeast {
+			return fmt.Errorf("%w: it had block %d, ends at block %d, and has no other node to catch up from", ErrBehind, atLeast, height)
+		}
+		return nil
+	}
+	return n.persist(ctx, "catch up", func(s *session) error { return s.level(ctx, atLeast) })
+}
+
+// survey is what the peers say of their tips.
+type survey struct {
+	tips map[*link]*catchupv1.TipResponse
+	// agreed is attested on enough peers for one to be honest. reached is the height to be level with.
+	agreed, reached uint64
+	// rotated means that some peer has another trust root, so this node's may be retired.
+	rotated bool
+	// migrating means that the ledger has made no block since rules version 1. Its nodes may have stopped
+	// at different heights, and the highest may have shown its last block, so all must be heard.
+	migrating bool
+}
+
+func (s *session) survey(ctx context.Context) (*survey, error) {
+	own, err := s.tip()
+	if err != nil {
+		return nil, err
+	}
+	askTip := func(ctx context.Context, peer *link) (*catchupv1.TipResponse, error) {
+		return peer.Tip(ctx, &catchupv1.TipRequest{})
+	}
+	tips, err := askAll(ctx, s.links, s.witnesses(), askTip)
+	if err != nil {
+		return nil, err
+	}
+	found := &survey{tips: tips, migrating: s.migrating(own, tips)}
+	if found.migrating && len(tips) < len(s.links) {
+		if found.tips, err = askAll(ctx, s.links, len(s.links), askTip); err != nil {
+			return nil, fmt.Errorf("the first start after this upgrade needs every node: %w", err)
+		}
+		found.migrating = s.migrating(own, found.tips)
+	}
+	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int { return cmp.Compare(b.GetAttested(), a.GetAttested()) })
+	found.agreed = highest[s.witnesses()-1].GetAttested()
+	if found.reached = found.agreed; found.migrating {
+		found.reached = highest[0].GetAttested()
+	}
+	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool { return !bytes.Equal(tip.GetRoot(), own.GetRoot()) })
+	return found, nil
+}
+
+func (s *session) migrating(own *catchupv1.TipResponse, tips map[*link]*catchupv1.TipResponse) bool {
+	var old, moved int
+	for _, tip := range tips {
+		if tip.GetChained() {
+			moved++
+		} else if tip.GetCommitted() > 0 {
+			old++
+		}
+	}
+	return !own.GetChained() && moved < s.witnesses() && (own.GetCommitted() > 0 || old >= s.witnesses())
+}
+
+func (s *session) level(ctx context.Context, atLeast uint64) error {
+	found, err := s.survey(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.follow(ctx, found, atLeast)
+	if errors.Is(err, errGone) && found.agreed > s.store.Height() {
+		return s.copyState(ctx, func() error {
+			// Time has passed, and the peers have moved on.
+			later, err := s.survey(ctx)
+			if err != nil {
+				return err
+			}
+			return s.follow(ctx, later, atLeast)
+		})
+	}
+	return err
+}
+
+// follow takes blocks from each peer that has more, until the store is level.
+func (s *session) follow(ctx context.Context, found *survey, atLeast uint64) error {
+	var failures error
+	for _, peer := range slices.Clone(s.links) {
+		tip := found.tips[peer]
+		if tip.GetAttested() <= s.store.Attested() && min(tip.GetCommitted(), atLeast) <= s.store.Height() {
+			continue
+		}
+		if err := s.pull(ctx, peer, found, atLeast); err != nil {
+			failures = errors.Join(failures, err)
+			s.demote(peer)
+		}
+	}
+	if s.store.Height() >= atLeast && s.store.Attested() >= found.reached {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("block %d is wanted", max(atLeast, found.reached)), failures)
+}

@@ -1,0 +1,26 @@
+package catchup
+
+import "time"
+
+const (
+	// batchBytes and batchBlocks end an answer. Nodes compare chunks of state, so all must have the same batchBytes.
+	batchBytes  = 4 << 20
+	batchBlocks = 4096
+	// maxMessageBytes holds a batch that ends with the heaviest block.
+	maxMessageBytes = 512 << 20
+
+	// requestTimeout lets a batch cross a link of 1 Mbit/s. A peer that has died is found sooner, by pings.
+	requestTimeout = 40 * time.Second
+	ping           = 2 * time.Second
+	// stragglerWait is how long the other peers are awaited once enough have answered.
+	stragglerWait = 250 * time.Millisecond
+	// The wait between attempts doubles from firstRetry to lastRetry.
+	firstRetry = 25 * time.Millisecond
+	lastRetry  = 500 * time.Millisecond
+	// complaintInterval spaces the log lines of a node that cannot catch up.
+	complaintInterval = 10 * time.Second
+
+	// pinLife is how long a peer's pin lasts after it last asked for it.
+	pinLife    = 30 * time.Second
+	pinRenewal = pinLife / 4
+)

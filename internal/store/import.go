@@ -1,0 +1,122 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+// Import replaces the state with that of a later block. Until Install it changes nothing that Open
+// would find. From BeginImport to its end the store takes no block, though it may be read.
+type Import struct {
+	store  *Store
+	record *ledgerv1.Block
+	staged *staged
+	last   []byte
+}
+
+// BeginImport takes the attested record of the block whose state is to come, which is not the first.
+func (s *Store) BeginImport(record *ledgerv1.Block) (*Import, error) {
+	<-s.checkpointing
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	if record.GetHeight() <= max(1, s.Height()) || len(s.pending) > 0 {
+		return nil, fmt.Errorf("import block %d: the store is at %d, and %d are sealed", record.GetHeight(), s.Height(), len(s.pending))
+	}
+	attested, err := s.history.sync()
+	if err != nil {
+		return nil, s.fail(fmt.Errorf("sync the history: %w", err))
+	}
+	install, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, attested), record)
+	if err != nil {
+		return nil, err
+	}
+	staged := s.tables.stage(record.GetHeight(), record.GetHeight())
+	staged.setOwn(installKey, install)
+	return &Import{store: s, record: record, staged: staged}, nil
+}
+
+// Add takes the next chunk of an Export.
+func (i *Import) Add(chunk []byte) error {
+	for len(chunk) > 0 {
+		key, value, rest, ok := cutWrite(chunk)
+		if !ok || value == nil || i.last != nil && bytes.Compare(key, i.last) <= 0 {
+			return errors.New("a chunk of state is malformed or out of order")
+		}
+		i.staged.add(key, value)
+		i.last, chunk = key, rest
+	}
+	if i.staged.err != nil {
+		return i.store.fail(fmt.Errorf("import block %d: %w", i.record.GetHeight(), i.staged.err))
+	}
+	return nil
+}
+
+// Install makes the imported state the store's, durably and all at once.
+func (i *Import) Install() error {
+	s, height := i.store, i.record.GetHeight()
+	paths, err := i.staged.finish()
+	if err == nil {
+		everything := pebble.KeyRange{Start: []byte(heightKey), End: []byte{statePrefix + 1}}
+		_, err = s.tables.db.IngestAndExcise(context.Background(), paths, nil, nil, everything)
+	}
+	if err == nil {
+		err = s.finishInstall()
+	}
+	if err == nil {
+		err = s.beginEpoch(newGeneration(height), newGeneration(height), height)
+	}
+	if err != nil {
+		return s.fail(fmt.Errorf("import block %d: %w", height, err))
+	}
+	s.unsaved = false
+	return nil
+}
+
+// Abandon frees the disk of an import that was not installed. It may be deferred.
+func (i *Import) Abandon() {
+	i.staged.closeTable()
+	for _, path := range i.staged.paths {
+		_ = i.store.tables.staging.fs.Remove(path) // Open removes any that are left
+	}
+}
+
+// finishInstall brings the history and the log up to the last import, if they are not there yet.
+// Open calls it too, so a crash may come between any two of its steps.
+func (s *Store) finishInstall() error {
+	install, err := s.tables.own(installKey)
+	if install == nil {
+		return err
+	}
+	attested, record := binary.BigEndian.Uint64(install), new(ledgerv1.Block)
+	if err := proto.Unmarshal(install[8:], record); err != nil {
+		return fmt.Errorf("%w: the last import: %w", ErrCorrupt, err)
+	}
+	height := record.GetHeight()
+	if before := s.history.last(); before.first < height {
+		if err := before.seek(attested); err != nil {
+			return err
+		}
+		if err := s.history.resume(record); err != nil {
+			return err
+		}
+	}
+	firsts, err := s.log.files(logPrefix)
+	if err != nil || len(firsts) == 0 || firsts[0] > height {
+		return err
+	}
+	if firsts[len(firsts)-1] <= height {
+		if err := s.log.start(height + 1); err != nil {
+			return err
+		}
+	}
+	return s.log.trim(height, 0)
+}

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+const (
+	historyName = "history"
+	offsetsName = "offsets"
+)
+
+// run is the records of consecutive blocks, each as a frame, and beside them the offset at which each ends.
+type run struct {
+	writer
+	first           uint64
+	name            string
+	frames, offsets vfs.File
+	// height is its last block, or the one before first.
+	height  atomic.Uint64
+	end     int64
+	encoder encoder
+}
+
+// openRun creates the files if need be. The run is empty until seek.
+func openRun(dir directory, salt salt, first uint64) (*run, error) {
+	framesName, endsName := historyName, offsetsName
+	if first > 1 {
+		framesName, endsName = numberedName(historyName+"-", first), numberedName(offsetsName+"-", first)
+	}
+	frames, err := dir.fs.OpenReadWrite(dir.join(framesName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	offsets, err := dir.fs.OpenReadWrite(dir.join(endsName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, errors.Join(err, frames.Close())
+	}
+	r := &run{writer: writer{dir: dir, salt: salt}, first: first, name: framesName, frames: frames, offsets: offsets}
+	r.height.Store(first - 1)
+	return r, nil
+}
+
+// seek ends the run at a height up to which it is known to be synced. The next append overwrites what follows.
+func (r *run) seek(synced uint64) (err error) {
+	if synced < r.first {
+		return nil
+	}
+	if _, err := r.read(synced); err != nil {
+		return err
+	}
+	r.height.Store(synced)
+	r.end, err = r.endOf(synced)
+	return err
+}
+
+// extend takes in the intact frames that follow the end.
+func (r *run) extend() error {
+	info, err := r.frames.Stat()
+	if err != nil {
+		return err
+	}
+	tail := make([]byte, info.Size()-r.end)
+	if err := readAt(r.frames, tail, r.end); err != nil {
+		return err
+	}
+	for {
+		body, ok := r.salt.body(tail, r.height.Load()+1)
+		if !ok {
+			return nil
+		}
+		if err := r.advance(frameHeaderBytes + len(body)); err != nil {
+			return err
+		}
+		tail = tail[frameHeaderBytes+len(body):]
+	}
+}
+
+func (r *run) append(record *ledgerv1.Block) error {
+	parts, err := r.encoder.encode(frameHeaderBytes, record)
+	if err != nil {
+		return err
+	}
+	size, err := r.write(r.name, r.frames, r.end, record.GetHeight(), parts)
+	if err != nil {
+		return err
+	}
+	return r.advance(size)
+}
+
+// advance makes the frame at the end readable.
+func (r *run) advance(frameBytes int) error {
+	end := r.end + int64(frameBytes)
+	if _, err := r.offsets.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(end)), 8*int64(r.height.Load()+1-r.first)); err != nil {
+		return err
+	}
+	r.end = end
+	r.height.Add(1)
+	return nil
+}
+
+func (r *run) read(height uint64) (*ledgerv1.Block, error) {
+	start, err := r.endOf(height - 1)
+	if err != nil {
+		return nil, err
+	}
+	// The header is checked first, so that a damaged offset cannot ask for gigabytes.
+	header := make([]byte, frameHeaderBytes)
+	if err := readAt(r.frames, header, start); err != nil {
+		return nil, err
+	}
+	_, length, ok := r.salt.header(header)
+	end, err := r.endOf(height)
+	if err != nil {
+		return nil, err
+	}
+	if !ok || uint64(end-start) != frameHeaderBytes+length {
+		return nil, fmt.Errorf("%w: %s and its offsets disagree on block %d", ErrCorrupt, r.name, height)
+	}
+	frame := make([]byte, end-start)
+	if err := readAt(r.frames, frame, start); err != nil {
+		return nil, err
+	}
+	body, ok := r.salt.body(frame, height)
+	if !ok {
+		return nil, fmt.Errorf("%w: block %d in %s fails its checksum", ErrCorrupt, height, r.name)
+	}
+	record := new(ledgerv1.Block)
+	return record, proto.Unmarshal(body, record)
+}
+
+func (r *run) endOf(height uint64) (int64, error) {
+	if height < r.first {
+		return 0, nil
+	}
+	var offset [8]byte
+	err := readAt(r.offsets, offset[:], 8*int64(height-r.first))
+	return int64(binary.BigEndian.Uint64(offset[:]) & (1<<62 - 1)), err
+}
+
+// sync returns a height up to which the run is durable.
+func (r *run) sync() (uint64, error) {
+	height := r.height.Load()
+	return height, errors.Join(r.frames.SyncData(), r.offsets.SyncData())
+}
+
+func (r *run) close() error { return errors.Join(r.frames.Close(), r.offsets.Close()) }
