@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,6 +33,24 @@ func (d directory) join(name string) string { return d.fs.PathJoin(d.path, name)
 
 func (d directory) create(name string) (vfs.File, error) {
 	return d.fs.Create(d.join(name), vfs.WriteCategoryUnspecified)
+}
+
+func numberedName(prefix string, first uint64) string { return fmt.Sprintf("%s%020d", prefix, first) }
+
+// numbered returns the number in the name of each file of a kind, rising.
+func (d directory) numbered(prefix string) ([]uint64, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	var firsts []uint64
+	for _, name := range names {
+		if first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil && name == numberedName(prefix, first) {
+			firsts = append(firsts, first)
+		}
+	}
+	slices.Sort(firsts)
+	return firsts, nil
 }
 
 // make creates the directory, durably and closed to other users.

@@ -98,6 +98,11 @@ func differs(got kv.Reader, want kv.Memory) error {
 // checkScripted checks a store that was just opened: its state and every record.
 func checkScripted(t testing.TB, s *Store, leastHeight uint64) {
 	t.Helper()
+	checkScriptedAfter(t, s, leastHeight, 0)
+}
+
+func checkScriptedAfter(t testing.TB, s *Store, leastHeight, forgotten uint64) {
+	t.Helper()
 	if s.Height() < leastHeight {
 		t.Fatalf("block %d was committed, and the store is at %d", leastHeight, s.Height())
 	}
@@ -111,7 +116,7 @@ func checkScripted(t testing.TB, s *Store, leastHeight uint64) {
 		record.Attestation = []byte("signed")
 		must(t, s.Attest(record))
 	}
-	for h := uint64(1); h <= s.Height(); h++ {
+	for h := forgotten + 1; h <= s.Height(); h++ {
 		record, err := s.Block(h)
 		must(t, err)
 		if want := recordAt(h, "signed"); !bytes.Equal(record.GetLogs(), want.GetLogs()) || string(record.GetAttestation()) != "signed" {

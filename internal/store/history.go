@@ -6,70 +6,72 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
 const (
-	// runsName lists every run but the last, a line each. The file is absent until there are two.
+	// runsName lists the runs, a line each. Until it exists there is one, from block 1.
 	runsName = "runs"
-	runsLine = "holds %d to %d, next from %d\n"
+	runsLine = "%d to %d\n"
 )
 
-// history keeps every attested record. It is one run, and one more for each import, which leaves a gap
-// behind it until Backfill has closed that.
+// history keeps attested records, in runs. An import leaves a gap before its run, until Backfill has closed it.
 //
 // The last run is synced only before log files are retired, since the log holds the same records.
 // The others count as far as the file runsName says.
 type history struct {
-	dir  directory
-	salt salt
+	dir      directory
+	salt     salt
+	runBytes int64
 	// runs is replaced and never edited.
 	runs atomic.Pointer[[]*run]
+	// editing is held to replace runs, and to add to any but the last.
+	editing sync.Mutex
+	// using is held for reading to use a run that Forget might close.
+	using sync.RWMutex
 }
 
-func openHistory(dir directory, salt salt) (_ *history, err error) {
-	var text []byte
+func openHistory(dir directory, salt salt, runBytes int64) (_ *history, err error) {
+	list := fmt.Appendf(nil, runsLine, 1, 0)
 	if _, err = dir.fs.Stat(dir.join(runsName)); err == nil {
-		text, err = dir.readSynced(runsName)
+		list, err = dir.readSynced(runsName)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	h := &history{dir: dir, salt: salt}
+	h := &history{dir: dir, salt: salt, runBytes: runBytes}
 	h.runs.Store(new([]*run))
-	if err := h.openRuns(string(text)); err != nil {
+	if err := h.openRuns(string(list)); err != nil {
 		return nil, errors.Join(err, h.close())
 	}
 	return h, nil
 }
 
 func (h *history) openRuns(list string) error {
-	if err := h.open(1); err != nil {
-		return err
-	}
+	unreadable := fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, runsName)
+	var previous uint64
 	for line := range strings.Lines(list) {
-		var first, last, next uint64
-		if _, err := fmt.Sscanf(line, runsLine, &first, &last, &next); err != nil || first != h.last().first || last >= next {
-			return fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, runsName)
+		var first, last uint64
+		if _, err := fmt.Sscanf(line, runsLine, &first, &last); err != nil || first <= previous {
+			return unreadable
 		}
-		if err := h.last().seek(last); err != nil {
+		r, err := openRun(h.dir, h.salt, first)
+		if err != nil {
 			return err
 		}
-		if err := h.open(next); err != nil {
+		h.runs.Store(new(append(h.all(), r)))
+		if err := r.seek(last); err != nil {
 			return err
 		}
+		previous = last
 	}
-	return nil
-}
-
-func (h *history) open(first uint64) error {
-	r, err := openRun(h.dir, h.salt, first)
-	if err == nil {
-		h.runs.Store(new(append(slices.Clip(h.all()), r)))
+	if len(h.all()) == 0 {
+		return unreadable
 	}
-	return err
+	return h.removeForgotten()
 }
 
 func (h *history) all() []*run { return *h.runs.Load() }
@@ -87,44 +89,66 @@ func (h *history) recover(synced uint64) error {
 	return h.last().extend()
 }
 
-// resume goes on from a later block, durably. What the history holds so far must be synced.
-func (h *history) resume(record *ledgerv1.Block) error {
-	next, err := openRun(h.dir, h.salt, record.GetHeight())
-	if err != nil {
-		return err
-	}
-	runs := append(slices.Clip(h.all()), next)
-	if err = next.append(record); err == nil {
-		_, err = next.sync()
-	}
-	if err := errors.Join(err, h.dir.sync()); err != nil {
-		return errors.Join(err, next.close())
-	}
-	h.runs.Store(&runs)
-	return h.writeRuns()
-}
+// full lets files grow with their number, so that a history of terabytes has only a few hundred.
+func (h *history) full(r *run) bool { return r.end >= h.runBytes<<(len(h.all())/runsOfOneSize) }
 
-func (h *history) writeRuns() error {
-	var text []byte
-	runs := h.all()
-	for i, r := range runs[:len(runs)-1] {
-		text = fmt.Appendf(text, runsLine, r.first, r.height.Load(), runs[i+1].first)
-	}
-	return h.dir.replace(runsName, text)
-}
-
-// gap returns the first run that ends early, and the last height that it lacks.
-func (h *history) gap() (short *run, last uint64) {
-	runs := h.all()
-	for i, r := range runs[:len(runs)-1] {
-		if last := runs[i+1].first - 1; r.height.Load() < last {
-			return r, last
+// append adds the next record to the last run.
+func (h *history) append(record *ledgerv1.Block) error {
+	if h.full(h.last()) {
+		if err := h.begin(record.GetHeight()); err != nil {
+			return err
 		}
 	}
-	return nil, 0
+	return h.last().append(record)
+}
+
+// begin ends the last run where it is, and begins another, durably.
+func (h *history) begin(first uint64) error {
+	h.editing.Lock()
+	defer h.editing.Unlock()
+	_, err := h.insertAfter(h.last(), first)
+	return err
+}
+
+// insertAfter needs the editing lock.
+func (h *history) insertAfter(before *run, first uint64) (*run, error) {
+	if _, err := before.sync(); err != nil {
+		return nil, err
+	}
+	r, err := openRun(h.dir, h.salt, first)
+	if err != nil {
+		return nil, err
+	}
+	runs := slices.Insert(slices.Clone(h.all()), slices.Index(h.all(), before)+1, r)
+	if err = h.dir.sync(); err == nil {
+		err = h.setRuns(runs)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.close())
+	}
+	return r, nil
+}
+
+// setRuns needs the editing lock, and all runs but the last to be synced.
+func (h *history) setRuns(runs []*run) error {
+	var list []byte
+	for i, r := range runs {
+		last := r.height.Load()
+		if i == len(runs)-1 {
+			last = r.first - 1
+		}
+		list = fmt.Appendf(list, runsLine, r.first, last)
+	}
+	if err := h.dir.replace(runsName, list); err != nil {
+		return err
+	}
+	h.runs.Store(&runs)
+	return nil
 }
 
 func (h *history) read(height uint64) (*ledgerv1.Block, error) {
+	h.using.RLock()
+	defer h.using.RUnlock()
 	for _, r := range slices.Backward(h.all()) {
 		if r.first <= height && height <= r.height.Load() {
 			return r.read(height)
@@ -133,49 +157,16 @@ func (h *history) read(height uint64) (*ledgerv1.Block, error) {
 	return nil, ErrNoBlock
 }
 
-// sync returns a height up to which the last run is durable.
-func (h *history) sync() (uint64, error) { return h.last().sync() }
+// sync returns a height up to which the history is durable.
+func (h *history) sync() (uint64, error) {
+	h.using.RLock()
+	defer h.using.RUnlock()
+	return h.last().sync()
+}
 
 func (h *history) close() (err error) {
 	for _, r := range h.all() {
 		err = errors.Join(err, r.close())
 	}
 	return err
-}
-
-// Gap returns the first heights that an import has left out of the history, if there are any.
-func (s *Store) Gap() (first, last uint64, found bool) {
-	short, last := s.history.gap()
-	if short == nil {
-		return 0, 0, false
-	}
-	return short.height.Load() + 1, last, true
-}
-
-// Backfill adds attested records from the start of the gap, and syncs them. One goroutine at a time may call
-// it, beside the ledger's own work but not beside an import.
-func (s *Store) Backfill(records []*ledgerv1.Block) error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	short, last := s.history.gap()
-	if short == nil {
-		return errors.New("backfill: the history has no gap")
-	}
-	for _, record := range records {
-		if height, next := record.GetHeight(), short.height.Load()+1; height != next || height > last {
-			return fmt.Errorf("backfill block %d: the history lacks blocks %d to %d", height, next, last)
-		}
-		if err := short.append(record); err != nil {
-			return s.fail(fmt.Errorf("record block %d: %w", record.GetHeight(), err))
-		}
-	}
-	_, err := short.sync()
-	if err == nil {
-		err = s.history.writeRuns()
-	}
-	if err != nil {
-		return s.fail(fmt.Errorf("sync the history: %w", err))
-	}
-	return nil
 }

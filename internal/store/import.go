@@ -101,22 +101,34 @@ func (s *Store) finishInstall() error {
 		return fmt.Errorf("%w: the last import: %w", ErrCorrupt, err)
 	}
 	height := record.GetHeight()
-	if before := s.history.last(); before.first < height {
-		if err := before.seek(attested); err != nil {
-			return err
-		}
-		if err := s.history.resume(record); err != nil {
-			return err
-		}
-	}
-	firsts, err := s.log.files(logPrefix)
+	firsts, err := s.log.dir.numbered(logPrefix)
 	if err != nil || len(firsts) == 0 || firsts[0] > height {
 		return err
 	}
 	if firsts[len(firsts)-1] <= height {
+		if err := s.history.skip(attested, record); err != nil {
+			return err
+		}
 		if err := s.log.start(height + 1); err != nil {
 			return err
 		}
 	}
 	return s.log.trim(height, 0)
+}
+
+// skip ends the history at a height up to which it is synced, and goes on from a later record, durably.
+func (h *history) skip(synced uint64, record *ledgerv1.Block) error {
+	if before := h.last(); before.first < record.GetHeight() {
+		if err := before.seek(synced); err != nil {
+			return err
+		}
+		if err := h.begin(record.GetHeight()); err != nil {
+			return err
+		}
+	}
+	if err := h.last().append(record); err != nil {
+		return err
+	}
+	_, err := h.sync()
+	return err
 }

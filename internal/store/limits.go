@@ -38,6 +38,10 @@ const (
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 
+	// runBytes is the size at which the history begins a new file. It doubles with each runsOfOneSize that are kept.
+	runBytes      = 16 << 20
+	runsOfOneSize = 16
+
 	// A shared store keeps old log files up to one keptLogShare-th of its state's size: a node that
 	// is further behind than that does about as well to copy the state. During an export it keeps as
 	// much as the state and exportLogBytes more, for the blocks that are made meanwhile.

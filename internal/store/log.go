@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,8 +40,6 @@ func splitLogged(height uint64, body []byte) loggedBlock {
 	split := 4 + binary.BigEndian.Uint32(body)
 	return loggedBlock{height: height, record: body[4:split], writes: body[split:]}
 }
-
-func numberedName(prefix string, first uint64) string { return fmt.Sprintf("%s%020d", prefix, first) }
 
 func logName(first uint64) string { return numberedName(logPrefix, first) }
 
@@ -85,27 +81,11 @@ func (l *blockLog) close() error {
 	return file.Close()
 }
 
-// files returns the first height of each file of a kind, rising.
-func (l *blockLog) files(prefix string) ([]uint64, error) {
-	names, err := l.dir.fs.List(l.dir.path)
-	if err != nil {
-		return nil, err
-	}
-	var firsts []uint64
-	for _, name := range names {
-		if first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil && name == numberedName(prefix, first) {
-			firsts = append(firsts, first)
-		}
-	}
-	slices.Sort(firsts)
-	return firsts, nil
-}
-
 // trim retires the files that hold nothing after a height. Up to keepBytes of the newest are kept for other nodes.
 func (l *blockLog) trim(height uint64, keepBytes int64) error {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	firsts, err := l.files(logPrefix)
+	firsts, err := l.dir.numbered(logPrefix)
 	if err != nil {
 		return err
 	}
@@ -118,7 +98,7 @@ func (l *blockLog) trim(height uint64, keepBytes int64) error {
 			return err
 		}
 	}
-	kept, err := l.files(keptPrefix)
+	kept, err := l.dir.numbered(keptPrefix)
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (l *blockLog) find(height uint64) (file vfs.File, first, last uint64, err e
 	defer l.naming.Unlock()
 	last = 1<<64 - 1
 	for _, prefix := range [...]string{logPrefix, keptPrefix} {
-		firsts, err := l.files(prefix)
+		firsts, err := l.dir.numbered(prefix)
 		if err != nil {
 			return nil, 0, 0, err
 		}

@@ -45,7 +45,7 @@ func (s *Store) recover(dir directory) (err error) {
 	if s.log.salt, err = dir.format(); err != nil {
 		return err
 	}
-	if s.history, err = openHistory(dir, s.log.salt); err != nil {
+	if s.history, err = openHistory(dir, s.log.salt, cmp.Or(s.options.runBytes, runBytes)); err != nil {
 		return err
 	}
 	if s.tables, err = openTables(dir, s.options.Logger, s.fail); err != nil {
@@ -58,7 +58,7 @@ func (s *Store) recover(dir directory) (err error) {
 	if err := s.finishInstall(); err != nil {
 		return err
 	}
-	firsts, err := s.log.files(logPrefix)
+	firsts, err := s.log.dir.numbered(logPrefix)
 	if err != nil {
 		return err
 	}

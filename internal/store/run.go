@@ -29,12 +29,16 @@ type run struct {
 	encoder encoder
 }
 
+func runFileName(kind string, first uint64) string {
+	if first == 1 {
+		return kind
+	}
+	return numberedName(kind+"-", first)
+}
+
 // openRun creates the files if need be. The run is empty until seek.
 func openRun(dir directory, salt salt, first uint64) (*run, error) {
-	framesName, endsName := historyName, offsetsName
-	if first > 1 {
-		framesName, endsName = numberedName(historyName+"-", first), numberedName(offsetsName+"-", first)
-	}
+	framesName, endsName := runFileName(historyName, first), runFileName(offsetsName, first)
 	frames, err := dir.fs.OpenReadWrite(dir.join(framesName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err

@@ -44,6 +44,9 @@ type Options struct {
 	FS vfs.FS
 	// GenerationBytes is the usual weight of blocks between two checkpoints.
 	GenerationBytes int
+
+	// runBytes is set by tests.
+	runBytes int64
 }
 
 // Store is one open data directory.
@@ -143,7 +146,7 @@ func (s *Store) Attest(record *ledgerv1.Block) error {
 	if next := s.Attested() + 1; height != next || height > s.Height() {
 		return fmt.Errorf("attest block %d: block %d is next, and %d are committed", height, next, s.Height())
 	}
-	if err := s.history.last().append(record); err != nil {
+	if err := s.history.append(record); err != nil {
 		return s.fail(fmt.Errorf("record block %d: %w", height, err))
 	}
 	return nil

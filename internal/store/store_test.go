@@ -123,7 +123,7 @@ func TestMemoryAndLogStayBoundedAsHistoryGrows(t *testing.T) {
 	s := mustOpen(t, "data", Options{FS: vfs.NewMem(), GenerationBytes: tiny})
 	defer s.Close()
 	fill(t, s, 1000)
-	files, err := s.log.files(logPrefix)
+	files, err := s.log.dir.numbered(logPrefix)
 	must(t, err)
 	if weight := s.epoch.active.weight + s.epoch.previous.weight; weight > 3*tiny || len(files) > 2 {
 		t.Fatalf("%d bytes are cached and %d log files are kept", weight, len(files))
