@@ -12,12 +12,25 @@ const tagPeerKey = 'x' // peer: the last encryption key that it announced
 var ownKeyKey = []byte("E")
 
 // Proposal is what a block's proposer chooses beside its transactions. Any value is safe to decide: the
-// worst that a proposer can do with it is to show others what it can read itself, or to have the key replaced.
+// worst that a proposer can do with it is to show others what it can read itself, to have the key replaced,
+// or to turn away calls that it could as well have left out.
 type Proposal struct {
 	// Seed is secret from all but the ledger's own nodes and members.
 	Seed route.Seed
 	// Key, unless it is zero, becomes the ledger's encryption key.
 	Key route.PublicKey
+	// DiskLow makes the block refuse apps' new calls, which leaves the disk to those that are saved (R8).
+	DiskLow bool
+}
+
+// Append encodes the proposal, for an engine that must bring it to other nodes.
+func (p *Proposal) Append(out []byte) []byte {
+	return codec.AppendBool(append(append(out, p.Seed[:]...), p.Key[:]...), p.DiskLow)
+}
+
+// ReadProposal decodes what Append wrote.
+func ReadProposal(r *codec.Reader) Proposal {
+	return Proposal{Seed: r.Hash(), Key: r.Hash(), DiskLow: r.Bool()}
 }
 
 // OwnKey is the public half of the ledger's encryption key. The broker never sees the other half (R18).

@@ -60,6 +60,9 @@ func (b *Block) retryAfter() time.Duration {
 	return max(time.Millisecond, retryAfterBlocks*b.env.Interval)
 }
 
+// diskRetryAfter is long, because each refusal is recorded on that disk too.
+const diskRetryAfter = 10 * time.Second
+
 func (b *Block) unknownService(name string) event.Result {
 	return refuse(event.UnknownService, "%s has no service %s", b.broker.config.Ledger, name)
 }
@@ -87,6 +90,9 @@ func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
 	}
 	if full := b.fullWindow(p, size, h.queued); full != "" {
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
+	}
+	if b.env.Proposal.DiskLow && !h.queued {
+		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
 	}
 	p.outbound++
 	for _, window := range b.windows(p) {
