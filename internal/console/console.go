@@ -16,12 +16,12 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/listen"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -65,10 +65,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	mux.Handle("GET /", http.FileServerFS(files))
 
 	running, ctx := errgroup.WithContext(ctx)
-	server := &http.Server{
-		Handler: withPolicy(mux), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-	}
+	server, listener := listen.Pages(listener, withPolicy(mux))
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	running.Go(func() error {
 		watcher.run(ctx)
 		return server.Close()

@@ -16,6 +16,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/rpc"
 )
 
 // access is the registry as of one finalized block. It is replaced whole.
@@ -145,6 +146,7 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
+		defer rpc.Hold(ctx)()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
@@ -160,6 +162,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		case body.refused.Load():
 			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
 				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
+		case body.stalled.Load():
+			return fail(unavailable(rpc.ErrStalled.Error()))
 		case isRPC && !rpcErr.IsRemote() && (rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
 			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/rpc"
 )
 
 var errUploadsFull = errors.New("no room for the upload")
@@ -20,7 +22,8 @@ type upload struct {
 	// own is the token's part. It is set only while a message is being received.
 	own     *atomic.Int64
 	charged int64
-	refused atomic.Bool
+	// refused says that it failed for want of room, and stalled that its client stopped in a message.
+	refused, stalled atomic.Bool
 }
 
 type uploadKey struct{}
@@ -36,6 +39,9 @@ func (g *gateway) withUpload(next http.Handler) http.Handler {
 
 func (u *upload) Read(into []byte) (int, error) {
 	n, err := u.ReadCloser.Read(into)
+	if errors.Is(err, rpc.ErrStalled) {
+		u.stalled.Store(true)
+	}
 	if u.own == nil || n == 0 {
 		return n, err
 	}

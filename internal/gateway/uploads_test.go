@@ -2,11 +2,8 @@ package gateway_test
 
 import (
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -16,11 +13,7 @@ import (
 
 func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 	n, _ := start(t)
-	certificate, err := os.ReadFile(n.Layout.Certificate("port.gateway0"))
-	n.Check(err)
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trustGateway(n), ForceAttemptHTTP2: true}}
 	url := "https://" + n.Gateways("port")[0].Address + ferryv1connect.GatewayServiceInfoProcedure
 
 	const uploadBytes = 7 << 20
@@ -61,7 +54,7 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 			t.Fatalf("an upload of the %s token was answered with %s", flood.token, answer)
 		}
 	}
-	_, err = n.Link("port", n.Token("port")).Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet")})
+	_, err := n.Link("port", n.Token("port")).Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet")})
 	n.Check(err)
 
 	for _, end := range unfinished {

@@ -21,6 +21,9 @@ import (
 	"tidewater.example/ferry/internal/rpc/mux"
 )
 
+// pinningProtocol is never chosen. A client offers it to say that only the server's own key will do.
+const pinningProtocol = "ferry-pinned"
+
 // ClientConfig describes a link to one server.
 type ClientConfig struct {
 	// Address is host:port.
@@ -84,6 +87,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	tlsConfig.NextProtos = []string{"h2", pinningProtocol}
 	conns := &connections{open: map[*clientConn]struct{}{}}
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := &http.Transport{

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/listen"
 )
 
 const (
@@ -28,6 +30,7 @@ func Doze(ctx context.Context, longest time.Duration) { dozerOf(ctx).doze(min(lo
 // dozingConn is a server's connection. Only doze and requested accept a nil one.
 type dozingConn struct {
 	net.Conn
+	slot *listen.Conn
 	// wakeAt sets how many bytes must wait before the reader is woken.
 	wakeAt func(bytes int)
 

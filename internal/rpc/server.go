@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/listen"
 	"tidewater.example/ferry/internal/rpc/mux"
 )
 
@@ -25,6 +27,8 @@ const (
 	maxHeaderBytes = 16 << 10
 	idleTimeout    = 5 * time.Minute
 	shutdownGrace  = 500 * time.Millisecond
+	// maxConnections is lowered to half of the process's descriptors, which its store needs too.
+	maxConnections = 1 << 16
 )
 
 // ServerConfig describes a server.
@@ -39,12 +43,14 @@ type ServerConfig struct {
 	MaxMessageBytes int
 	// Options are for HTTP. They follow the standard ones, which allow binary protobuf alone, and so override them.
 	Options []connecthttp.Option
+	// Choose, if set, may pick another certificate than the key's own, for which it returns nil.
+	Choose func(*tls.ClientHelloInfo) *tls.Certificate
 	// Wrap, if set, is HTTP middleware round every request.
 	Wrap   func(http.Handler) http.Handler
 	Logger *slog.Logger
 }
 
-// Listen opens a listener whose connections notice a cut network.
+// Listen opens a listener whose connections are bounded, and notice a cut network.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}
 	config.SetMultipathTCP(false) // its sockets do not take the user timeout
@@ -52,7 +58,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socketListener{listener}, nil
+	return socketListener{listen.Limit(listener, min(maxConnections, listen.Descriptors()/2))}, nil
 }
 
 type socketListener struct{ net.Listener }
@@ -62,7 +68,18 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &dozingConn{Conn: gather(quieten(conn)), wakeAt: lowWaterOf(conn)}, nil
+	return &dozingConn{Conn: gather(quieten(conn)), wakeAt: lowWaterOf(conn), slot: conn.(*listen.Conn)}, nil
+}
+
+// Hold keeps a request's connection from being closed to make room for another, until release. An
+// anonymous server calls it once it knows the caller. Other servers do so for every request.
+func Hold(ctx context.Context) (release func()) {
+	conn := dozerOf(ctx)
+	if conn == nil {
+		return func() {}
+	}
+	conn.slot.Hold()
+	return conn.slot.Release
 }
 
 // Serve answers requests for services on listener until ctx ends, which also ends every handler's
@@ -72,6 +89,16 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	tlsConfig, err := identity.ServerTLS(config.Key, config.Host, !config.Anonymous)
 	if err != nil {
 		return err
+	}
+	if config.Choose != nil {
+		own := &tlsConfig.Certificates[0]
+		tlsConfig.Certificates = nil
+		tlsConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if slices.Contains(hello.SupportedProtos, pinningProtocol) {
+				return own, nil
+			}
+			return cmp.Or(config.Choose(hello), own), nil
+		}
 	}
 	routes := http.NewServeMux()
 	maxBytes, logger := cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), cmp.Or(config.Logger, slog.Default())
@@ -84,6 +111,11 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	if config.Wrap != nil {
 		handler = config.Wrap(handler)
 	}
+	streams := map[string]bool{}
+	for spec := range services.Specs() {
+		streams[spec.Procedure] = spec.StreamType&connect.StreamTypeClient != 0
+	}
+	handler = withDeadlines(handler, streams)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -95,6 +127,9 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 				return
 			}
 			defer handlers.RUnlock()
+			if !config.Anonymous {
+				defer Hold(r.Context())()
+			}
 			dozerOf(r.Context()).requested()
 			handler.ServeHTTP(w, r)
 		}),
@@ -121,14 +156,14 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	if !config.Anonymous {
 		framed := mux.Server{
 			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeLedgerMessage, Ping: serverPing, PingTimeout: cutTimeout},
-			Services: services, Logger: logger,
+			Services: services, Logger: logger, Hold: Hold,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}
 		server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if handlers.TryRLock() {
 					defer handlers.RUnlock()
-					framed.Serve(ctx, conn)
+					framed.Serve(withDozer(ctx, conn), conn)
 				}
 			},
 		}

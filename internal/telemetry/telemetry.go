@@ -11,11 +11,12 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewater.example/ferry/internal/listen"
 )
 
 // Server answers /metrics, /healthz, /readyz and /debug/pprof/.
@@ -53,7 +54,7 @@ func Start(address string) (*Server, error) {
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	s.server, listener = listen.Pages(listener, mux)
 	go func() { s.served <- s.server.Serve(listener) }()
 	return s, nil
 }

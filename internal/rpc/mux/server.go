@@ -7,15 +7,21 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 )
+
+// requestWait allows for a request that queues behind large ones on a slow link.
+const requestWait = time.Minute
 
 // A Server answers calls on connections that its owner accepts.
 type Server struct {
 	Config
 	Services *connect.Server
 	Logger   *slog.Logger
+	// Hold, if set, is called with each call's context, and its result when the call is over.
+	Hold func(context.Context) (release func())
 }
 
 // Serve answers calls on a socket until it fails or ctx ends, which every handler's context derives
@@ -51,18 +57,29 @@ func (server *Server) handle(s *stream, procedure string) {
 		c.mu.Unlock()
 		c.flush()
 	}()
+	if server.Hold != nil {
+		defer server.Hold(s.ctx)()
+	}
 	info := &connect.CallInfo{Protocol: Protocol, Codec: connect.CodecNameProto, TransportInfo: s.conn.socket}
 	for spec := range server.Services.Specs() {
 		if spec.Procedure == procedure {
 			info.Spec = spec
 		}
 	}
-	err = server.Services.Call(s.ctx, procedure, info, serverStream{s, info.Spec.StreamType&connect.StreamTypeServer != 0})
+	err = server.Services.Call(s.ctx, procedure, info, serverStream{s, info.Spec.StreamType})
 }
 
 type serverStream struct {
 	*stream
-	streaming bool
+	kind connect.StreamType
+}
+
+// Receive gives up on a call whose only request does not come.
+func (s serverStream) Receive(message any) error {
+	if s.kind&connect.StreamTypeClient == 0 {
+		defer time.AfterFunc(requestWait, s.cancel).Stop()
+	}
+	return s.stream.Receive(message)
 }
 
 func (serverStream) SendHeaders() error { return nil }
@@ -70,7 +87,7 @@ func (serverStream) SendHeaders() error { return nil }
 // Send leaves a call's only response in the queue, to share a write with the end of the call.
 func (s serverStream) Send(message any) error {
 	err := s.queueMessage(message)
-	if s.streaming {
+	if s.kind&connect.StreamTypeServer != 0 {
 		s.conn.flush()
 	}
 	return err

@@ -1,0 +1,110 @@
+// Package listen bounds the connections of a server, so that leaked ones can neither use up the
+// process's file descriptors nor keep anybody out.
+//
+// A connection is idle unless its server holds it for a request. At a bound, a new connection takes
+// the place of the one that has been idle longest. If none is idle, the new one is closed.
+package listen
+
+import (
+	"container/list"
+	"net"
+	"sync"
+)
+
+// maxIdle bounds the memory of connections that do nothing.
+const maxIdle = 8192
+
+// Limit returns a listener that keeps at most so many of a TCP listener's connections, each a *Conn.
+func Limit(tcp net.Listener, connections int) net.Listener {
+	return &listener{Listener: tcp, limit: connections}
+}
+
+type listener struct {
+	net.Listener
+	limit int
+
+	mu   sync.Mutex
+	open int
+	// idle holds a *Conn for each idle connection, the longest idle first.
+	idle list.List
+}
+
+// Conn is a connection of a bounded listener.
+type Conn struct {
+	*net.TCPConn
+	owner *listener
+
+	// The rest is guarded by the owner's mutex. place is nil while the connection is held, and once it is closed.
+	holds  int
+	place  *list.Element
+	closed bool
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		raw, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		conn := &Conn{TCPConn: raw.(*net.TCPConn), owner: l}
+		surplus := l.add(conn)
+		if surplus != nil {
+			_ = surplus.TCPConn.Close()
+		}
+		if surplus != conn {
+			return conn, nil
+		}
+	}
+}
+
+// add returns the connection to close in order to keep the bounds, if any.
+func (l *listener) add(conn *Conn) (surplus *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	conn.place = l.idle.PushBack(conn)
+	if l.open++; l.open > l.limit || l.idle.Len() > maxIdle {
+		surplus = l.idle.Front().Value.(*Conn)
+		surplus.forget()
+	}
+	return surplus
+}
+
+// Hold keeps the connection from being closed for another, until Release.
+func (c *Conn) Hold() {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	c.holds++
+	c.leaveIdle()
+}
+
+// Release ends one Hold.
+func (c *Conn) Release() {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if c.holds--; c.holds == 0 && !c.closed {
+		c.place = c.owner.idle.PushBack(c)
+	}
+}
+
+// Close closes the connection, and frees its place.
+func (c *Conn) Close() error {
+	c.owner.mu.Lock()
+	c.forget()
+	c.owner.mu.Unlock()
+	return c.TCPConn.Close()
+}
+
+func (c *Conn) forget() {
+	if !c.closed {
+		c.closed = true
+		c.owner.open--
+		c.leaveIdle()
+	}
+}
+
+func (c *Conn) leaveIdle() {
+	if c.place != nil {
+		c.owner.idle.Remove(c.place)
+		c.place = nil
+	}
+}
