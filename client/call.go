@@ -24,10 +24,6 @@ type Call struct {
 	// survive its own crash derives it from its own records. An earlier process may have sent such a
 	// key and never heard the answer, so a refusal is reported only after the key is withdrawn.
 	Key string
-	// Resent has no effect.
-	//
-	// Deprecated: every call with a Key is treated as possibly resent.
-	Resent bool
 	// After is the key of a call that must already be saved on the same pair. A Sender sets it.
 	After   string
 	Payload []byte

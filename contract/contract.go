@@ -8,6 +8,8 @@ package contract
 
 import (
 	"errors"
+	"fmt"
+	"iter"
 	"time"
 )
 
@@ -27,6 +29,26 @@ type Contract struct {
 	Rollback func(Context, Outcome) error
 	// Query answers a read of the service's finalized state.
 	Query func(state Reader, input []byte) (output []byte, err error)
+
+	// Version is 1 if zero. Raise it with any change to what a handler does. A ledger's state says which
+	// version runs, and its admin moves it on with `ferry admin upgrade`.
+	Version uint32
+	// Previous is an earlier version. Keep it for as long as a ledger runs it.
+	Previous *Contract
+}
+
+// Versions yields the contract and those before it, by falling version.
+func (c Contract) Versions() iter.Seq2[uint32, Contract] {
+	return func(yield func(uint32, Contract) bool) {
+		for version := max(c.Version, 1); yield(version, c) && c.Previous != nil; {
+			c = *c.Previous
+			earlier := max(c.Version, 1)
+			if earlier >= version {
+				panic(fmt.Sprintf("contract: version %d has version %d as its Previous, which must be lower", version, earlier))
+			}
+			version = earlier
+		}
+	}
 }
 
 // ErrNotReady asks for the handler to be run again later. So does any error that wraps it.

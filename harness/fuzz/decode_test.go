@@ -118,7 +118,7 @@ func signedBatch() []byte {
 		{Kind: txn.Withdraw, Service: "pay", Key: "c"},
 		{Kind: txn.Cancel, Service: "pay", Key: "b"},
 		{Kind: txn.Vote, Service: "pay", Peer: peer, Index: 1, Round: 1, Accept: true, Body: []byte("result")},
-		{Kind: txn.Admin, Body: registry.Change{BareThaw: "port"}.Encode()},
+		{Kind: txn.Admin, Body: registry.Change{Thaw: &registry.Thaw{Peer: "port"}}.Encode()},
 	}}
 	return batch.Sign(bankTarget, gatewayKey)
 }

@@ -22,8 +22,8 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		if err = b.thaw(change.Thaw.Peer); err == nil {
 			b.grantPardon(change.Thaw)
 		}
-	case change.BareThaw != "":
-		err = b.thaw(change.BareThaw)
+	case change.Upgrade != nil:
+		err = b.planUpgrade(*change.Upgrade, field)
 	case change.Trust != nil:
 		err = b.trust(change.Trust, field)
 	case change.Reseal != "":
@@ -48,10 +48,8 @@ func (b *Block) register(change registry.Change, field string) error {
 	if err != nil {
 		return err
 	}
-	if change.SetService != nil {
-		if err := b.broker.checkService(change.SetService); err != nil {
-			return err
-		}
+	if service := change.SetService; service != nil && !b.settings.HasContract(service.Contract) {
+		return fmt.Errorf("no contract %.80q is in force", service.Contract)
 	}
 	if peer := change.SetPeer; peer != nil {
 		if err := b.broker.checkPeer(peer); err != nil {

@@ -96,6 +96,7 @@ type Block struct {
 func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	memory := b.takeScratch()
 	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
+	block.adoptVersions()
 	block.agenda = block.readAgenda()
 	block.handler.block = block
 	block.adoptKey()

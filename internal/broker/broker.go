@@ -25,9 +25,9 @@ import (
 // The contracts that every ledger has.
 const (
 	// Echo executes each call with its payload as the result.
-	Echo = "echo"
+	Echo = registry.Echo
 	// Worker decides each call by the vote of a program outside the ledger.
-	Worker = "worker"
+	Worker = registry.Worker
 )
 
 // Config is what must be the same on all validators of a ledger.
@@ -41,6 +41,7 @@ type Config struct {
 // Broker makes blocks and views. It holds no state of the ledger, and is safe for concurrent use.
 type Broker struct {
 	config Config
+	build  registry.Build
 
 	mu sync.Mutex
 	// decoded remembers a few registries by the hash of their encoding.
@@ -53,7 +54,7 @@ const rememberedRegistries = 8
 
 // New returns a ledger's broker.
 func New(config Config) *Broker {
-	return &Broker{config: config, decoded: map[route.Hash]*settings{}}
+	return &Broker{config: config, build: BuildWith(config.Contracts), decoded: map[route.Hash]*settings{}}
 }
 
 // Genesis writes a new ledger's first state.
@@ -65,9 +66,7 @@ func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 	for i := range genesis.Peers {
 		errs = append(errs, b.checkPeer(&genesis.Peers[i]))
 	}
-	for i := range genesis.Services {
-		errs = append(errs, b.checkService(&genesis.Services[i]))
-	}
+	errs = append(errs, genesis.Versions.Validate(), b.mayRun(&genesis, 1))
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("genesis of %s: %w", b.config.Ledger, err)
 	}
@@ -88,36 +87,12 @@ func (b *Broker) checkPeer(peer *registry.Peer) error {
 	return nil
 }
 
-func (b *Broker) checkService(service *registry.Service) error {
-	if _, known := b.contract(service.Contract); !known {
-		return fmt.Errorf("service %s: this program has no contract %.80q", service.Name, service.Contract)
-	}
-	return nil
-}
-
-func (b *Broker) contract(name string) (contract.Contract, bool) {
-	switch name {
-	case Echo:
-		return contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil }}, true
-	case Worker:
-		return contract.Contract{}, true
-	}
-	if found, known := b.config.Contracts[name]; known {
-		return found, true
-	}
-	// A program that lacks a registered contract must not skip its handlers (R6).
-	missing := fmt.Errorf("%w: this program has no contract %q", contract.ErrNotReady, name)
-	settle := func(contract.Context, contract.Outcome) error { return missing }
-	return contract.Contract{
-		Send:     func(contract.Context, contract.Call) error { return missing },
-		Execute:  func(contract.Context, contract.Call) ([]byte, error) { return nil, missing },
-		Callback: settle, Rollback: settle,
-	}, false
-}
-
 // settings is a registry, indexed.
 type settings struct {
 	*registry.Registry
+	// versions are those in force, and runnable says that this program has them all.
+	versions registry.Versions
+	runnable bool
 	peers    map[string]*registry.Peer
 	services map[string]*service
 	gateways map[registry.Key]bool
@@ -147,12 +122,16 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	}
 	decoded, err := registry.Decode(reader.Get(registryKey))
 	mustDecode("registry", err)
-	s := &settings{decoded, map[string]*registry.Peer{}, map[string]*service{}, map[registry.Key]bool{}}
+	s := &settings{
+		Registry: decoded, versions: decoded.InForce(),
+		peers: map[string]*registry.Peer{}, services: map[string]*service{}, gateways: map[registry.Key]bool{},
+	}
+	s.runnable = b.build.Lacks(s.versions).Empty()
 	for i, peer := range decoded.Peers {
 		s.peers[peer.Name] = &decoded.Peers[i]
 	}
 	for i, registered := range decoded.Services {
-		handlers, _ := b.contract(registered.Contract)
+		handlers := b.handlers(registered.Contract, s.versions)
 		s.services[registered.Name] = &service{&decoded.Services[i], handlers}
 	}
 	for _, gateway := range decoded.Gateways {

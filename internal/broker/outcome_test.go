@@ -119,15 +119,6 @@ func TestR6AFailedHandlerIsRetriedOrWaived(t *testing.T) {
 	f.runs(f.a, "lock1 lock2 refund2")
 }
 
-func TestR6AProgramWithoutTheContractSkipsNoHandler(t *testing.T) {
-	f := newFixture(t, brokertest.Terms())
-	f.a.Do(f.calls(0, "ok")...)
-	f.a.Broker = broker.New(broker.Config{Network: brokertest.Network, Ledger: "a", Verifier: brokertest.Verifiers()})
-	f.roundTrip()
-	f.equal(f.pair(f.a, 0).Hold, ferryv1.Hold_HOLD_HANDLER)
-	f.equal(f.a.View().CheckContracts() != nil, true)
-}
-
 func TestR7Keys(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	ops := f.calls(0, "ok", "changed", "ok", "ok", "ok")

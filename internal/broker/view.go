@@ -22,15 +22,6 @@ func (b *Broker) View(reader kv.Reader) *View {
 // Registry must not be changed. It is usually the same pointer for as long as the registry is the same.
 func (v *View) Registry() *registry.Registry { return v.settings.Registry }
 
-// CheckContracts reports services whose contracts this program lacks. Such a program should not start.
-func (v *View) CheckContracts() error {
-	var errs []error
-	for i := range v.settings.Services {
-		errs = append(errs, v.broker.checkService(&v.settings.Services[i]))
-	}
-	return errors.Join(errs...)
-}
-
 // Due is the last block's Output.Due.
 func (v *View) Due() bool { return v.reader.Get(agendaKey) != nil }
 

@@ -53,6 +53,7 @@ func (a *app) adminCommand() *cobra.Command {
 		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(), a.peerResealCommand()),
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
+		a.upgradeCommand(),
 		a.rotateCommand(),
 		a.rekeyCommand(),
 		a.evidenceCommand(),

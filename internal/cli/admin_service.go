@@ -39,6 +39,9 @@ func (a *app) serviceAddCommand() *cobra.Command {
 		}
 		service := registry.Service{Name: name, Contract: args[1], Callers: *callers, StallLimitMs: stallLimit.Milliseconds()}
 		return s.on(l.Name, "add service "+name, func(client *admin.Admin) (uint64, error) {
+			if err := client.AddContract(ctx, service.Contract); err != nil {
+				return 0, adviseUpgrade(err, l.Name+" --contract "+service.Contract+"=VERSION")
+			}
 			return client.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
 				for _, old := range r.Services {
 					if old.Name == name && (old.StallLimit() != service.StallLimit() || !slices.Equal(old.Callers, service.Callers)) {

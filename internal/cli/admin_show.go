@@ -10,18 +10,42 @@ import (
 
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/registry"
 )
 
 func (a *app) showCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show LEDGER", Short: "Print a ledger's registry", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{Use: "show LEDGER", Short: "Print a ledger's registry, and the versions that each node has", Args: Arguments(1, 1)}
 	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, _ []string) error {
 		current, err := client.Current(ctx)
 		if err != nil {
 			return err
 		}
-		return Print(cmd, current, func(w io.Writer) { writeRegistry(w, current) })
+		current.Versions = current.InForce()
+		shown := struct {
+			*registry.Registry
+			Nodes []admin.Report `json:"nodes"`
+		}{current, client.Reports(ctx)}
+		return Print(cmd, shown, func(w io.Writer) {
+			writeRegistry(w, current)
+			writeVersions(w, current, shown.Nodes)
+		})
 	})
+}
+
+func writeVersions(w io.Writer, r *registry.Registry, reports []admin.Report) {
+	fmt.Fprintf(w, "\nin force\t%v\n", r.Versions)
+	if r.Upgrade != nil {
+		fmt.Fprintf(w, "from block %d\t%v\n", r.Upgrade.Height, r.Upgrade.Versions)
+	}
+	fmt.Fprintln(w, "\nNODE\tVERSIONS THAT IT HAS")
+	for _, report := range reports {
+		has := "no answer"
+		if report.Build != nil {
+			has = inspect.Data(report.Build.String()).Printable()
+		}
+		fmt.Fprintf(w, "%s\t%s\n", report.Node, has)
+	}
 }
 
 func writeRegistry(w io.Writer, r *registry.Registry) {

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/registry"
 )
 
 // maxGenerated bounds the ledgers and the relays that one command makes keys for.
@@ -73,7 +74,24 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 			}
 		}
 	}
+	for i := range plan.Ledgers {
+		a.startAtNewest(&plan.Ledgers[i].Ledger)
+	}
 	return plan, nil
+}
+
+// startAtNewest gives a new ledger this program's newest versions. The file need not name first ones.
+func (a *app) startAtNewest(l *netfile.Ledger) {
+	newest := broker.BuildWith(a.Contracts).Newest()
+	if newest.Rules > registry.FirstRules {
+		l.Rules = newest.Rules
+	}
+	l.ContractVersions = map[string]uint32{}
+	for _, service := range l.Services {
+		if version := newest.Contracts[service.Contract]; version > 1 {
+			l.ContractVersions[service.Contract] = version
+		}
+	}
 }
 
 func (a *app) contractNames() []string {

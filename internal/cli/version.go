@@ -8,12 +8,14 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/broker"
 )
 
 func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the version of this binary",
+		Short: "Print the version of this binary, and those of its rules and contracts",
 		Args:  Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			version := "(devel)"
@@ -27,8 +29,10 @@ func (a *app) versionCommand() *cobra.Command {
 				}
 			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return Print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {
+			build := broker.BuildWith(a.Contracts)
+			return Print(cmd, map[string]any{"version": version, "go": runtime.Version(), "platform": platform, "build": build}, func(w io.Writer) {
 				fmt.Fprintln(w, "ferry", version, runtime.Version(), platform)
+				fmt.Fprintln(w, build)
 			})
 		},
 	}

@@ -173,6 +173,8 @@ const (
 	Waived
 	// Rotated is this ledger's own rotation if Peer is empty.
 	Rotated
+	// Upgraded means that this block is the first under the versions in Text.
+	Upgraded
 	// KeyReplaced has this ledger's new encryption key as its Text.
 	KeyReplaced
 )

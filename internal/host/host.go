@@ -119,6 +119,7 @@ func New(config Config) (*Host, error) {
 		config: config, ring: ring,
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
+			Accept:    config.Broker.MayAccept,
 			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
 		},
 		started: time.Now(),

@@ -163,7 +163,7 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 
 func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RegistryResponse, error) {
-		return &ledgerv1.RegistryResponse{Height: r.height, Registry: r.Registry().Encode()}, nil
+		return &ledgerv1.RegistryResponse{Height: r.height, Registry: r.Registry().Encode(), Build: s.config.Broker.Build().Encode()}, nil
 	})
 }
 

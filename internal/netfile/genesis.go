@@ -16,6 +16,7 @@ import (
 // The order of peers, relays and gateways in the file does not matter.
 func (n *Network) Genesis(l *Ledger) registry.Genesis {
 	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators)}
+	genesis.Versions = registry.Versions{Rules: l.Rules, Contracts: l.ContractVersions}
 	for i := range n.Ledgers {
 		if peer := &n.Ledgers[i]; peer.Name != l.Name && peer.Joined <= l.Joined {
 			genesis.Peers = append(genesis.Peers, n.Peer(l, peer))

@@ -54,6 +54,10 @@ type Ledger struct {
 	// GenesisUnixMS is the block time of height 0.
 	GenesisUnixMS int64 `toml:"genesis_unix_ms"`
 
+	// Rules and ContractVersions are the versions at genesis. Those left out are the first.
+	Rules            uint32            `toml:"rules,omitempty"`
+	ContractVersions map[string]uint32 `toml:"contract_versions,inline,omitempty"`
+
 	Admin identity.PublicKey `toml:"admin"`
 	// Validators is the set at genesis. It stays as it is when they rotate.
 	Validators     []identity.PublicKey `toml:"validators,multiline"`

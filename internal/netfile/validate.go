@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/registry"
 )
 
 const (
@@ -184,6 +185,8 @@ func (c *checker) processes(at string, l *Ledger) {
 }
 
 func (c *checker) services(at string, l *Ledger) {
+	c.add(at+"rules", registry.Versions{Rules: l.Rules}.Validate())
+	c.add(at+"contract_versions", registry.Versions{Contracts: l.ContractVersions}.Validate())
 	for i, service := range l.Services {
 		field := fmt.Sprintf("%sservices[%d].", at, i)
 		c.name(field+"name", at+"service", service.Name)

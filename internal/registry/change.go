@@ -37,11 +37,10 @@ type Change struct {
 	Trust     *Trust `json:"trust,omitempty"`
 	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the
 	// segments that wait for it, and the answer is event.TooLate once they have attested all.
-	Reseal string `json:"reseal,omitempty"`
-	Thaw   *Thaw  `json:"thaw_and_pardon,omitempty"`
-	// BareThaw names a peer to thaw with no pardon. Nothing sends it, but a node that replays its ledger may meet it.
-	BareThaw string  `json:"thaw,omitempty"`
-	Waive    *Waiver `json:"waive,omitempty"`
+	Reseal  string   `json:"reseal,omitempty"`
+	Thaw    *Thaw    `json:"thaw_and_pardon,omitempty"`
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	Waive   *Waiver  `json:"waive,omitempty"`
 }
 
 // Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.

@@ -46,6 +46,10 @@ type Registry struct {
 	Relays    []Node          `json:"relays,omitempty"`
 	Gateways  []Node          `json:"gateways,omitempty"`
 	Tokens    []Token         `json:"tokens,omitempty"`
+	// Versions are those that the genesis or an upgrade has named. InForce adds the rest.
+	Versions Versions `json:"versions,omitzero"`
+	// Upgrade is planned, and has not yet taken effect.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 }
 
 // Genesis is the registry with which a ledger starts.

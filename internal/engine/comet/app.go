@@ -73,7 +73,7 @@ func (a *app) open() error {
 	a.host.Start(host.Final{Block: record, State: state}, a.disk.store.Tip())
 	view := a.executor.broker.View(state)
 	a.root = view.Registry().Root
-	return view.CheckContracts()
+	return a.executor.broker.MayRun(state, height+1)
 }
 
 // Info tells CometBFT where to replay from.

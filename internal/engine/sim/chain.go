@@ -150,7 +150,14 @@ func (c *chain) resume() error {
 	defer state.Release()
 	view := c.broker.View(state)
 	c.root, c.due = view.Registry().Root, view.Due()
-	return errors.Join(view.CheckContracts(), c.signer.adopt(c.root))
+	return errors.Join(c.mayRunNext(), c.signer.adopt(c.root))
+}
+
+// mayRunNext returns an error if the next block needs versions that this program lacks.
+func (c *chain) mayRunNext() error {
+	tip := c.store.Tip()
+	defer tip.Release()
+	return c.broker.MayRun(tip, tip.Height()+1)
 }
 
 func (c *chain) close() error {

@@ -39,6 +39,9 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 				next = c.Schedule.After(time.Now())
 			}
 		}
+		if err := c.mayRunNext(); err != nil {
+			return err
+		}
 		slot, due = c.nextSlot(next, time.Now())
 	}
 	return nil

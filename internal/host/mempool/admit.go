@@ -137,6 +137,8 @@ func (c *Candidate) Verify() {
 		}
 	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil && c.entry.tx.Steps() > c.config.MaxBatchOps() {
 		err = fmt.Errorf("a batch of %d operations is over the limit of %d", c.entry.tx.Steps(), c.config.MaxBatchOps())
+	} else if err == nil && c.config.Accept != nil {
+		err = c.config.Accept(c.entry.tx)
 	}
 	if c.refuse(err); err == nil {
 		c.entry.load = loadOf(c.entry.tx)

@@ -29,6 +29,8 @@ type Config struct {
 	Verifiers *route.Verifiers
 	// BlockSteps and BlockBytes are a block's capacity, from which all the pool's limits follow.
 	BlockSteps, BlockBytes int
+	// Accept, if set, may refuse a batch that is otherwise sound.
+	Accept func(*txn.Tx) error
 }
 
 // State is the ledger's state after its last block, final or not: a *broker.View. It must not change

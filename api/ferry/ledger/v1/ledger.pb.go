@@ -2260,7 +2260,9 @@ type RegistryResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// A registry.Registry as JSON.
-	Registry      []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	Registry []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	// The versions that the answering node can run: a registry.Build as JSON.
+	Build         []byte `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2307,13 @@ func (x *RegistryResponse) GetHeight() uint64 {
 func (x *RegistryResponse) GetRegistry() []byte {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *RegistryResponse) GetBuild() []byte {
+	if x != nil {
+		return x.Build
 	}
 	return nil
 }
@@ -2703,10 +2712,11 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
 	"\x04pair\x18\x02 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x03 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\"\x11\n" +
-	"\x0fRegistryRequest\"F\n" +
+	"\x0fRegistryRequest\"\\\n" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bregistry\x18\x02 \x01(\fR\bregistry\"@\n" +
+	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\fR\x05build\"@\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\fR\x06inputs\"A\n" +
