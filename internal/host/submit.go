@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -13,7 +14,7 @@ import (
 // Submit promises nothing durable: a batch has run only when a finalized block has its results.
 func (s service) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
 	batches := request.GetTransactions()
-	session, err := sessionOf(batches)
+	session, err := sessionOf(request)
 	if err != nil {
 		return nil, err
 	}
@@ -26,14 +27,21 @@ func (s service) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*le
 			break
 		}
 	}
-	if len(batches) > 0 && !s.intake.with(func(pool *mempool.Pool) { response.NextSequence = pool.NextSequence(session) }) {
+	if !s.intake.with(func(pool *mempool.Pool) {
+		response.NextSequence, response.WaitingSequence = pool.NextSequence(session), pool.WaitingSequence(session)
+	}) {
 		return nil, s.unavailable()
 	}
 	response.CutsInUs = s.cutsInMicros()
 	return response, nil
 }
 
-func sessionOf(batches [][]byte) (first txn.Session, err error) {
+func sessionOf(request *ledgerv1.SubmitRequest) (first txn.Session, err error) {
+	batches := request.GetTransactions()
+	if len(batches) == 0 {
+		asked := codec.NewReader(request.GetSession())
+		return txn.ReadSession(&asked), nil // A session that is cut short is one that has sent nothing.
+	}
 	if err := checkCount("batches", len(batches), maxRequestTransactions); err != nil {
 		return first, err
 	}

@@ -357,6 +357,9 @@ func (p *Pool) NextSequence(session txn.Session) uint64 {
 	return p.state.NextSequence(session)
 }
 
+// WaitingSequence is the session's first sequence that is in no block.
+func (p *Pool) WaitingSequence(session txn.Session) uint64 { return p.state.NextSequence(session) }
+
 // Route is the progress of one incoming route.
 type Route struct {
 	Peer string

@@ -1047,7 +1047,9 @@ func (x *SurveyResponse) GetCursors() []*Cursor {
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded batches of one session.
-	Transactions  [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// With no transactions: the encoded session whose sequences are wanted.
+	Session       []byte `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,13 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetSession() []byte {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answer to the first transaction that was neither accepted nor a duplicate, or else accepted.
@@ -1097,9 +1106,11 @@ type SubmitResponse struct {
 	// The session's first sequence that is in neither a block nor the mempool.
 	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	// Time left until each of the next planned blocks is cut; empty if the engine cannot tell.
-	CutsInUs      []int64 `protobuf:"varint,4,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutsInUs []int64 `protobuf:"varint,4,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
+	// The session's first sequence that is in no block, final or not.
+	WaitingSequence uint64 `protobuf:"varint,5,opt,name=waiting_sequence,json=waitingSequence,proto3" json:"waiting_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -1158,6 +1169,13 @@ func (x *SubmitResponse) GetCutsInUs() []int64 {
 		return x.CutsInUs
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetWaitingSequence() uint64 {
+	if x != nil {
+		return x.WaitingSequence
+	}
+	return 0
 }
 
 type FollowRequest struct {
@@ -2618,15 +2636,17 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rSurveyRequest\"p\n" +
 	"\x0eSurveyResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
-	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\"3\n" +
+	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\"M\n" +
 	"\rSubmitRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"\xa5\x01\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x18\n" +
+	"\asession\x18\x02 \x01(\fR\asession\"\xd0\x01\n" +
 	"\x0eSubmitResponse\x128\n" +
 	"\tadmission\x18\x01 \x01(\x0e2\x1a.ferry.ledger.v1.AdmissionR\tadmission\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1c\n" +
 	"\n" +
-	"cuts_in_us\x18\x04 \x03(\x03R\bcutsInUs\"\x9c\x01\n" +
+	"cuts_in_us\x18\x04 \x03(\x03R\bcutsInUs\x12)\n" +
+	"\x10waiting_sequence\x18\x05 \x01(\x04R\x0fwaitingSequence\"\x9c\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
