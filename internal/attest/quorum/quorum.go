@@ -14,6 +14,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/route"
@@ -78,6 +79,9 @@ func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]b
 	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators), missing)
 }
 
+// expandedKeys keeps the tables that a check needs of each recent key, 1.6 KiB apiece. It changes no answer.
+var expandedKeys = cache.NewVerifier(cache.NewLRUCache(8192))
+
 // Verifier implements route.Verifier.
 type Verifier struct{}
 
@@ -123,9 +127,9 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 	signed := header.signedBytes(trustedRoot)
 	// A batch takes half the time. Its equation is cofactored, so the random weights that it draws
 	// change the answer with a chance of 2^-128, and all validators agree on it.
-	batch := voi.NewBatchVerifierWithCapacity(len(votes)).ForceNoPublicKeyExpansion()
+	batch := voi.NewBatchVerifierWithCapacity(len(votes))
 	for _, vote := range votes {
-		batch.Add(vote.key, signed, vote.signature)
+		expandedKeys.Add(batch, vote.key, signed, vote.signature)
 	}
 	if !batch.VerifyBatchOnly(nil) {
 		return route.Attested{}, fmt.Errorf("a signature on block %d is not its validator's", header.Height)
