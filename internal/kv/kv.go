@@ -21,6 +21,17 @@ type Store interface {
 	Delete(key []byte)
 }
 
+// A key that starts with PermanentTag goes on with a hash of 16 bytes, and has a small value. A store may keep
+// such keys apart, in a form that is cheap while few of them are ever changed, deleted or found.
+const (
+	PermanentTag           = 'K'
+	PermanentKeyBytes      = 17
+	MaxPermanentValueBytes = 63
+)
+
+// Permanent reports whether a key is of that kind.
+func Permanent(key []byte) bool { return len(key) == PermanentKeyBytes && key[0] == PermanentTag }
+
 // Prefetcher is a Store that reads many keys together for less than it reads them one by one.
 type Prefetcher interface {
 	// Prefetch says which keys are about to be read. It changes no answer, and does not keep the keys.
@@ -34,7 +45,7 @@ func (f Failure) Error() string { return "state is unreadable: " + f.Err.Error()
 
 func (f Failure) Unwrap() error { return f.Err }
 
-// Catch, when deferred, turns the panic of a Failure into an error.
+// Catch turns the panic of a Failure into an error. It must be deferred.
 func Catch(err *error) {
 	switch cause := recover().(type) {
 	case nil:

@@ -45,6 +45,7 @@ func (h *history) backfill(records []*ledgerv1.Block) (err error) {
 	if short == nil {
 		return nil
 	}
+	w := &writer{dir: h.dir, salt: h.salt}
 	for _, record := range records {
 		height := record.GetHeight()
 		if height != short.height.Load()+1 || height > last {
@@ -55,7 +56,7 @@ func (h *history) backfill(records []*ledgerv1.Block) (err error) {
 				return err
 			}
 		}
-		if err := short.append(record); err != nil {
+		if err := short.append(w, record); err != nil {
 			return err
 		}
 	}

@@ -92,7 +92,11 @@ func (s *Store) checkpoint(g, next *generation) error {
 		whole = min(whole, attested)
 	}
 	whole = max(whole, g.height())
-	if err := s.tables.ingest(g.height(), whole, g.sortedWithout(next, whole)); err != nil {
+	staged := s.tables.stage()
+	for key, value := range g.sortedWithout(next, whole) {
+		staged.add(key, value)
+	}
+	if err := staged.apply(mark{height: g.height(), whole: whole}); err != nil {
 		return err
 	}
 	return s.log.trim(min(g.height(), attested), s.keptLogBytes())

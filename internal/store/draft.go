@@ -65,10 +65,14 @@ func (d *Draft) Get(key []byte) []byte {
 
 // Set implements kv.Store.
 func (d *Draft) Set(key, value []byte) {
-	if len(value) == 0 {
-		panic("store: empty value")
+	if len(value) == 0 || !fits(key, value) {
+		panic("store: an empty value, or a permanent key or value of the wrong size")
 	}
 	d.write(key, value)
+}
+
+func fits(key, value []byte) bool {
+	return kindOf(key) != kv.PermanentTag || kv.Permanent(key) && len(value) <= kv.MaxPermanentValueBytes
 }
 
 // Delete implements kv.Store.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/store/keyfile"
 )
 
 // ErrNoState means that the state of that height is gone, or is yet to come.
@@ -65,45 +67,82 @@ func (e *Export) sortRecent() []write {
 // Chunk returns the keys from one on, with their values, until they fill size bytes. It also returns
 // where the next chunk starts, or nil after the last.
 func (e *Export) Chunk(from []byte, size int) (chunk, next []byte, err error) {
-	recent := e.recent()
-	at, _ := slices.BinarySearchFunc(recent, from, func(w write, key []byte) int { return bytes.Compare(w.key, key) })
-	recent = recent[at:]
-	old, err := e.snapshot.epoch.tables.scan()
-	if err != nil {
-		return nil, nil, err
-	}
 	chunk = make([]byte, 0, size+size/16)
-	for more := old.SeekGE(append([]byte{statePrefix}, from...)); more || len(recent) > 0; {
-		// The lower key goes first, and of two that are equal the recent one counts.
-		order := -1
-		if len(recent) == 0 {
-			order = 1
-		} else if more {
-			order = bytes.Compare(recent[0].key, old.Key()[1:])
+	for key, value := range overlay(e.recentFrom(from), e.snapshot.epoch.tables.scan(from, &err)) {
+		if value == nil {
+			continue
 		}
-		var w write
-		if order > 0 {
-			w = write{old.Key()[1:], old.Value()}
-		} else {
-			w, recent = recent[0], recent[1:]
+		if len(chunk) >= size {
+			next = slices.Clone(key)
+			break
 		}
-		if w.value != nil {
-			if len(chunk) >= size {
-				next = slices.Clone(w.key)
-				break
-			}
-			chunk = appendWrite(chunk, w.key, w.value)
-		}
-		if order >= 0 {
-			more = old.Next()
-		}
+		chunk = appendWrite(chunk, key, value)
 	}
-	return chunk, next, classify(old.Close())
+	return chunk, next, classify(err)
 }
 
-// scan returns an iterator for the caller to close.
-func (p *pinnedTables) scan() (*pebble.Iterator, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.origin.Clone(pebble.CloneOptions{})
+func (e *Export) recentFrom(from []byte) []write {
+	recent := e.recent()
+	at, _ := slices.BinarySearchFunc(recent, from, func(w write, key []byte) int { return bytes.Compare(w.key, key) })
+	return recent[at:]
+}
+
+// overlay merges two sorted runs of writes. Of two with the same key, the recent one counts.
+func overlay(recent []write, old iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range old {
+			for ; len(recent) > 0 && bytes.Compare(recent[0].key, key) <= 0; recent = recent[1:] {
+				if w := recent[0]; bytes.Equal(w.key, key) {
+					value = w.value
+				} else if !yield(w.key, w.value) {
+					return
+				}
+			}
+			if !yield(key, value) {
+				return
+			}
+		}
+		for _, w := range recent {
+			if !yield(w.key, w.value) {
+				return
+			}
+		}
+	}
+}
+
+// scan yields the keys from one on, in order, and sets failure if a read fails.
+func (p *pinnedTables) scan(from []byte, failure *error) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		*failure = p.read(func(c *cursor) {
+			it := c.iterator
+			more := it.SeekGE(append([]byte{statePrefix}, from...))
+			for ; more && kindOf(it.Key()[1:]) < kv.PermanentTag; more = it.Next() {
+				if !yield(it.Key()[1:], it.Value()) {
+					c.err = it.Error()
+					return
+				}
+			}
+			if kindOf(from) > kv.PermanentTag || p.keys.each(from, yield, &c.err) {
+				for more && yield(it.Key()[1:], it.Value()) {
+					more = it.Next()
+				}
+			}
+			c.err = errors.Join(c.err, it.Error())
+		})
+	}
+}
+
+// each yields the permanent keys from one on, and reports whether it got to their end.
+func (p pinnedKeys) each(from []byte, yield func(key, value []byte) bool, failure *error) bool {
+	var first keyfile.Key
+	if kindOf(from) == kv.PermanentTag {
+		copy(first[:], from[1:])
+	}
+	key := []byte{kv.PermanentTag}
+	for hash, value := range keyfile.Scan(p.plain(), first, failure) {
+		if key = append(key[:1], hash[:]...); !yield(key, value) {
+			return false
+		}
+	}
+	return *failure == nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -19,7 +20,17 @@ const tiny = 16 << 10
 
 const scriptKeys = 200
 
-func scriptKey(i int) []byte { return fmt.Appendf(nil, "a-long-shared-prefix/%d", i) }
+// scriptKey gives permanent keys too, and others that sort before and after them.
+func scriptKey(i int) []byte {
+	switch i % 4 {
+	case 0:
+		hash := sha256.Sum256(fmt.Append(nil, i))
+		return append([]byte{kv.PermanentTag}, hash[:kv.PermanentKeyBytes-1]...)
+	case 1:
+		return fmt.Appendf(nil, "D%d", i)
+	}
+	return fmt.Appendf(nil, "a-long-shared-prefix/%d", i)
+}
 
 // script writes the block at a height. It depends on the height alone, so a test can rebuild any state.
 func script(state kv.Store, height uint64) {

@@ -23,8 +23,8 @@ const (
 // The last run is synced only before log files are retired, since the log holds the same records.
 // The others count as far as the file runsName says.
 type history struct {
-	dir      directory
-	salt     salt
+	// writer is for the last run.
+	writer
 	runBytes int64
 	// runs is replaced and never edited.
 	runs atomic.Pointer[[]*run]
@@ -42,7 +42,7 @@ func openHistory(dir directory, salt salt, runBytes int64) (_ *history, err erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	h := &history{dir: dir, salt: salt, runBytes: runBytes}
+	h := &history{writer: writer{dir: dir, salt: salt}, runBytes: runBytes}
 	h.runs.Store(new([]*run))
 	if err := h.openRuns(string(list)); err != nil {
 		return nil, errors.Join(err, h.close())
@@ -99,7 +99,7 @@ func (h *history) append(record *ledgerv1.Block) error {
 			return err
 		}
 	}
-	return h.last().append(record)
+	return h.last().append(&h.writer, record)
 }
 
 // begin ends the last run where it is, and begins another, durably.

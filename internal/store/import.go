@@ -2,12 +2,9 @@ package store
 
 import (
 	"bytes"
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -17,7 +14,7 @@ import (
 // would find. From BeginImport to its end the store takes no block, though it may be read.
 type Import struct {
 	store  *Store
-	record *ledgerv1.Block
+	mark   mark
 	staged *staged
 	last   []byte
 }
@@ -35,41 +32,36 @@ func (s *Store) BeginImport(record *ledgerv1.Block) (*Import, error) {
 	if err != nil {
 		return nil, s.fail(fmt.Errorf("sync the history: %w", err))
 	}
-	install, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, attested), record)
+	encoded, err := proto.Marshal(record)
 	if err != nil {
 		return nil, err
 	}
-	staged := s.tables.stage(record.GetHeight(), record.GetHeight())
-	staged.setOwn(installKey, install)
-	return &Import{store: s, record: record, staged: staged}, nil
+	m := mark{height: record.GetHeight(), whole: record.GetHeight(), attested: attested, imported: encoded}
+	return &Import{store: s, mark: m, staged: s.tables.stage()}, nil
 }
 
 // Add takes the next chunk of an Export.
 func (i *Import) Add(chunk []byte) error {
 	for len(chunk) > 0 {
 		key, value, rest, ok := cutWrite(chunk)
-		if !ok || value == nil || i.last != nil && bytes.Compare(key, i.last) <= 0 {
+		if !ok || value == nil || !fits(key, value) || i.last != nil && bytes.Compare(key, i.last) <= 0 {
 			return errors.New("a chunk of state is malformed or out of order")
 		}
 		i.staged.add(key, value)
 		i.last, chunk = key, rest
 	}
 	if i.staged.err != nil {
-		return i.store.fail(fmt.Errorf("import block %d: %w", i.record.GetHeight(), i.staged.err))
+		return i.store.fail(fmt.Errorf("import block %d: %w", i.mark.height, i.staged.err))
 	}
 	return nil
 }
 
 // Install makes the imported state the store's, durably and all at once.
 func (i *Import) Install() error {
-	s, height := i.store, i.record.GetHeight()
-	paths, err := i.staged.finish()
+	s, height := i.store, i.mark.height
+	err := i.staged.apply(i.mark)
 	if err == nil {
-		everything := pebble.KeyRange{Start: []byte(heightKey), End: []byte{statePrefix + 1}}
-		_, err = s.tables.db.IngestAndExcise(context.Background(), paths, nil, nil, everything)
-	}
-	if err == nil {
-		err = s.finishInstall()
+		err = s.finishInstall(i.mark)
 	}
 	if err == nil {
 		err = s.beginEpoch(newGeneration(height), newGeneration(height), height)
@@ -82,31 +74,24 @@ func (i *Import) Install() error {
 }
 
 // Abandon frees the disk of an import that was not installed. It may be deferred.
-func (i *Import) Abandon() {
-	i.staged.closeTable()
-	for _, path := range i.staged.paths {
-		_ = i.store.tables.staging.fs.Remove(path) // Open removes any that are left
-	}
-}
+func (i *Import) Abandon() { i.staged.abandon() }
 
-// finishInstall brings the history and the log up to the last import, if they are not there yet.
+// finishInstall brings the history and the log up to an import, if they are not there yet.
 // Open calls it too, so a crash may come between any two of its steps.
-func (s *Store) finishInstall() error {
-	install, err := s.tables.own(installKey)
-	if install == nil {
-		return err
+func (s *Store) finishInstall(m mark) error {
+	if m.imported == nil {
+		return nil
 	}
-	attested, record := binary.BigEndian.Uint64(install), new(ledgerv1.Block)
-	if err := proto.Unmarshal(install[8:], record); err != nil {
+	height, record := m.height, new(ledgerv1.Block)
+	if err := proto.Unmarshal(m.imported, record); err != nil {
 		return fmt.Errorf("%w: the last import: %w", ErrCorrupt, err)
 	}
-	height := record.GetHeight()
 	firsts, err := s.log.dir.numbered(logPrefix)
 	if err != nil || len(firsts) == 0 || firsts[0] > height {
 		return err
 	}
 	if firsts[len(firsts)-1] <= height {
-		if err := s.history.skip(attested, record); err != nil {
+		if err := s.history.skip(m.attested, record); err != nil {
 			return err
 		}
 		if err := s.log.start(height + 1); err != nil {
@@ -126,7 +111,7 @@ func (h *history) skip(synced uint64, record *ledgerv1.Block) error {
 			return err
 		}
 	}
-	if err := h.last().append(record); err != nil {
+	if err := h.append(record); err != nil {
 		return err
 	}
 	_, err := h.sync()

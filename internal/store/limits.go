@@ -38,6 +38,14 @@ const (
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 
+	// mergeFactor is how many times larger a file of keys becomes when it is merged. A larger one
+	// writes each key fewer times, and leaves more files to look in.
+	mergeFactor = 4
+
+	// The reserve of disk is minReserveBytes and one reserveShare-th of the state, for compactions.
+	minReserveBytes = 512 << 20
+	reserveShare    = 16
+
 	// runBytes is the size at which the history begins a new file. It doubles with each runsOfOneSize that are kept.
 	runBytes      = 16 << 20
 	runsOfOneSize = 16

@@ -22,10 +22,9 @@ const (
 // by starting a new file, and nothing that was synced is ever rewritten.
 type blockLog struct {
 	writer
-	name    string
-	file    vfs.File
-	size    int64
-	encoder encoder
+	name string
+	file vfs.File
+	size int64
 	// naming is held to retire files, and to find and open one for another node.
 	naming sync.Mutex
 }

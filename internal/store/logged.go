@@ -26,7 +26,7 @@ func (s *Store) keptLogBytes() int64 {
 	if !s.shared.Load() {
 		return 0
 	}
-	state := int64(s.tables.db.Metrics().DiskSpaceUsage())
+	state := s.tables.bytes.Load()
 	if s.exports.Load() > 0 {
 		return state + exportLogBytes
 	}
@@ -121,7 +121,7 @@ func (l *blockLog) find(height uint64) (file vfs.File, first, last uint64, err e
 func (d *Draft) Apply(writes []byte) error {
 	for len(writes) > 0 {
 		key, value, rest, ok := cutWrite(writes)
-		if !ok {
+		if !ok || !fits(key, value) {
 			return errors.New("its writes are malformed")
 		}
 		d.write(key, value)

@@ -48,16 +48,14 @@ func (s *Store) recover(dir directory) (err error) {
 	if s.history, err = openHistory(dir, s.log.salt, cmp.Or(s.options.runBytes, runBytes)); err != nil {
 		return err
 	}
-	if s.tables, err = openTables(dir, s.options.Logger, s.fail); err != nil {
+	var m mark
+	if s.tables, m, err = openTables(dir, s.log.salt, s.options.Logger, s.fail); err != nil {
 		return err
 	}
-	checkpoint, whole, err := s.tables.height()
-	if err != nil {
+	if err := s.finishInstall(m); err != nil {
 		return err
 	}
-	if err := s.finishInstall(); err != nil {
-		return err
-	}
+	checkpoint := m.height
 	firsts, err := s.log.dir.numbered(logPrefix)
 	if err != nil {
 		return err
@@ -86,7 +84,7 @@ func (s *Store) recover(dir directory) (err error) {
 	if err := s.beginEpoch(newGeneration(checkpoint), newGeneration(checkpoint), s.height); err != nil {
 		return err
 	}
-	s.epoch.earliest = min(whole, s.height)
+	s.epoch.earliest = min(m.whole, s.height)
 	for _, block := range blocks[checkpoint-trimmed:] {
 		s.epoch.active.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}
@@ -96,6 +94,9 @@ func (s *Store) recover(dir directory) (err error) {
 			return fmt.Errorf("%w: block %d: %w", ErrCorrupt, block.height, err)
 		}
 		s.unattested = append(s.unattested, record)
+	}
+	if err := s.tables.keys.removeLeftovers(); err != nil {
+		return err
 	}
 	return s.log.start(s.height + 1)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/store/keyfile"
 )
 
 // wishes are the keys of one Prefetch.
@@ -17,6 +18,8 @@ type wishes struct {
 	unread []uint32
 	// cold are the entries that memory had no answer for.
 	cold []uint32
+	// permanent are the group of cold keys that the index of such keys is asked for.
+	permanent []keyfile.Key
 }
 
 // Prefetch implements kv.Prefetcher. It panics with a kv.Failure if the disk cannot be read.
@@ -64,10 +67,21 @@ func (d *Draft) readTables() {
 		return
 	}
 	w.wished.cold = cold[:0]
-	slices.SortFunc(cold, func(a, b uint32) int { return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b])) })
-	err := d.parent.epoch.tables.read(func(c *cursor) {
-		for _, i := range cold {
-			e := &w.entries[i]
+	tables := d.parent.epoch.tables
+	// Permanent keys gain nothing from order, so they go first and as they come.
+	permanent := 0
+	for i, at := range cold {
+		if kv.Permanent(w.key(&w.entries[at])) {
+			cold[i], cold[permanent], permanent = cold[permanent], at, permanent+1
+		}
+	}
+	slices.SortFunc(cold[permanent:], func(a, b uint32) int { return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b])) })
+	err := tables.read(func(c *cursor) {
+		for i, at := range cold {
+			if i < permanent && i%groupKeys == 0 {
+				w.warmPermanent(tables.keys, cold[i:min(permanent, i+groupKeys)])
+			}
+			e := &w.entries[at]
 			e.value = c.get(w.key(e))
 			e.fresh = e.value == nil
 		}
@@ -75,4 +89,15 @@ func (d *Draft) readTables() {
 	if err != nil {
 		panic(kv.Failure{Err: err})
 	}
+}
+
+func (w *workspace) warmPermanent(files pinnedKeys, entries []uint32) {
+	keys := w.wished.permanent[:0]
+	for _, at := range entries {
+		keys = append(keys, keyfile.Key(w.key(&w.entries[at])[1:]))
+	}
+	for _, file := range files {
+		file.Warm(keys)
+	}
+	w.wished.permanent = keys
 }

@@ -220,6 +220,7 @@ func TestCorruptionIsRefused(t *testing.T) {
 		"a shortened log":         {lastLog, func(log []byte) []byte { return log[:len(log)/2] }},
 		"no log":                  {lastLog, nil},
 		"no state":                {tablesName, nil},
+		"no keys":                 {keysName, nil},
 		"no history":              {historyName, nil},
 		"no offsets":              {offsetsName, nil},
 		"no format":               {formatName, nil},

@@ -19,14 +19,13 @@ const (
 
 // run is the records of consecutive blocks, each as a frame, and beside them the offset at which each ends.
 type run struct {
-	writer
+	salt            salt
 	first           uint64
 	name            string
 	frames, offsets vfs.File
 	// height is its last block, or the one before first.
-	height  atomic.Uint64
-	end     int64
-	encoder encoder
+	height atomic.Uint64
+	end    int64
 }
 
 func runFileName(kind string, first uint64) string {
@@ -47,7 +46,7 @@ func openRun(dir directory, salt salt, first uint64) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, frames.Close())
 	}
-	r := &run{writer: writer{dir: dir, salt: salt}, first: first, name: framesName, frames: frames, offsets: offsets}
+	r := &run{salt: salt, first: first, name: framesName, frames: frames, offsets: offsets}
 	r.height.Store(first - 1)
 	return r, nil
 }
@@ -87,12 +86,12 @@ func (r *run) extend() error {
 	}
 }
 
-func (r *run) append(record *ledgerv1.Block) error {
-	parts, err := r.encoder.encode(frameHeaderBytes, record)
+func (r *run) append(w *writer, record *ledgerv1.Block) error {
+	parts, err := w.encoder.encode(frameHeaderBytes, record)
 	if err != nil {
 		return err
 	}
-	size, err := r.write(r.name, r.frames, r.end, record.GetHeight(), parts)
+	size, err := w.write(r.name, r.frames, r.end, record.GetHeight(), parts)
 	if err != nil {
 		return err
 	}

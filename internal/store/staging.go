@@ -1,31 +1,30 @@
 package store
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/store/keyfile"
 )
 
-// staged writes keys, given in order, into table files for Pebble to ingest. Its first error is kept for finish.
+// staged writes keys, given in order, into files that apply then adds to the tables. It keeps its first error for that.
 type staged struct {
 	tables *tables
 	paths  []string
 	table  *sstable.Writer
+	keys   *newKeyFile
 	stored []byte
 	sizes  [256]int
 	err    error
 }
 
-// stage begins the tables of the state at a height, with the two heights of tables.height.
-func (t *tables) stage(height, whole uint64) *staged {
-	s := &staged{tables: t, stored: []byte{statePrefix, 0}}
-	s.nextTable()
-	s.setOwn(heightKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), whole))
-	return s
-}
+func (t *tables) stage() *staged { return &staged{tables: t, stored: []byte{statePrefix, 0}} }
 
 func (s *staged) nextTable() {
 	if s.closeTable(); s.err != nil {
@@ -46,21 +45,19 @@ func (s *staged) closeTable() {
 	}
 }
 
-func (s *staged) setOwn(key string, value []byte) {
-	if s.err == nil {
-		s.err = s.table.Set([]byte(key), value)
-	}
-}
-
 // add takes a nil value for a deletion.
 func (s *staged) add(key, value []byte) {
 	if s.err != nil {
 		return
 	}
+	if kv.Permanent(key) {
+		s.addPermanent(key, value)
+		return
+	}
 	last, kind := kindOf(s.stored[1:]), kindOf(key)
 	s.sizes[kind] += len(key) + len(value)
 	// In tables of its own, a kind whose keys rise overlaps nothing, and is never compacted.
-	if s.table.Raw().EstimatedSize() >= tableBytes || kind != last && (s.tables.large[kind] || s.tables.large[last]) {
+	if s.table == nil || s.table.Raw().EstimatedSize() >= tableBytes || kind != last && (s.tables.large[kind] || s.tables.large[last]) {
 		if s.nextTable(); s.err != nil {
 			return
 		}
@@ -72,13 +69,70 @@ func (s *staged) add(key, value []byte) {
 	}
 }
 
-// finish returns the files, which are synced.
-func (s *staged) finish() ([]string, error) {
-	s.closeTable()
-	for kind, size := range s.sizes {
-		s.tables.large[kind] = size >= tableBytes/4
+func (s *staged) addPermanent(key, value []byte) {
+	if s.keys == nil {
+		last := s.tables.keys.counted().last
+		if s.keys, s.err = s.tables.keys.create(span{last, last + 1}); s.err != nil {
+			return
+		}
 	}
-	return s.paths, s.err
+	s.keys.Add((*keyfile.Key)(key[1:]), value)
+}
+
+// apply adds the keys and their mark to the tables, durably and all at once. With an import they replace all else.
+func (s *staged) apply(m mark) error {
+	defer s.abandon()
+	t := s.tables
+	var added *indexFile
+	if m.keyFiles = t.keys.counted(); m.imported != nil {
+		m.keyFiles.after = m.keyFiles.last
+	}
+	if s.keys != nil && s.err == nil {
+		added, s.err = s.keys.finish()
+		m.keyFiles.last++
+	}
+	if s.addMark(m); s.err == nil && m.imported != nil {
+		everything := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+		_, s.err = t.db.IngestAndExcise(context.Background(), s.paths, nil, nil, everything)
+	} else if s.err == nil {
+		s.err = t.db.Ingest(context.Background(), s.paths)
+	}
+	if s.err != nil {
+		if added != nil {
+			added.release()
+		}
+		return s.err
+	}
+	s.paths = nil
+	for kind, size := range s.sizes {
+		t.large[kind] = size >= tableBytes/4
+	}
+	t.keys.count(m.keyFiles, added)
+	t.measure()
+	return nil
+}
+
+// addMark ends the last table.
+func (s *staged) addMark(m mark) {
+	if s.table == nil || s.tables.large[kindOf(s.stored[1:])] {
+		s.nextTable()
+	}
+	if s.err == nil {
+		s.err = s.table.Set([]byte(markKey), m.encode())
+	}
+	s.closeTable()
+}
+
+// abandon frees the disk of what was not applied. Open deletes whatever it cannot.
+func (s *staged) abandon() {
+	s.closeTable()
+	for _, path := range s.paths {
+		_ = s.tables.staging.fs.Remove(path)
+	}
+	if s.keys != nil {
+		s.keys.abandon()
+	}
+	s.paths, s.keys = nil, nil
 }
 
 func kindOf(key []byte) byte {

@@ -204,7 +204,7 @@ func (s *Store) Close() error {
 		s.epoch.release()
 	}
 	if s.tables != nil {
-		err = errors.Join(err, s.tables.db.Close())
+		err = errors.Join(err, s.tables.close())
 	}
 	if s.history != nil {
 		err = errors.Join(err, s.history.close())

@@ -1,72 +1,70 @@
 package store
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
-	"math"
-	"os"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/store/keyfile"
 )
 
 const (
 	tablesName  = "state"
 	stagingName = "staging"
 
-	// In Pebble, heightKey holds the last checkpoint's height, and installKey what the last import
-	// needs to finish. They sort before the ledger's keys, which follow statePrefix.
-	heightKey   = "h"
-	installKey  = "i"
+	// statePrefix comes before each of the ledger's keys in Pebble.
 	statePrefix = 's'
 )
 
-// tables is the checkpointed state, in Pebble. It is written only by ingesting sorted tables, so it
-// needs no log or memtable of its own.
+// tables is the checkpointed state: Pebble, and the index of permanent keys. Pebble is written only by ingesting
+// sorted tables, so it needs no log or memtable of its own.
 type tables struct {
 	db      *pebble.DB
 	options *pebble.Options
+	keys    *keyIndex
 	staging directory
 	// large marks the kinds of key, told by their first byte, that the last checkpoint had many of.
 	large [256]bool
+	// bytes is their size at the last checkpoint.
+	bytes atomic.Int64
 }
 
-func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*tables, error) {
-	staging := directory{dir.fs, dir.join(stagingName)}
-	if err := dir.fs.RemoveAll(staging.path); err != nil {
-		return nil, err
+func openTables(dir directory, salt salt, logger *slog.Logger, fail func(error) error) (*tables, mark, error) {
+	t := &tables{staging: directory{dir.fs, dir.join(stagingName)}, options: tableOptions(dir.fs, logger, fail)}
+	err := dir.fs.RemoveAll(t.staging.path)
+	if err == nil {
+		err = t.staging.make()
 	}
-	if err := staging.make(); err != nil {
-		return nil, err
+	if err == nil {
+		t.db, err = pebble.Open(dir.join(tablesName), t.options)
 	}
-	options := &pebble.Options{
-		FS:                    manifestFirst{dir.fs},
-		FormatMajorVersion:    pebble.FormatVirtualSSTables,
-		Logger:                pebbleLogger{logger},
-		DisableWAL:            true,
-		MemTableSize:          256 << 10,
-		CacheSize:             tableCacheBytes,
-		L0CompactionThreshold: levelZeroThreshold,
-		L0StopWritesThreshold: 64,
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = fail(fmt.Errorf("compact the state: %w", err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
-		},
+	if err != nil {
+		return nil, mark{}, classify(err)
 	}
-	options.Experimental.FileCacheShards = 1
-	// The default scheduler wakes ten times a second to see if its limit has changed, and ours is fixed.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	// Reads of absent keys would otherwise set off compactions that spare them nothing.
-	options.Experimental.ReadSamplingMultiplier = -1
+	m, err := readMark(t.db)
+	if err == nil {
+		t.keys, err = openKeyIndex(dir, salt, m.keyFiles, fail)
+	}
+	if err != nil {
+		return nil, mark{}, errors.Join(err, t.db.Close())
+	}
+	t.measure()
+	return t, m, nil
+}
+
+func tableOptions(disk vfs.FS, logger *slog.Logger, fail func(error) error) *pebble.Options {
+	options := PebbleOptions(disk, logger, func(err error) { _ = fail(err) })
+	options.MemTableSize, options.CacheSize = 256<<10, tableCacheBytes
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = levelZeroThreshold, 64
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = tableBytes
 		options.Levels[level].BlockSize = tableBlockBytes
@@ -74,71 +72,25 @@ func openTables(dir directory, logger *slog.Logger, fail func(error) error) (*ta
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	options.EnsureDefaults()
-	db, err := pebble.Open(dir.join(tablesName), options)
-	if err != nil {
-		return nil, classify(err)
-	}
-	return &tables{db: db, options: options, staging: staging}, nil
+	return options
 }
 
-// manifestFirst syncs the directory after Pebble creates a manifest. Pebble itself syncs it only after
-// also creating the marker that names the manifest, so a power cut could keep the marker alone.
-type manifestFirst struct{ vfs.FS }
+func (t *tables) measure() {
+	keys := t.keys.pin()
+	defer keys.release()
+	t.bytes.Store(t.db.Metrics().Total().TablesSize + keys.bytes())
+}
 
-func (m manifestFirst) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := m.FS.Create(path, category)
-	if err != nil || !strings.HasPrefix(m.PathBase(path), "MANIFEST-") {
-		return file, err
-	}
-	if err := (directory{m.FS, m.PathDir(path)}).sync(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+func (t *tables) close() error {
+	t.keys.close()
+	return t.db.Close()
 }
 
 func classify(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, keyfile.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
-}
-
-// own reads one of the store's own keys, or nil.
-func (t *tables) own(key string) ([]byte, error) {
-	value, closer, err := t.db.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, classify(err)
-	}
-	defer closer.Close()
-	return slices.Clone(value), nil
-}
-
-// height returns the height of the last checkpoint, and one by which the log has every key that it left out.
-func (t *tables) height() (checkpoint, whole uint64, err error) {
-	value, err := t.own(heightKey)
-	switch len(value) {
-	case 0:
-		return 0, 0, err
-	case 8: // format 1 does not say
-		return binary.BigEndian.Uint64(value), math.MaxUint64, nil
-	}
-	return binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:]), nil
-}
-
-// ingest adds sorted writes and their height, durably and all at once.
-func (t *tables) ingest(height, whole uint64, writes iter.Seq2[[]byte, []byte]) error {
-	staged := t.stage(height, whole)
-	for key, value := range writes {
-		staged.add(key, value)
-	}
-	paths, err := staged.finish()
-	if err != nil {
-		return err
-	}
-	return t.db.Ingest(context.Background(), paths)
 }
 
 // pinnedTables reads the tables as they were at one moment.
@@ -147,6 +99,8 @@ func (t *tables) ingest(height, whole uint64, writes iter.Seq2[[]byte, []byte]) 
 // skips the bloom filters of the last level, where most keys are. Every new call looks up a key
 // that is absent.
 type pinnedTables struct {
+	keys pinnedKeys
+
 	mu     sync.Mutex
 	origin *pebble.Iterator
 	idle   []*cursor
@@ -154,13 +108,17 @@ type pinnedTables struct {
 
 type cursor struct {
 	iterator *pebble.Iterator
+	keys     pinnedKeys
 	key      []byte
 	err      error
 }
 
 func (t *tables) pin() (*pinnedTables, error) {
-	origin, err := t.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	return &pinnedTables{origin: origin}, err
+	origin, err := t.db.NewIter(&pebble.IterOptions{UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	return &pinnedTables{keys: t.keys.pin(), origin: origin}, nil
 }
 
 // read lends a cursor. If it fails, what the cursor found must not be used.
@@ -180,6 +138,10 @@ func (c *cursor) get(key []byte) (value []byte) {
 	if c.err != nil {
 		return nil
 	}
+	if kv.Permanent(key) {
+		value, c.err = c.keys.get((*keyfile.Key)(key[1:]))
+		return value
+	}
 	c.key = append(c.key[:1], key...)
 	if c.iterator.SeekPrefixGE(c.key) {
 		value = slices.Clone(c.iterator.Value())
@@ -197,7 +159,7 @@ func (p *pinnedTables) take() (*cursor, error) {
 		return c, nil
 	}
 	iterator, err := p.origin.Clone(pebble.CloneOptions{})
-	return &cursor{iterator: iterator, key: []byte{statePrefix}}, err
+	return &cursor{iterator: iterator, keys: p.keys, key: []byte{statePrefix}}, err
 }
 
 func (p *pinnedTables) put(c *cursor) error {
@@ -216,21 +178,5 @@ func (p *pinnedTables) close() {
 		_ = c.iterator.Close()
 	}
 	_ = p.origin.Close()
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error("pebble", "message", fmt.Sprintf(format, args...))
-}
-
-// Fatalf must not return. Pebble calls it when it cannot write its manifest; the log still holds
-// every block that the manifest lacks.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.logger.Error("stopping: the state cannot be written; no finalized block is lost", "cause", fmt.Sprintf(format, args...))
-	os.Exit(1)
+	p.keys.release()
 }

@@ -11,9 +11,10 @@ import (
 
 // writer writes frames to one file at a time.
 type writer struct {
-	dir    directory
-	salt   salt
-	buffer []byte
+	dir     directory
+	salt    salt
+	buffer  []byte
+	encoder encoder
 }
 
 // write writes the frame whose header is to be the start of the first part, and returns its size. It does not sync.

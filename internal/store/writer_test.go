@@ -18,14 +18,15 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 		_, _ = random.Read(data)
 		return data
 	}
+	largeKey := func(i int) []byte { return []byte{byte(i)} }
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{GenerationBytes: 1 << 30})
 	var records []*ledgerv1.Block
 	for i, size := range []int{1, directBytes, uncopiedBytes - 1, directBytes/4 - 1, 2*directBufferBytes + pageBytes + 7, 10} {
 		record := &ledgerv1.Block{Height: uint64(i + 1), Outcomes: noise(size), Logs: noise(size + 1), Statements: [][]byte{noise(uncopiedBytes)}}
 		d := s.Begin()
-		d.Set(scriptKey(i), record.GetLogs())
-		d.Set(scriptKey(100+i), record.GetOutcomes())
+		d.Set(largeKey(i), record.GetLogs())
+		d.Set(largeKey(100+i), record.GetOutcomes())
 		d.Seal()
 		must(t, s.Commit(record))
 		if records = append(records, record); i < 3 {
@@ -36,7 +37,7 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 		final := s.Final()
 		defer final.Release()
 		for i, want := range records {
-			if !bytes.Equal(final.Get(scriptKey(i)), want.GetLogs()) || !bytes.Equal(final.Get(scriptKey(100+i)), want.GetOutcomes()) {
+			if !bytes.Equal(final.Get(largeKey(i)), want.GetLogs()) || !bytes.Equal(final.Get(largeKey(100+i)), want.GetOutcomes()) {
 				t.Errorf("the writes of block %d came back changed", want.GetHeight())
 			}
 		}
