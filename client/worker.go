@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,22 +13,27 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/txn"
 )
 
-// Worker serves the calls to a service whose contract is "worker". Vote and Commit never run at the
-// same time. An error from either stops the worker and decides nothing.
+// Worker serves the calls to a service whose contract is "worker". Vote, Commit and the votes' Release
+// functions never run at the same time. An error from Vote or Commit stops the worker and decides nothing.
+//
+// State that is shared between callers stays right if Vote only reserves, Release gives back, and Commit
+// alone makes lasting changes. Reservations need not survive a crash: no vote of an earlier life, or of
+// another copy of the worker, can take effect beside this one's unless Commit had seen it first.
 type Worker struct {
 	// Service may be empty if the token has only one.
 	Service string
 	// Cursor is the one that Commit last stored, or nil for a worker that has never run.
 	Cursor *ferryv1.Cursor
-	// Vote returns one vote for each offer of the run, in order. It may reserve, but must do nothing
-	// irreversible: a call may yet be rolled back, or be offered again. When run.Restart is set, Commit
-	// has seen every earlier call of the pair, and the pair's reservations are to be dropped. A vote that
-	// reached the ledger before a crash stands, so the same state and offers must give the same votes.
+	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
+	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
+	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
-	// cursor in the same transaction as their effects; then none is lost or repeated in a crash.
+	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
+	// copies could ever share the store, it applies only what Unapplied returns for the stored cursor.
 	Commit func(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
 }
 
@@ -35,8 +41,23 @@ type Worker struct {
 type Vote struct {
 	// Refuse rolls the call back.
 	Refuse bool
-	// Result goes to the caller: the result, or the reason for refusing.
+	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
+	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
+	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
+	// call's decision, before the call is offered again, or when Work returns.
+	Release func()
+}
+
+// Unapplied returns the decisions of one Commit that a store with the given cursor does not hold yet.
+func Unapplied(decisions []*ferryv1.Decision, stored *ferryv1.Cursor) []*ferryv1.Decision {
+	for len(decisions) > 0 && cmp.Or(
+		cmp.Compare(decisions[0].Height, stored.GetHeight()),
+		cmp.Compare(decisions[0].Position, stored.GetPosition()),
+	) < 0 {
+		decisions = decisions[1:]
+	}
+	return decisions
 }
 
 const (
@@ -47,8 +68,8 @@ const (
 	maxIdleBlocks = 256
 )
 
-// Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Run one
-// worker for a service at a time.
+// Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Of several
+// copies, the votes of one count at a time. The others commit every decision too, and stand by.
 func (c *Client) Work(ctx context.Context, worker Worker) error {
 	if worker.Vote == nil || worker.Commit == nil {
 		return errors.New("client: a worker needs both Vote and Commit")
@@ -56,10 +77,11 @@ func (c *Client) Work(ctx context.Context, worker Worker) error {
 	group, ctx := errgroup.WithContext(ctx)
 	w := &work{
 		Worker: worker, client: c, ctx: ctx, group: group, voting: semaphore.NewWeighted(maxVoteRequests),
-		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]mark{},
+		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]mark{}, reserved: reservations{},
 	}
 	group.Go(func() error { return c.retry(ctx, w.followVerdicts) })
 	group.Go(func() error { return c.retry(ctx, w.followOffers) })
+	defer w.reserved.releaseAll()
 	return group.Wait()
 }
 
@@ -78,7 +100,8 @@ type work struct {
 	// moved is closed and replaced when the cursor moves.
 	moved chan struct{}
 	// decided holds the latest committed decision of each pair that an offer might still trail.
-	decided map[pairName]mark
+	decided  map[pairName]mark
+	reserved reservations
 }
 
 type mark struct{ index, height uint64 }
@@ -94,14 +117,16 @@ func (w *work) followVerdicts(ctx context.Context, a *attempt) error {
 func (w *work) commit(res *ferryv1.VerdictsResponse) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for _, d := range res.Decisions {
+		pair := nameOf(d.Pair)
+		w.decided[pair] = mark{d.Index, res.Height}
+		w.reserved.releaseThrough(pair, d.Index)
+	}
 	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
 		if err := w.Commit(w.ctx, res.Decisions, res.Cursor); err != nil {
 			return fmt.Errorf("committing block %d: %w", res.Height, err)
 		}
 		w.Cursor = res.Cursor
-	}
-	for _, d := range res.Decisions {
-		w.decided[nameOf(d.Pair)] = mark{d.Index, res.Height}
 	}
 	w.cursor = res.Cursor
 	close(w.moved)
@@ -142,8 +167,10 @@ func (w *work) answer(res *ferryv1.OffersResponse) error {
 				req.Ballots = append(req.Ballots, ballot)
 				size += proto.Size(ballot)
 			}
-			ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: v.Result})
-			size += len(v.Result) + callOverheadBytes
+			// One byte over the limit says as much as the whole, and fits a request.
+			result := v.Result[:min(len(v.Result), txn.MaxPayloadBytes+1)]
+			ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
+			size += len(result) + callOverheadBytes
 		}
 	}
 	if len(runs) > 0 {
@@ -171,7 +198,11 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 			return nil, err
 		}
 	}
-	decided := w.decided[nameOf(run.Pair)].index
+	pair := nameOf(run.Pair)
+	if run.Restart {
+		w.reserved.release(pair)
+	}
+	decided := w.decided[pair].index
 	for len(run.Offers) > 0 && run.Offers[0].Index <= decided {
 		run.Offers = run.Offers[1:]
 	}
@@ -181,6 +212,13 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 	votes, err := w.Vote(w.ctx, run)
 	if err == nil && len(votes) != len(run.Offers) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
+	}
+	for i, v := range votes {
+		if v.Release != nil && err != nil {
+			v.Release()
+		} else if v.Release != nil {
+			w.reserved[pair] = append(w.reserved[pair], reservation{run.Offers[i].Index, v.Release})
+		}
 	}
 	return votes, err
 }

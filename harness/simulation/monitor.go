@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"slices"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -33,6 +32,8 @@ type watched struct {
 	// stalled is the index that was last seen not ready, and stalledMs since when.
 	stalled   uint64
 	stalledMs int64
+	// expiredMs is when a call last expired.
+	expiredMs int64
 }
 
 type savedCall struct {
@@ -177,17 +178,18 @@ func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
 		m.fail("R15: %s took a call from a delivery that freezes its sender", l)
 	}
 	if pair.To.Service == workerService && reason == contract.Executed {
-		if p.work = foldWork(p.work, index, verdict.Payload); !bytes.Equal(p.work, verdict.Result) {
-			m.fail("%v executed index %d on a vote that counted on a call which was rolled back", pair, index)
-		}
-		m.seen["worker's call executed"]++
+		m.worked(l, pair, verdict)
 	}
 	if due, barred := map[string]contract.Reason{closedService: contract.NotAllowed, missingService: contract.UnknownService}[pair.To.Service]; barred &&
 		reason != due && reason != contract.Expired && reason != contract.Cancelled {
 		m.fail("R3: %v decided index %d as %s", pair, index, reason)
 	}
-	if reason == contract.Stalled && (p.stalled != index || b.env.Time.UnixMilli()-p.stalledMs < l.stallLimit.Milliseconds()) {
+	early := reason == contract.Stalled && (p.stalled != index || b.env.Time.UnixMilli()-p.stalledMs < l.stallLimit.Milliseconds())
+	if early && (pair.To.Service != workerService || p.expiredMs == 0) {
 		m.fail("R5: %v rolled back index %d before its stall limit", pair, index)
+	}
+	if reason == contract.Expired {
+		p.expiredMs = b.env.Time.UnixMilli()
 	}
 	if m.excused(m.ledger(pair.From.Ledger)) {
 		return
@@ -196,6 +198,11 @@ func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
 		m.fail("R11: %v decided index %d, which no finalized block has saved", pair, index)
 	}
 	call := p.saved[index-1]
+	if early {
+		if m.seen["call given up for a late worker"]++; call.deadlineMs >= p.expiredMs+l.stallLimit.Milliseconds() {
+			m.fail("W4: %v gave up index %d, whose deadline is over a stall limit after the last expiry", pair, index)
+		}
+	}
 	if late := b.env.Time.UnixMilli() > call.deadlineMs; late != (reason == contract.Expired) {
 		m.fail("R3: %v decided index %d as %s at %d, and its deadline is %d", pair, index, reason, b.env.Time.UnixMilli(), call.deadlineMs)
 	}

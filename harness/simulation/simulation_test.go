@@ -72,6 +72,7 @@ var mustSee = []string{
 	"verdict: executed", "verdict: refused", "verdict: expired", "verdict: cancelled", "verdict: stalled", "verdict: failed",
 	"verdict: unknown service", "verdict: not allowed", "worker's call executed", "follow-on calls checked", "outcome waived",
 	"HOLD_NOT_READY", "HOLD_WORKER", "HOLD_UNACKED", "HOLD_HANDLER", "rotation", "terms raised", "service registered again",
+	"worker restarts", "second worker starts", "worker loses the floor", "call given up for a late worker",
 	"freeze", "thaw", "evidence is replayed after a thaw",
 	"sweep doubts a head", "ledger is restored from a backup", "liar invents", "liar overfills a window", "liar acks another link",
 }

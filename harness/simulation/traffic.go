@@ -25,7 +25,7 @@ type traffic struct {
 	record          *record.Record
 	recorded, other *record.Client
 	calls           []*call
-	workers         []*worker
+	desks           map[string]*desk
 }
 
 // call is a client that follows the design's advice: it resends under one key, and withdraws the key
@@ -59,10 +59,18 @@ func (w *world) drawTraffic() {
 			recorded = append(recorded, pair)
 		}
 		pairs = append(pairs, pair)
+		// A worker's state is shared between its pairs, so it seldom has only one.
+		for pair.To.Service == workerService && w.chance(0.6) {
+			pair.Lane++
+			pairs = append(pairs, pair)
+		}
 	}
 	t := &w.traffic
-	*t = traffic{world: w, record: record.New(recorded)}
+	*t = traffic{world: w, record: record.New(recorded), desks: map[string]*desk{}}
 	t.recorded, t.other = t.record.AddClient(recordedOrigin), record.New(nil).AddClient(otherOrigin)
+	for range oneOf(w, 0, 3, 12) {
+		w.after(w.between(0, stormLength), func() { t.upset(oneOf(w, w.ledgers...)) })
+	}
 	lastKeys := map[contract.Pair]string{}
 	for range oneOf(w, 10, 30, 30, 80) {
 		w.after(w.between(0, stormLength), func() {
@@ -201,7 +209,10 @@ func (t *traffic) finalized(l *ledger, b *block) {
 	}
 	for offer, err := range event.Offers(b.Events.Offers) {
 		t.must(err)
-		t.worker(l.incoming(offer.Place)).vote()
+		t.desk(l).offer(l.incoming(offer.Place))
+	}
+	if len(b.Events.Offers)+len(b.Events.Verdicts) > 0 {
+		t.desk(l).work()
 	}
 }
 

@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
@@ -10,73 +13,178 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-// worker votes on one pair, ahead of the verdicts. Each result is a digest of all the calls that it
-// expects to have executed by then, so the monitor sees any vote that should have been void.
+// desk is a ledger's worker service, as its verdicts leave it. It gives each executed call a seat, whichever
+// pair the call is on, and must never give one twice.
+type desk struct {
+	taken map[uint64]bool
+	// pairs has all that were ever offered, and copies the workers that are alive.
+	pairs  []contract.Pair
+	copies []*worker
+}
+
+// worker is one life of one copy, together with its gateway's stream. It votes ahead of the verdicts,
+// and keeps its reservations in memory. Each result holds a seat, and a digest of all the pair's calls that
+// it expects to have executed by then, so the monitor sees any vote that should have been void.
 type worker struct {
-	*world
-	pair contract.Pair
-	// It has voted on the calls up to voted, in this round.
-	round, voted uint64
+	*ledger
+	shift txn.Shift
+	begun bool
+	// open has its votes on undecided calls.
+	open map[contract.Pair]*ballots
 	// unanswered counts the votes on their way. Like a caller of Vote, it waits for them before it sends more.
 	unanswered int
 }
 
-func (t *traffic) worker(pair contract.Pair) *worker {
-	for _, w := range t.workers {
-		if w.pair == pair {
-			return w
+type ballots struct {
+	round uint64
+	votes []txn.Op
+}
+
+const workDigestBytes = 8
+
+func (t *traffic) desk(l *ledger) *desk {
+	if t.desks[l.name] == nil {
+		t.desks[l.name] = &desk{taken: map[uint64]bool{}, copies: []*worker{{ledger: l}}}
+	}
+	return t.desks[l.name]
+}
+
+// upset kills a worker and starts it again, or starts a second copy. A dead worker's votes still arrive.
+func (t *traffic) upset(l *ledger) {
+	d := t.desk(l)
+	if len(d.copies) == 1 && t.chance(0.3) {
+		t.note("second worker starts", l)
+		d.copies = append(d.copies, &worker{ledger: l})
+	} else {
+		t.note("worker restarts", l)
+		d.copies[t.IntN(len(d.copies))] = &worker{ledger: l}
+	}
+	d.work()
+}
+
+func (d *desk) offer(pair contract.Pair) {
+	if !slices.Contains(d.pairs, pair) {
+		d.pairs = append(d.pairs, pair)
+	}
+}
+
+func (d *desk) work() {
+	for _, w := range d.copies {
+		if w.unanswered == 0 {
+			w.work(d)
 		}
 	}
-	t.workers = append(t.workers, &worker{world: t.world, pair: pair})
-	return t.workers[len(t.workers)-1]
 }
 
 func pairName(pair contract.Pair) *ferryv1.Pair {
 	return &ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)}
 }
 
-// foldWork is the worker's state after one more executed call, which is also that call's result.
+// foldWork is a pair's digest after one more executed call.
 func foldWork(state []byte, index uint64, payload []byte) []byte {
-	var digest [8]byte
+	var digest [workDigestBytes]byte
 	copy(digest[:], state)
 	return binary.LittleEndian.AppendUint64(nil, app.Fold(binary.LittleEndian.Uint64(digest[:]), index, app.ID(app.Sum(payload))))
 }
 
-func (w *worker) vote() {
-	if w.unanswered > 0 {
+func seatOf(result []byte) uint64 { return binary.LittleEndian.Uint64(result[workDigestBytes:]) }
+
+func (w *worker) work(d *desk) {
+	if floor := w.finalized().Floor(workerService); !w.begun || !floor.Admits(w.shift) {
+		if w.begun {
+			w.seen["worker loses the floor"]++
+		}
+		w.shift, w.begun, w.open = floor.Begin(w.Uint32()), true, map[contract.Pair]*ballots{}
+	}
+	// Gateways offer pairs in no fixed order.
+	for _, i := range w.Perm(len(d.pairs)) {
+		w.vote(d, d.pairs[i])
+	}
+}
+
+// freeSeat is the lowest that is neither taken nor reserved by this worker.
+func (w *worker) freeSeat(d *desk) (seat uint64) {
+	reserved := map[uint64]bool{}
+	for _, open := range w.open {
+		for _, vote := range open.votes {
+			if vote.Accept {
+				reserved[seatOf(vote.Body)] = true
+			}
+		}
+	}
+	for d.taken[seat] || reserved[seat] {
+		seat++
+	}
+	return seat
+}
+
+func (w *worker) vote(d *desk, pair contract.Pair) {
+	status, calls, err := w.finalized().Inbox(pairName(pair), 0, 1000)
+	if w.must(err); status.GetAwaitsAck() && w.finalized().Floor(workerService).Holder != w.shift {
 		return
 	}
-	l := w.ledger(w.pair.To.Ledger)
-	status, calls, err := l.finalized().Inbox(pairName(w.pair), 0, 1000)
-	if w.must(err); status.GetRound() != w.round {
-		w.note("worker's votes are void", w.pair)
-		w.round, w.voted = status.GetRound(), 0
+	open := w.open[pair]
+	if open != nil && open.round != status.GetRound() {
+		w.note("worker's votes are void", pair)
+		open = nil
 	}
-	state := w.monitor.pair(w.pair).work
+	if open == nil {
+		open = &ballots{round: status.GetRound()}
+		w.open[pair] = open
+	}
+	open.votes = slices.DeleteFunc(open.votes, func(vote txn.Op) bool { return vote.Index <= status.GetInbound() })
+	state, voted := w.monitor.pair(pair).work, uint64(0)
+	for _, vote := range open.votes {
+		if voted = vote.Index; vote.Accept {
+			state = vote.Body[:workDigestBytes]
+		}
+	}
 	for _, call := range calls {
 		_, spec, err := app.ParsePayload(call.GetPayload())
 		if spec.StallMs == app.StallForever {
 			return
 		}
-		op := txn.Op{
-			Kind: txn.Vote, Service: w.pair.To.Service, Peer: w.pair.From, Lane: w.pair.Lane,
-			Index: call.GetIndex(), Round: w.round, Accept: err == nil && spec.Behaviour&app.Refuse == 0,
+		if call.GetIndex() <= voted {
+			continue
 		}
-		if op.Accept {
-			state = foldWork(state, op.Index, call.GetPayload())
-			op.Body = state
+		vote := txn.Op{
+			Kind: txn.Vote, Service: pair.To.Service, Peer: pair.From, Lane: pair.Lane, Index: call.GetIndex(),
+			Round: w.shift.Round(open.round), Accept: err == nil && spec.Behaviour&app.Refuse == 0, Oversized: spec.Behaviour&app.Panic != 0,
 		}
-		if op.Index > w.voted {
-			w.voted = op.Index
-			w.unanswered++
-			l.gateway.submit(op, func(result *event.Result) {
-				if result == nil {
-					w.voted = 0
-				}
-				if w.unanswered--; w.unanswered == 0 {
-					w.after(0, w.vote)
-				}
-			})
+		if vote.Accept {
+			state = foldWork(state, vote.Index, call.GetPayload())
+			vote.Body = binary.LittleEndian.AppendUint64(bytes.Clone(state), w.freeSeat(d))
 		}
+		open.votes = append(open.votes, vote)
+		w.unanswered++
+		var delay time.Duration
+		if w.chance(w.delays) {
+			delay = w.between(0, time.Second)
+		}
+		w.after(delay, func() { w.cast(d, vote) })
 	}
+}
+
+func (w *worker) cast(d *desk, vote txn.Op) {
+	w.gateway.submit(vote, func(result *event.Result) {
+		if result == nil {
+			w.cast(d, vote)
+		} else if w.unanswered--; w.unanswered == 0 {
+			w.after(0, d.work)
+		}
+	})
+}
+
+// worked holds a worker's executed call to its pair's digest and to the seats of all pairs.
+func (m *monitor) worked(l *ledger, pair contract.Pair, verdict event.Verdict) {
+	p, d := m.pair(pair), m.traffic.desk(l)
+	if p.work = foldWork(p.work, verdict.Index, verdict.Payload); !bytes.HasPrefix(verdict.Result, p.work) {
+		m.fail("W3: %v executed index %d on a vote that counted on a call which was rolled back", pair, verdict.Index)
+	}
+	seat := seatOf(verdict.Result)
+	if d.taken[seat] {
+		m.fail("W2: %v executed index %d with seat %d, which another call has", pair, verdict.Index, seat)
+	}
+	d.taken[seat] = true
+	m.seen["worker's call executed"]++
 }

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
 )
 
 // ruling is a verdict, or the hold that puts it off.
@@ -23,7 +21,7 @@ type ruling struct {
 // decide writes the one verdict for the pair's next index, or holds the pair (R3).
 func (b *Block) decide(p *pair) bool {
 	r := p.routes
-	if terms := &r.peer.Accept; p.usage.resultBytes > terms.PairBytes || r.inbound.resultBytes > terms.RouteBytes {
+	if p.awaitsAck() {
 		// A call that is already stalling keeps its hold, or a busy route could restart its limit for ever (R5).
 		if !p.held() {
 			b.holdUp(p, ferryv1.Hold_HOLD_UNACKED, "")
@@ -32,7 +30,7 @@ func (b *Block) decide(p *pair) bool {
 	}
 	call := b.head(p)
 	m, service := b.mark(p, call.Index), b.settings.services[p.name.To]
-	ruled := b.rule(p, &call, service, m)
+	ruled := b.rule(p, &call, service, &m)
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
 		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {
 			b.holdUp(p, ruled.hold, string(ruled.result))
@@ -45,10 +43,9 @@ func (b *Block) decide(p *pair) bool {
 	if service.isWorker() {
 		verdict.Payload, verdict.Result = call.Body, ruled.result
 		b.produced += len(call.Body)
-		// Unless the worker itself said no, it may have built its later votes on this call.
-		if ruled.reason != contract.Executed && (!m.voted || m.accept) {
-			p.round++
-		}
+	}
+	if service == nil || service.isWorker() {
+		b.noteVerdict(p, &call, service, &m, ruled.reason)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	b.emit(outgoing{p, route.Message{Kind: route.Receipt, Pair: p.name, Index: call.Index, Reason: ruled.reason, Body: ruled.result}, uint64(len(call.Body))})
@@ -61,6 +58,12 @@ func (b *Block) decide(p *pair) bool {
 	return true
 }
 
+// awaitsAck reports whether the pair's or its route's unacked results are over the window (R8).
+func (p *pair) awaitsAck() bool {
+	terms := &p.routes.peer.Accept
+	return p.usage.resultBytes > terms.PairBytes || p.routes.inbound.resultBytes > terms.RouteBytes
+}
+
 // waited is how long the pair's head has been not ready.
 func (b *Block) waited(p *pair) time.Duration {
 	if p.hold != ferryv1.Hold_HOLD_NOT_READY && p.hold != ferryv1.Hold_HOLD_WORKER {
@@ -69,22 +72,18 @@ func (b *Block) waited(p *pair) time.Duration {
 	return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
 }
 
-func (b *Block) rule(p *pair, call *route.Message, service *service, m mark) ruling {
+func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ruling {
 	switch {
 	case b.nowMs > call.DeadlineMs:
 		return ruling{reason: contract.Expired}
-	case m.cancelled:
+	case m.doom == contract.Cancelled:
 		return ruling{reason: contract.Cancelled}
 	case service == nil:
 		return ruling{reason: contract.UnknownService}
 	case !service.Allows(p.routes.peer.Name, p.name.From):
 		return ruling{reason: contract.NotAllowed}
-	case service.isWorker() && !m.voted:
-		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
-	case service.isWorker() && m.accept:
-		return ruling{result: m.result}
 	case service.isWorker():
-		return ruling{reason: contract.Refused, result: m.result}
+		return ruleByVote(p, call, m)
 	case service.handlers.Execute == nil:
 		return ruling{reason: contract.Refused, result: []byte("the service takes no calls")}
 	}
@@ -112,32 +111,4 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m mark) rul
 		return ruling{reason: contract.Failed, result: []byte(failed.text)}
 	}
 	return ruling{reason: contract.Refused, result: []byte(failed.text)}
-}
-
-// vote keeps a worker's answer until its call's turn. The first vote of a round stands.
-func (b *Block) vote(op *txn.Op) event.Result {
-	if !b.settings.services[op.Service].isWorker() {
-		return refuse(event.UnknownService, "%s has no worker's service %s", b.broker.config.Ledger, op.Service)
-	}
-	r := b.routesWith(op.Peer.Ledger)
-	if r == nil {
-		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
-	}
-	p := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane})
-	m := b.mark(p, op.Index)
-	switch limit := r.peer.Send.PayloadBytes; {
-	case op.Index == 0 || op.Index > p.received:
-		return refuse(event.NotFound, "call %d has not arrived", op.Index)
-	case op.Index <= p.done:
-		return refuse(event.TooLate, "call %d is already decided", op.Index)
-	case op.Round != p.round:
-		return refuse(event.TooLate, "the vote is of round %d, and the pair is in round %d", op.Round, p.round)
-	case m.voted && (m.accept != op.Accept || !bytes.Equal(m.result, op.Body)):
-		return refuse(event.TooLate, "call %d already has another vote", op.Index)
-	case uint64(len(op.Body)) > limit:
-		return refuse(event.TooLarge, "the result is %d bytes, and %s takes %d at most", len(op.Body), op.Peer.Ledger, limit)
-	}
-	m.voted, m.accept, m.round, m.result = true, op.Accept, op.Round, op.Body
-	b.setMark(p, op.Index, m)
-	return event.Result{Code: event.Done}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/route"
@@ -220,7 +221,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 	case route.Cancel:
 		if message.Index > p.done {
 			m := b.mark(p, message.Index)
-			m.cancelled = true
+			m.condemn(contract.Cancelled, p)
 			b.setMark(p, message.Index, m)
 		}
 		return

@@ -29,6 +29,7 @@ const (
 	tagSegment  = 's' // peer, segment: its place in the chain and its tally, until acked
 	tagRoot     = 't' // peer: its trust root in use
 	tagUsage    = 'u' // peer, end, service: its share of the route's window
+	tagWorker   = 'v' // service: whose votes count, if it is a worker's
 	tagUnsealed = 'w' // peer, position: a pair with an outbox
 )
 

@@ -21,8 +21,9 @@ type pair struct {
 	// The counters of R1. done is `callback` on the source and `inbound` on the destination.
 	outbound, received, done, rollback uint64
 	usage                              usage
-	// round rises when a worker's later votes are void.
+	// round counts the times that a worker's later votes became void.
 	round uint64
+	voting
 	// marks counts the pair's mark records, so that most calls need not look for one.
 	marks       uint64
 	hold        ferryv1.Hold
@@ -40,7 +41,7 @@ type pair struct {
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
-	return codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail)
+	return p.voting.append(codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail))
 }
 
 func (p *pair) read(r *codec.Reader) {
@@ -48,6 +49,7 @@ func (p *pair) read(r *codec.Reader) {
 	p.usage.read(r)
 	p.outbox.read(r)
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
+	p.voting.read(r)
 }
 
 func (p *pair) held() bool { return p.hold != ferryv1.Hold_HOLD_UNSPECIFIED }
@@ -191,45 +193,11 @@ func (b *Block) savePair(p *pair) {
 	}
 	b.saveQueue(&p.outbox)
 	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
+	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
+		b.saveWorker(w)
+	}
 	if !p.source && p.done < p.received && b.settings.services[p.name.To].isWorker() {
 		offer := event.Offer{Place: p.place(p.done + 1), Last: p.received, Round: p.round}
 		b.events.Offers = offer.AppendTo(b.events.Offers)
 	}
-}
-
-// mark is what has been said about a message in an inbox before its turn.
-type mark struct {
-	stored            bool
-	cancelled, waived bool
-	// A worker's vote counts only in the round that it was cast in.
-	voted, accept bool
-	round         uint64
-	result        []byte
-}
-
-func (s *state) mark(p *pair, index uint64) mark {
-	if p.marks == 0 {
-		return mark{}
-	}
-	stored := s.reader.Get(s.keys.numbered(tagMark, p.id, index))
-	if stored == nil {
-		return mark{}
-	}
-	r := codec.NewReader(stored)
-	m := mark{stored: true, cancelled: r.Bool(), waived: r.Bool(), voted: r.Bool(), accept: r.Bool(), round: r.Uint(), result: r.Rest()}
-	mustDecode("mark", r.Done())
-	m.voted = m.voted && m.round == p.round
-	return m
-}
-
-func (b *Block) setMark(p *pair, index uint64, m mark) {
-	if !m.stored {
-		p.marks++
-		b.touch(p)
-	}
-	out := b.value[:0]
-	for _, flag := range [...]bool{m.cancelled, m.waived, m.voted, m.accept} {
-		out = codec.AppendBool(out, flag)
-	}
-	b.set(b.keys.numbered(tagMark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
 }

@@ -73,6 +73,7 @@ func (s *scratch) release() (events event.Block) {
 	clear(s.routes)
 	clear(s.pairs)
 	clear(s.shares)
+	clear(s.workers)
 	s.pairSlab.reset()
 	s.shareSlab.reset()
 	s.dirtyPairs, s.dirtyShares, s.arrivals = emptied(s.dirtyPairs), emptied(s.dirtyShares), emptied(s.arrivals)
@@ -85,12 +86,13 @@ type cache struct {
 	routes    map[string]*peerRoutes
 	pairs     map[string]*pair
 	shares    map[string]*share
+	workers   map[string]*workerRecord
 	pairSlab  slab[pair]
 	shareSlab slab[share]
 }
 
 func newCache() cache {
-	return cache{routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}, shares: map[string]*share{}}
+	return cache{routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}, shares: map[string]*share{}, workers: map[string]*workerRecord{}}
 }
 
 // slab hands out zero values that do not move.

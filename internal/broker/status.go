@@ -114,6 +114,7 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 		status.Callback = p.done
 	} else {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
+		status.AwaitsAck = p.awaitsAck()
 	}
 	status.Window = p.usage.window(p.source, terms.PairCalls, terms.PairBytes)
 	return status
@@ -136,7 +137,7 @@ func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, tot
 }
 
 // Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.
-// It shows none from a caller that the service does not allow.
+// It shows none from a caller that the service does not allow, and none that is sure to be rolled back.
 func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
 	p, err := v.find(named)
 	if err != nil {
@@ -148,9 +149,10 @@ func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.Pai
 	var calls []*ferryv1.WaitingCall
 	if service := v.settings.services[p.name.To]; service != nil && service.Allows(p.routes.peer.Name, p.name.From) {
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit && size < maxInboxBytes; index++ {
-			call := v.inbox(p, index+1)
-			calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
-			size += len(call.Body)
+			if call := v.inbox(p, index+1); v.offers(p, &call) {
+				calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
+				size += len(call.Body)
+			}
 		}
 	}
 	return v.pairStatus(p), calls, nil

@@ -71,6 +71,7 @@ type gateway struct {
 	feed              *feed
 	waiters           *waiters
 	lookups           *lookups
+	offering          offering
 }
 
 // Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is down.

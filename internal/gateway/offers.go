@@ -1,36 +1,25 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/txn"
 )
 
-const (
-	// An offer stream reads so many inboxes at once, and so many calls from each.
-	inboxReads = 8
-	inboxCalls = 4096
-	// heldPairs is how many waiting pairs a stream lists at a time.
-	heldPairs = 1000
-)
-
-// caller is the far end of a worker's pair.
-type caller struct {
-	ledger, service string
-	lane            uint8
-}
-
-// offered is how far a stream has offered one pair's calls, and the block that it read them at.
-type offered struct{ last, round, height uint64 }
+// heldPairs is how many waiting pairs a stream lists at a time.
+const heldPairs = 10_000
 
 // offerStream offers one service's undecided calls. Events only say which inboxes to read.
 type offerStream struct {
@@ -38,17 +27,25 @@ type offerStream struct {
 	stream   ferryv1connect.GatewayServiceOffersServerStream
 	service  string
 	encoding ferryv1.Encoding
-
-	// pairs has those with offered calls that are undecided; due, those whose inbox is to be read.
-	pairs map[caller]offered
-	due   map[caller]bool
-	// floor is the latest height read. Reads never go back behind it.
-	floor uint64
-	// unlisted says that pairs may be waiting which no event will announce.
-	unlisted bool
+	// wake has a value when there may be something to do.
+	wake chan struct{}
+	// height is the latest one read. Reads never go back behind it.
+	height uint64
 	// runs and size are the next response.
 	runs []*ferryv1.Run
 	size int
+
+	mu    sync.Mutex
+	shift shift
+	// pairs has those with undecided calls, and turn those of them whose inbox is to be read.
+	pairs map[caller]*offered
+	turn  []*offered
+	// blocked has those whose turn comes with the next block.
+	blocked []*offered
+	// unsure says that the floor may have changed since the last read.
+	unsure bool
+	// unlisted says that pairs may be waiting which no event will announce, and relist that it is time to look.
+	unlisted, relist bool
 }
 
 // Offers implements the API.
@@ -61,58 +58,163 @@ func (g *gateway) Offers(ctx context.Context, req *ferryv1.OffersRequest, stream
 		return err
 	}
 	s := &offerStream{
-		gateway: g, stream: stream, service: service, encoding: req.Encoding,
-		pairs: map[caller]offered{}, due: map[caller]bool{}, floor: req.MinHeight, unlisted: true,
+		gateway: g, stream: stream, service: service, encoding: req.Encoding, wake: make(chan struct{}, 1),
+		height: req.MinHeight, pairs: map[caller]*offered{}, relist: true,
 	}
+	defer g.offering.add(s)()
 	from := g.feed.height() + 1
-	if err := s.offer(ctx); err != nil {
-		return err
-	}
-	return g.blocks(ctx, from, func(block *ledgerv1.Block) error {
-		if err := s.note(block); err != nil {
-			return fmt.Errorf("events of block %d: %w", block.Height, err)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return g.blocks(ctx, from, s.note, ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS)
+	})
+	group.Go(func() error {
+		for {
+			if err := s.offer(ctx); err != nil {
+				return err
+			}
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		return s.offer(ctx)
-	}, ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS)
+	})
+	return group.Wait()
 }
 
+func (s *offerStream) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *offerStream) pair(from caller) *offered {
+	o := s.pairs[from]
+	if o == nil {
+		o = &offered{from: caller{strings.Clone(from.ledger), strings.Clone(from.service), from.lane}, stale: true}
+		s.pairs[o.from] = o
+	}
+	return o
+}
+
+func (s *offerStream) room(o *offered) uint64 {
+	// When a round ends, the votes made ahead of it still take their room in blocks. This many take about one.
+	return o.room(uint64(max(s.queue.limits.Calls/8, maxRunOffers)), s.shift.paced())
+}
+
+// review queues a pair that has something to offer, and forgets one that has no undecided call.
+func (s *offerStream) review(o *offered) {
+	switch {
+	case o.queued:
+	case o.stale || o.read < o.received && s.room(o) > 0:
+		o.queued, s.turn = true, append(s.turn, o)
+	case o.decided >= o.received:
+		delete(s.pairs, o.from)
+	}
+}
+
+// note takes in a finalized block.
 func (s *offerStream) note(block *ledgerv1.Block) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.signal()
+	s.turn, s.blocked = append(s.turn, s.blocked...), nil
+	s.relist = s.relist || s.unlisted
+	s.unsure = s.unsure || s.shift.standingBy()
 	for verdict, err := range event.Verdicts(block.Verdicts) {
 		if err != nil {
-			return err
+			return fmt.Errorf("verdicts of block %d: %w", block.Height, err)
 		}
-		if verdict.Pair.To == s.service {
-			from := caller{verdict.Peer, verdict.Pair.From, verdict.Pair.Lane}
-			if verdict.Index >= s.pairs[from].last {
-				delete(s.pairs, from)
+		if verdict.Pair.To != s.service {
+			continue
+		}
+		s.unsure = true
+		if o := s.pairs[caller{verdict.Peer, verdict.Pair.From, verdict.Pair.Lane}]; o != nil {
+			if verdict.Reason <= contract.Refused && o.answered < verdict.Index && verdict.Index <= o.sent {
+				s.shift.unseen = true
 			}
+			o.decide(verdict.Index)
+			s.review(o)
 		}
 	}
 	for offer, err := range event.Offers(block.Offers) {
 		if err != nil {
-			return err
+			return fmt.Errorf("offers of block %d: %w", block.Height, err)
 		}
 		if offer.Pair.To == s.service {
-			from := caller{strings.Clone(offer.Peer), strings.Clone(offer.Pair.From), offer.Pair.Lane}
-			if known := s.pairs[from]; block.Height > known.height && (offer.Last > known.last || offer.Round != known.round) {
-				s.due[from] = true
-			}
+			o := s.pair(caller{offer.Peer, offer.Pair.From, offer.Pair.Lane})
+			s.unsure, o.received = true, max(o.received, offer.Last)
+			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
+			s.review(o)
 		}
 	}
 	return nil
 }
 
+// answered makes room for more offers, if the ballot is on this stream's.
+func (s *offerStream) answered(ballot *ferryv1.Ballot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.pairs[callerOf(ballot.Pair)]
+	if o != nil && len(ballot.Votes) > 0 && ballot.Round == s.shift.Round(o.round) {
+		o.answer(ballot.Votes[len(ballot.Votes)-1].Index, time.Now())
+		if s.review(o); o.queued {
+			s.signal()
+		}
+	}
+}
+
+func callerOf(pair *ferryv1.Pair) caller {
+	address := addressOf(pair.GetFrom())
+	return caller{address.Ledger, address.Service, uint8(pair.GetLane())}
+}
+
+// offer sends all that there is room for, taking the pairs in turns.
+func (s *offerStream) offer(ctx context.Context) error {
+	for {
+		if err := s.list(ctx); err != nil {
+			return err
+		}
+		req, reading := s.nextRead()
+		if req == nil {
+			return nil
+		}
+		res, failure := read(ctx, s.gateway, s.height, s.ledger.Inbox, req)
+		if failure != nil {
+			return fail(failure)
+		}
+		s.height = res.Height
+		for _, run := range s.take(res, reading) {
+			if err := s.add(ctx, run); err != nil {
+				return err
+			}
+		}
+		if err := s.flush(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // list finds the pairs that were waiting before the stream began.
 func (s *offerStream) list(ctx context.Context) error {
-	res, failure := read(ctx, s.gateway, s.floor, s.ledger.Held, &ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
+	s.mu.Lock()
+	due := s.relist
+	s.relist = false
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	res, failure := read(ctx, s.gateway, s.height, s.ledger.Held, &ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
 	if failure != nil {
 		return fail(failure)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.height = res.Height
 	for _, status := range res.Pairs {
-		address := addressOf(status.Pair.GetFrom())
-		from := caller{address.Ledger, address.Service, uint8(status.Pair.GetLane())}
-		if _, known := s.pairs[from]; !status.Source && !known {
-			s.due[from] = true
+		if !status.Source {
+			s.review(s.pair(callerOf(status.Pair)))
 		}
 	}
 	// The rest come into view as the worker clears these.
@@ -120,55 +222,75 @@ func (s *offerStream) list(ctx context.Context) error {
 	return nil
 }
 
-// offer sends all that the due pairs have not been offered, taking the pairs in turns.
-func (s *offerStream) offer(ctx context.Context) error {
-	if s.unlisted {
-		if err := s.list(ctx); err != nil {
-			return err
-		}
+// nextRead returns the request for the pairs whose turn it is, or nil if there is nothing to ask.
+func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reading := s.turn[:min(len(s.turn), maxRunPairs)]
+	if s.shift.standingBy() {
+		reading = nil
 	}
-	turn := make([]caller, 0, len(s.due))
-	for from := range s.due {
-		turn = append(turn, from)
+	if len(reading) == 0 && (!s.unsure || len(s.pairs) == 0) {
+		return nil, nil
 	}
-	clear(s.due)
-	for len(turn) > 0 {
-		reads := make([]inboxRead, min(len(turn), inboxReads))
-		var group errgroup.Group
-		for i := range reads {
-			r := &reads[i]
-			r.from = turn[i]
-			group.Go(func() (err error) {
-				r.run, r.more, err = s.readRun(ctx, r.from)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		// Workers rely on the heights of a stream's runs never falling.
-		slices.SortFunc(reads, func(a, b inboxRead) int { return cmp.Compare(a.run.Height, b.run.Height) })
-		turn = turn[len(reads):]
-		for _, r := range reads {
-			s.floor = r.run.Height
-			if r.more {
-				turn = append(turn, r.from)
-			}
-			if count := len(r.run.Offers); count > 0 {
-				s.pairs[r.from] = offered{r.run.Offers[count-1].Index, r.run.Round, r.run.Height}
-			}
-			if err := s.add(ctx, r.run); err != nil {
-				return err
-			}
-		}
+	s.unsure = false
+	req, now := &ledgerv1.InboxRequest{Service: s.service}, time.Now()
+	for _, o := range reading {
+		o.age(now)
+		o.stale = false
+		req.Pairs = append(req.Pairs, &ledgerv1.InboxRead{
+			Pair:  &ferryv1.Pair{From: o.from.ledger + "/" + o.from.service, To: s.name + "/" + s.service, Lane: uint32(o.from.lane)},
+			Round: o.round, After: o.read, Limit: uint32(s.room(o)),
+		})
 	}
-	return s.flush(ctx)
+	return req, reading
 }
 
-type inboxRead struct {
-	from caller
-	run  *ferryv1.Run
-	more bool
+// take turns a read into runs. The pairs that it had no room for keep their turn.
+func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*ferryv1.Run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	floor := txn.Floor{Holder: txn.Shift(res.Holder), Version: res.Version}
+	if !s.shift.follow(floor, res.Height, rand.Uint32(), s.queue.limits.voteBlocks()) {
+		for _, o := range s.pairs {
+			o.restart()
+			o.stale = true
+			s.review(o)
+		}
+		return nil
+	}
+	s.turn = s.turn[len(res.Inboxes):]
+	for i, inbox := range res.Inboxes {
+		o, status := reading[i], inbox.Pair
+		o.decide(status.Inbound)
+		o.queued, o.height, o.received = false, res.Height, max(o.received, status.Received)
+		if status.Round != o.round {
+			o.round = status.Round
+			o.restart()
+		}
+		// Votes that cannot decide anything yet are no reason to take the floor from another copy.
+		if status.AwaitsAck && !s.shift.held {
+			o.queued, s.blocked = true, append(s.blocked, o)
+			continue
+		}
+		o.read = max(o.read, inbox.Through)
+		if len(inbox.Calls) > 0 {
+			run := &ferryv1.Run{Pair: status.Pair, Round: s.shift.Round(o.round), Restart: !o.restarted, Height: res.Height}
+			offers := make([]ferryv1.Offer, len(inbox.Calls))
+			for i, call := range inbox.Calls {
+				offers[i].Index, offers[i].DeadlineUnixMs, offers[i].Payload = call.Index, call.DeadlineUnixMs, call.Payload
+				run.Offers = append(run.Offers, &offers[i])
+			}
+			if o.answered == o.sent {
+				// Calls that were passed over await no answer.
+				o.answered = max(o.answered, offers[0].Index-1)
+			}
+			o.restarted, o.sent, s.shift.used = true, max(o.sent, offers[len(offers)-1].Index), true
+			runs = append(runs, run)
+		}
+		s.review(o)
+	}
+	return runs
 }
 
 // add puts a run into the next response, and cuts it where that is full.
@@ -198,26 +320,4 @@ func (s *offerStream) flush(ctx context.Context) error {
 	res := &ferryv1.OffersResponse{Runs: s.runs}
 	s.runs, s.size = nil, 0
 	return s.stream.Send(res)
-}
-
-// readRun reads the pair's next calls, from the first undecided one if earlier offers no longer stand.
-func (s *offerStream) readRun(ctx context.Context, from caller) (run *ferryv1.Run, more bool, err error) {
-	pair := &ferryv1.Pair{From: from.ledger + "/" + from.service, To: s.name + "/" + s.service, Lane: uint32(from.lane)}
-	known, floor := s.pairs[from], s.floor
-	for {
-		res, failure := read(ctx, s.gateway, floor, s.ledger.Inbox, &ledgerv1.InboxRequest{Pair: pair, After: known.last, Limit: inboxCalls})
-		if failure != nil {
-			return nil, false, fail(failure)
-		}
-		if known.last > 0 && res.Pair.GetRound() != known.round {
-			known, floor = offered{}, res.Height
-			continue
-		}
-		run = &ferryv1.Run{Pair: pair, Round: res.Pair.GetRound(), Restart: known.last == 0, Height: res.Height}
-		for _, call := range res.Calls {
-			run.Offers = append(run.Offers, &ferryv1.Offer{Index: call.Index, DeadlineUnixMs: call.DeadlineUnixMs, Payload: call.Payload})
-			more = call.Index < res.Pair.GetReceived()
-		}
-		return run, more, nil
-	}
 }

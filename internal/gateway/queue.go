@@ -62,6 +62,13 @@ func (q *queue) fit(ops, bytes uint64) {
 	q.batchOps, q.batchBytes = int(min(ops, maxBatchOps)), int(min(bytes, maxBatchBytes))-txn.BatchOverhead
 }
 
+// maxOpBytes is the MaxSize of the largest operation that a transaction holds.
+func (q *queue) maxOpBytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.batchBytes
+}
+
 // entry is an operation on its way into the queue, unless failure already refuses it.
 type entry struct {
 	op      txn.Op

@@ -194,6 +194,9 @@ func (g *gateway) Verdicts(ctx context.Context, req *ferryv1.VerdictsRequest, st
 			return d, len(e.Payload) + len(e.Result)
 		},
 		send: func(b *ledgerv1.Block, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
+			for _, d := range decisions {
+				d.Height = b.Height
+			}
 			return stream.Send(&ferryv1.VerdictsResponse{Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Decisions: decisions, Cursor: next})
 		},
 	}

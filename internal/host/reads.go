@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -21,6 +22,8 @@ const (
 	defaultListItems = 1000
 	// maxReadBytes bounds the results in one response, well within what a client accepts.
 	maxReadBytes = 16 << 20
+	// enoughInboxBytes is where a read of inboxes stops going on to the next pair.
+	enoughInboxBytes = 4 << 20
 )
 
 // A reading is one request's look at one finalized block.
@@ -152,13 +155,43 @@ func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1
 }
 
 func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
+	if err := checkCount("pairs", len(request.GetPairs()), maxReadItems); err != nil {
+		return nil, err
+	}
 	return read(s, func(r reading) (*ledgerv1.InboxResponse, error) {
-		pair, calls, err := r.Inbox(request.GetPair(), request.GetAfter(), listLimit(request.GetLimit()))
-		if err != nil {
-			return nil, refuseRead(err)
+		floor := r.Floor(request.GetService())
+		response := &ledgerv1.InboxResponse{Height: r.height, Holder: uint64(floor.Holder), Version: floor.Version}
+		size := 0
+		for _, asked := range request.GetPairs() {
+			inbox, err := r.inbox(asked)
+			if err != nil {
+				return nil, refuseRead(err)
+			}
+			response.Inboxes = append(response.Inboxes, inbox)
+			if size += proto.Size(inbox); size >= enoughInboxBytes {
+				break
+			}
 		}
-		return &ledgerv1.InboxResponse{Height: r.height, Pair: pair, Calls: calls}, nil
+		return response, nil
 	})
+}
+
+func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
+	status, err := r.Pair(asked.GetPair())
+	if err != nil {
+		return nil, err
+	}
+	inbox := &ledgerv1.Inbox{}
+	if status.GetRound() == asked.GetRound() {
+		inbox.Through = asked.GetAfter()
+	}
+	inbox.Pair, inbox.Calls, err = r.Inbox(asked.GetPair(), inbox.Through, int(min(asked.GetLimit(), maxReadItems)))
+	if len(inbox.Calls) > 0 {
+		inbox.Through = inbox.Calls[len(inbox.Calls)-1].GetIndex()
+	} else if asked.GetLimit() > 0 {
+		inbox.Through = status.GetReceived()
+	}
+	return inbox, err
 }
 
 func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {

@@ -109,7 +109,7 @@ func (c *Client) Routes(ctx context.Context, request *ledgerv1.RoutesRequest) (*
 	return call(ctx, c, service.Routes, request)
 }
 
-// Inbox reads a pair's undecided calls.
+// Inbox reads the undecided calls of a worker's pairs.
 func (c *Client) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
 	return call(ctx, c, service.Inbox, request)
 }

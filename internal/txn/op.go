@@ -34,7 +34,7 @@ const (
 	Withdraw
 	// Cancel asks the destination not to run a call: Service, Key.
 	Cancel
-	// Vote is a worker's answer to a call from Peer: Service, Peer, Lane, Index, Round, Accept, Body.
+	// Vote is a worker's answer to a call from Peer: Service, Peer, Lane, Index, Round, Accept, Oversized, Body.
 	Vote
 	// Admin applies the registry.Change encoded in Body.
 	Admin
@@ -45,6 +45,8 @@ type Op struct {
 	Kind   Kind
 	Lane   uint8
 	Accept bool
+	// Oversized stands for an accepting vote's result that no transaction could hold.
+	Oversized bool
 	// Service is the local service, without the ledger's name.
 	Service    string
 	Key, After string
@@ -119,11 +121,28 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(codec.AppendBytes(out, op.Service), op.Key)
 	case Vote:
 		out = codec.AppendUints(codec.AppendBytes(out, op.Service), op.Index, op.Round)
-		out = codec.AppendBytes(appendPeer(codec.AppendBool(out, op.Accept), op.Peer, op.Lane), op.Body)
+		out = codec.AppendBytes(appendPeer(append(out, op.answer()), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
 	}
 	return out
+}
+
+// The answers that a vote can encode.
+const (
+	refuses = iota
+	accepts
+	acceptsOversized
+)
+
+func (op *Op) answer() byte {
+	switch {
+	case !op.Accept:
+		return refuses
+	case op.Oversized:
+		return acceptsOversized
+	}
+	return accepts
 }
 
 func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
@@ -139,7 +158,9 @@ func (op *Op) read(r *codec.Reader) {
 	case Withdraw, Cancel:
 		op.Service, op.Key = r.Text(), r.Text()
 	case Vote:
-		op.Service, op.Index, op.Round, op.Accept = r.Text(), r.Uint(), r.Uint(), r.Bool()
+		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
+		answer := r.UpTo(acceptsOversized)
+		op.Accept, op.Oversized = answer != refuses, answer == acceptsOversized
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()

@@ -2241,14 +2241,14 @@ func (x *OffersResponse) GetRuns() []*Run {
 	return nil
 }
 
-// Run is consecutive undecided calls of one pair.
+// Run is the next undecided calls of one pair. It passes over any that are sure to be rolled back.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	// Votes on these calls must carry it.
+	// Votes on these calls must carry it. It is opaque, and needs all its 63 bits.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	// The run starts at the pair's first undecided call, and replaces all earlier offers on the pair:
-	// the stream is new, or the round has risen and the earlier votes are void.
+	// The run replaces all earlier offers on the pair. Before voting on it, apply Verdicts up to `height`, and
+	// drop the pair's reservations.
 	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The finalized block that the run was read at. It never falls within a stream.
 	Height        uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
@@ -2405,7 +2405,8 @@ type Vote struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Roll the call back. Otherwise execute it.
 	Refuse bool `protobuf:"varint,2,opt,name=refuse,proto3" json:"refuse,omitempty"`
-	// The result, or the reason for refusing, in at most one of three forms.
+	// The result, or the reason for refusing, in at most one of three forms. A result that is over the terms
+	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result        []byte          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	Text          string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	Json          *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
@@ -2783,7 +2784,9 @@ type Decision struct {
 	ResultText string          `protobuf:"bytes,9,opt,name=result_text,json=resultText,proto3" json:"result_text,omitempty"`
 	ResultJson *structpb.Value `protobuf:"bytes,10,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
 	// Its place in the block: resume after it at position + 1.
-	Position      uint32 `protobuf:"varint,11,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint32 `protobuf:"varint,11,opt,name=position,proto3" json:"position,omitempty"`
+	// The block that decided it.
+	Height        uint64 `protobuf:"varint,12,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2891,6 +2894,13 @@ func (x *Decision) GetResultJson() *structpb.Value {
 func (x *Decision) GetPosition() uint32 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Decision) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -3070,7 +3080,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x83\x03\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x9b\x03\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -3085,7 +3095,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\vresult_json\x18\n" +
 	" \x01(\v2\x16.google.protobuf.ValueR\n" +
 	"resultJson\x12\x1a\n" +
-	"\bposition\x18\v \x01(\rR\bposition*J\n" +
+	"\bposition\x18\v \x01(\rR\bposition\x12\x16\n" +
+	"\x06height\x18\f \x01(\x04R\x06height*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +

@@ -580,8 +580,10 @@ type PairStatus struct {
 	HeldSinceUnixMs int64   `protobuf:"varint,11,opt,name=held_since_unix_ms,json=heldSinceUnixMs,proto3" json:"held_since_unix_ms,omitempty"`
 	// The handler's last error.
 	HoldDetail string `protobuf:"bytes,12,opt,name=hold_detail,json=holdDetail,proto3" json:"hold_detail,omitempty"`
-	// Destination: the round that a worker's votes must carry.
-	Round         uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
+	// Destination: how often a worker's votes on the pair have become void.
+	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
+	// Destination: nothing is decided until the source acks results, whatever hold came first.
+	AwaitsAck     bool `protobuf:"varint,14,opt,name=awaits_ack,json=awaitsAck,proto3" json:"awaits_ack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *PairStatus) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *PairStatus) GetAwaitsAck() bool {
+	if x != nil {
+		return x.AwaitsAck
+	}
+	return false
 }
 
 // RouteStatus is one ledger's view of its two routes with a peer.
@@ -975,7 +984,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_calls\x18\x03 \x01(\x04R\bmaxCalls\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xa0\x03\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xbf\x03\n" +
 	"\n" +
 	"PairStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x16\n" +
@@ -992,7 +1001,9 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x12held_since_unix_ms\x18\v \x01(\x03R\x0fheldSinceUnixMs\x12\x1f\n" +
 	"\vhold_detail\x18\f \x01(\tR\n" +
 	"holdDetail\x12\x14\n" +
-	"\x05round\x18\r \x01(\x04R\x05round\"\xf6\x03\n" +
+	"\x05round\x18\r \x01(\x04R\x05round\x12\x1d\n" +
+	"\n" +
+	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\xf6\x03\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +

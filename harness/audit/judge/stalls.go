@@ -6,17 +6,21 @@ import (
 )
 
 // checkShortStalls wants each stalled call to have had its whole limit. A contract's rollback leaves
-// no time, so the verdicts around it bound it.
+// no time, so the verdicts around it bound it. After an expiry, a worker's pair may give up the calls
+// whose deadlines are within a stall limit of it (W4).
 func (j *court) checkShortStalls() {
 	for _, calls := range j.pairs {
-		var since, stalls int64
+		var since, stalls, givenUpBefore int64
 		for _, c := range calls {
-			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED {
+			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline >= givenUpBefore {
 				stalls++
 			}
 			_, at, known := c.decided()
 			if !known {
 				continue
+			}
+			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED {
+				givenUpBefore = at + history.StallLimitMs
 			}
 			if since > 0 && stalls > 0 {
 				if j.Seen["stalls timed"]++; at-since < stalls*history.StallLimitMs {

@@ -9,7 +9,7 @@ import (
 
 // checkWorkers wants true offers in order, and each verdict to rest on a vote that was not void.
 func (j *court) checkWorkers() {
-	offered := map[slot]uint64{} // the latest round that each call was offered in
+	offered := map[slot][]uint64{} // the rounds that each call was offered in
 	for _, o := range j.Offers {
 		c := j.at(o.Pair, o.Index)
 		switch {
@@ -18,40 +18,64 @@ func (j *court) checkWorkers() {
 		case c.verdict != nil && c.verdict.Height <= o.Height:
 			j.broken("workers", "%v was decided in block %d, and offered as %+v", c, c.verdict.Height, o)
 		case o.Follows == 0 || o.Index != o.Follows+1:
-			// An offer may skip only calls that are decided.
-			before := j.at(o.Pair, o.Index-1)
-			if o.Index <= o.Follows || before != nil && before.verdict != nil && before.verdict.Height > o.Height {
+			if o.Index <= o.Follows || j.skipsLiveCall(o) {
 				j.broken("workers", "an offer is out of order: %+v", o)
 			}
 		}
-		offered[slot{o.Pair, o.Index}] = max(offered[slot{o.Pair, o.Index}], o.Round)
+		offered[slot{o.Pair, o.Index}] = append(offered[slot{o.Pair, o.Index}], o.Round)
 	}
 	votes := map[slot][]history.Vote{}
 	for _, v := range j.Votes {
 		votes[slot{v.Pair, v.Index}] = append(votes[slot{v.Pair, v.Index}], v)
 	}
 	for pair, calls := range j.pairs {
-		var round uint64 // the least that the pair's round can be
+		over := map[uint64]bool{} // the rounds that are known to have ended
+		var current *uint64
 		for _, c := range calls {
 			if c.verdict == nil {
 				continue
 			}
 			j.Seen["workers' verdicts"]++
 			s, refused := slot{pair, c.locked.Index}, c.verdict.Reason == ferryv1.Reason_REASON_REFUSED
-			round = max(round, offered[s])
 			if !c.verdict.Executed() && !refused {
-				if !slices.ContainsFunc(votes[s], func(v history.Vote) bool { return v.Refuse }) {
-					j.Seen["new rounds"]++
-					round++
+				rounds := offered[s]
+				for _, v := range votes[s] {
+					rounds = append(rounds, v.Round)
+				}
+				for _, round := range rounds {
+					if !over[round] && !slices.ContainsFunc(votes[s], func(v history.Vote) bool { return v.Refuse && v.Round == round }) {
+						j.Seen["new rounds"]++
+						over[round] = true
+					}
 				}
 				continue
 			}
 			n := slices.IndexFunc(votes[s], func(v history.Vote) bool { return v.Refuse == refused && v.Result == c.verdict.Result })
-			if n < 0 || votes[s][n].Round < round {
-				j.broken("workers", "%v ended as %+v in round %d or later, and the votes were %+v", c, c.verdict.End, round, votes[s])
+			if n < 0 || over[votes[s][n].Round] || slices.ContainsFunc(offered[s], func(round uint64) bool { return follows(round, votes[s][n].Round) }) {
+				j.broken("workers", "%v ended as %+v on no vote that counted, and the votes were %+v", c, c.verdict.End, votes[s])
 				continue
 			}
-			round = votes[s][n].Round
+			if current != nil && *current != votes[s][n].Round {
+				over[*current] = true
+			}
+			current = &votes[s][n].Round
 		}
 	}
+}
+
+// follows reports whether one round is a later one of the same shift as another.
+func follows(round, earlier uint64) bool { return round>>32 == earlier>>32 && round > earlier }
+
+// skipsLiveCall reports whether an offer passes over an undecided call that a vote went on to decide.
+func (j *court) skipsLiveCall(o history.Offer) bool {
+	for index := o.Index - 1; index > o.Follows; index-- {
+		c := j.at(o.Pair, index)
+		if c == nil || c.verdict == nil || c.verdict.Height <= o.Height {
+			break
+		}
+		if c.verdict.Executed() || c.verdict.Reason == ferryv1.Reason_REASON_REFUSED {
+			return true
+		}
+	}
+	return false
 }

@@ -25,7 +25,6 @@ func errorOf[T any](_ T, err error) error { return err }
 // checkRoles tries every request as everyone.
 func checkRoles(s *session) {
 	try := func(c *ledger.Client) map[string]error {
-		pair := &ferryv1.Pair{From: s.name + "/" + echoService, To: s.Ledger + "/" + workerService}
 		stream := s.carry(c, ledgerv1.Interest_INTEREST_PROGRESS).stream
 		_, evidence := c.Evidence(s.ctx, &ledgerv1.EvidenceRequest{Peer: s.name})
 		if connect.CodeOf(evidence) == connect.CodeNotFound {
@@ -43,7 +42,7 @@ func checkRoles(s *session) {
 			"Pairs":     errorOf(c.Pairs(s.ctx, &ledgerv1.PairsRequest{})),
 			"Held":      errorOf(c.Held(s.ctx, &ledgerv1.HeldRequest{})),
 			"Routes":    errorOf(c.Routes(s.ctx, &ledgerv1.RoutesRequest{})),
-			"Inbox":     errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{Pair: pair})),
+			"Inbox":     errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
 			"Registry":  errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
 			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
@@ -115,7 +114,7 @@ func checkLimits(s *session) {
 	s.wantCode("50,000 look-ups", errorOf(s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: many})), connect.CodeResourceExhausted)
 	s.wantCode("a batch of nonsense", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{[]byte("nonsense")}})), connect.CodeInvalidArgument)
 	s.wantCode("an unknown route", errorOf(s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: "nobody"})), connect.CodeNotFound)
-	s.wantCode("a pair with no names", errorOf(s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{})), connect.CodeInvalidArgument)
+	s.wantCode("a pair with no names", errorOf(s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Pairs: []*ledgerv1.InboxRead{{}}})), connect.CodeInvalidArgument)
 
 	limit := int(s.info().GetMaxBatchOps())
 	s.send("largest", limit, 0)
@@ -213,9 +212,10 @@ func checkReads(s *session) {
 	s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS).deliver(s.peer.Call(workerService, "job"), accepted)
 	pair := &ferryv1.Pair{From: s.name + "/" + echoService, To: s.Ledger + "/" + workerService}
 	s.await("the call to wait in its inbox", func() bool {
-		inbox, err := s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Pair: pair})
+		inbox, err := s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Service: workerService, Pairs: []*ledgerv1.InboxRead{{Pair: pair, Limit: 2}}})
 		must(s.T, err)
-		return len(inbox.GetCalls()) == 1 && string(inbox.GetCalls()[0].GetPayload()) == "job"
+		calls := inbox.GetInboxes()[0].GetCalls()
+		return len(calls) == 1 && string(calls[0].GetPayload()) == "job"
 	})
 	pairs, err := s.gateway.Pairs(s.ctx, &ledgerv1.PairsRequest{Pairs: []*ferryv1.Pair{pair}})
 	if must(s.T, err); pairs.GetPairs()[0].GetReceived() != 1 || pairs.GetPairs()[0].GetInbound() != 0 {

@@ -2234,10 +2234,9 @@ func (x *RoutesResponse) GetRoutes() []*v1.RouteStatus {
 
 type InboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Pair  *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	// Calls after this index, or after the last decided if that is later.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A worker's service, without the ledger's name.
+	Service       string       `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Pairs         []*InboxRead `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,21 +2271,83 @@ func (*InboxRequest) Descriptor() ([]byte, []int) {
 	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *InboxRequest) GetPair() *v1.Pair {
+func (x *InboxRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *InboxRequest) GetPairs() []*InboxRead {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+// InboxRead asks for a pair's undecided calls after an index, or for its first if the pair's round is another.
+type InboxRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pair          *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InboxRead) Reset() {
+	*x = InboxRead{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InboxRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InboxRead) ProtoMessage() {}
+
+func (x *InboxRead) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
+func (*InboxRead) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *InboxRead) GetPair() *v1.Pair {
 	if x != nil {
 		return x.Pair
 	}
 	return nil
 }
 
-func (x *InboxRequest) GetAfter() uint64 {
+func (x *InboxRead) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *InboxRead) GetAfter() uint64 {
 	if x != nil {
 		return x.After
 	}
 	return 0
 }
 
-func (x *InboxRequest) GetLimit() uint32 {
+func (x *InboxRead) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
 	}
@@ -2294,17 +2355,20 @@ func (x *InboxRequest) GetLimit() uint32 {
 }
 
 type InboxResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Pair          *v1.PairStatus         `protobuf:"bytes,2,opt,name=pair,proto3" json:"pair,omitempty"`
-	Calls         []*v1.WaitingCall      `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The service's floor, as in txn.Floor.
+	Holder  uint64 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// For as many of the pairs as fit, in order, and for one at least.
+	Inboxes       []*Inbox `protobuf:"bytes,4,rep,name=inboxes,proto3" json:"inboxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2380,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2393,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2339,18 +2403,87 @@ func (x *InboxResponse) GetHeight() uint64 {
 	return 0
 }
 
-func (x *InboxResponse) GetPair() *v1.PairStatus {
+func (x *InboxResponse) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *InboxResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *InboxResponse) GetInboxes() []*Inbox {
+	if x != nil {
+		return x.Inboxes
+	}
+	return nil
+}
+
+type Inbox struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *v1.PairStatus         `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	// Calls that are sure to be rolled back are left out.
+	Calls []*v1.WaitingCall `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The index after which to read on.
+	Through       uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inbox) Reset() {
+	*x = Inbox{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inbox) ProtoMessage() {}
+
+func (x *Inbox) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
+func (*Inbox) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Inbox) GetPair() *v1.PairStatus {
 	if x != nil {
 		return x.Pair
 	}
 	return nil
 }
 
-func (x *InboxResponse) GetCalls() []*v1.WaitingCall {
+func (x *Inbox) GetCalls() []*v1.WaitingCall {
 	if x != nil {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *Inbox) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 type RegistryRequest struct {
@@ -2361,7 +2494,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2506,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2519,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 type RegistryResponse struct {
@@ -2402,7 +2535,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2547,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2560,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2462,7 +2595,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2607,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2620,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2514,7 +2647,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2659,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2672,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2565,7 +2698,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2710,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2723,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -2616,7 +2749,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2761,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2774,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -2849,15 +2982,24 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12-\n" +
-	"\x06routes\x18\x03 \x03(\v2\x15.ferry.v1.RouteStatusR\x06routes\"^\n" +
-	"\fInboxRequest\x12\"\n" +
+	"\x06routes\x18\x03 \x03(\v2\x15.ferry.v1.RouteStatusR\x06routes\"Z\n" +
+	"\fInboxRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x1a.ferry.ledger.v1.InboxReadR\x05pairs\"q\n" +
+	"\tInboxRead\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"~\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x8b\x01\n" +
 	"\rInboxResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
-	"\x04pair\x18\x02 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
-	"\x05calls\x18\x03 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\"\x11\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x120\n" +
+	"\ainboxes\x18\x04 \x03(\v2\x16.ferry.ledger.v1.InboxR\ainboxes\"x\n" +
+	"\x05Inbox\x12(\n" +
+	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
+	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x11\n" +
 	"\x0fRegistryRequest\"\\\n" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
@@ -2928,7 +3070,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -2962,18 +3104,20 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*RoutesRequest)(nil),     // 29: ferry.ledger.v1.RoutesRequest
 	(*RoutesResponse)(nil),    // 30: ferry.ledger.v1.RoutesResponse
 	(*InboxRequest)(nil),      // 31: ferry.ledger.v1.InboxRequest
-	(*InboxResponse)(nil),     // 32: ferry.ledger.v1.InboxResponse
-	(*RegistryRequest)(nil),   // 33: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 34: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 35: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 36: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 37: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 38: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 39: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 40: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 41: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 42: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 43: ferry.v1.WaitingCall
+	(*InboxRead)(nil),         // 32: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 33: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 34: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 35: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 36: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 37: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 38: ferry.ledger.v1.QueryResponse
+	(*EvidenceRequest)(nil),   // 39: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 40: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 41: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 42: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 43: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 44: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 45: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -2992,49 +3136,51 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 13: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 14: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	19, // 15: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	39, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	41, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	22, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	40, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	39, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	41, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	41, // 21: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	42, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	39, // 23: ferry.ledger.v1.InboxRequest.pair:type_name -> ferry.v1.Pair
-	41, // 24: ferry.ledger.v1.InboxResponse.pair:type_name -> ferry.v1.PairStatus
-	43, // 25: ferry.ledger.v1.InboxResponse.calls:type_name -> ferry.v1.WaitingCall
-	4,  // 26: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	10, // 27: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	12, // 28: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	20, // 29: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	15, // 30: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	17, // 31: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	23, // 32: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	25, // 33: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	27, // 34: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	29, // 35: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	31, // 36: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	33, // 37: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	35, // 38: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	37, // 39: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	7,  // 40: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	11, // 41: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	13, // 42: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	21, // 43: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	16, // 44: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	18, // 45: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	24, // 46: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	26, // 47: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	28, // 48: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	30, // 49: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	32, // 50: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	34, // 51: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	36, // 52: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	38, // 53: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	40, // [40:54] is the sub-list for method output_type
-	26, // [26:40] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	42, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	41, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	43, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	43, // 21: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	44, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	32, // 23: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	41, // 24: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	34, // 25: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	43, // 26: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	45, // 27: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	4,  // 28: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	10, // 29: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	12, // 30: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	20, // 31: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	15, // 32: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	17, // 33: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	23, // 34: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	25, // 35: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	27, // 36: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	29, // 37: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	31, // 38: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	35, // 39: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	37, // 40: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	39, // 41: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	7,  // 42: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	11, // 43: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	13, // 44: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	21, // 45: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	16, // 46: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	18, // 47: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	24, // 48: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	26, // 49: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	28, // 50: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	30, // 51: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	33, // 52: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	36, // 53: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	38, // 54: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	40, // 55: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	42, // [42:56] is the sub-list for method output_type
+	28, // [28:42] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -3048,7 +3194,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
