@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,15 +48,19 @@ type Vote struct {
 	Release func()
 }
 
-// Unapplied returns the decisions of one Commit that a store with the given cursor does not hold yet.
-func Unapplied(decisions []*ferryv1.Decision, stored *ferryv1.Cursor) []*ferryv1.Decision {
-	for len(decisions) > 0 && cmp.Or(
-		cmp.Compare(decisions[0].Height, stored.GetHeight()),
-		cmp.Compare(decisions[0].Position, stored.GetPosition()),
-	) < 0 {
+// Unapplied takes the arguments of a Commit, and returns what is left of them for a store that has
+// reached the stored cursor.
+func Unapplied(decisions []*ferryv1.Decision, next, stored *ferryv1.Cursor) ([]*ferryv1.Decision, *ferryv1.Cursor) {
+	passed := func(height uint64, position uint32) bool {
+		return height < stored.GetHeight() || height == stored.GetHeight() && position < stored.GetPosition()
+	}
+	if passed(next.GetHeight(), next.GetPosition()) {
+		return nil, stored
+	}
+	for len(decisions) > 0 && passed(decisions[0].Height, decisions[0].Position) {
 		decisions = decisions[1:]
 	}
-	return decisions
+	return decisions, next
 }
 
 const (

@@ -6,8 +6,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/testnet"
 )
@@ -62,5 +67,23 @@ func TestCallerAndWorker(t *testing.T) {
 	})
 	if !slices.Equal(state.Cleared, []string{"a", "c"}) {
 		t.Errorf("cleared %q", state.Cleared)
+	}
+
+	// With a second copy at work, 40 lanes ask for 30 tonnes each. The quota has room for 32 of them.
+	defer startWorker()()
+	port := n.Client("port")
+	var executed atomic.Int64
+	var calling errgroup.Group
+	for lane := range uint8(40) {
+		calling.Go(func() error {
+			status, err := port.Call(n.Ctx, client.Call{From: "echo", To: "customs/clearance", Lane: lane, Payload: []byte(`{"shipment": "s", "tonnes": 30}`)})
+			if status.GetVerdict() == ferryv1.Verdict_VERDICT_EXECUTED {
+				executed.Add(1)
+			}
+			return err
+		})
+	}
+	if n.Check(calling.Wait()); executed.Load() != 32 {
+		t.Errorf("%d shipments were cleared, want 32", executed.Load())
 	}
 }

@@ -1,6 +1,6 @@
 // Worker-sqlite serves a warehouse's orders as a Ferry worker, and keeps its books in SQLite.
 //
-// It may be killed at any moment: each order leaves the stock exactly once.
+// It may be killed at any moment, or run twice: each order leaves the stock exactly once, and none is oversold.
 package main
 
 import (

@@ -24,6 +24,63 @@ func TestMain(m *testing.M) {
 	testnet.Main(m, nil)
 }
 
+func startWorker(n *testnet.Net, path string) (kill func()) {
+	worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File, "-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
+	worker.Env, worker.Stderr = append(os.Environ(), asWorker+"=1"), os.Stderr
+	n.Check(worker.Start())
+	return func() { _, _ = worker.Process.Kill(), worker.Wait() }
+}
+
+// Each wave orders a pallet on each of many lanes. Two copies of the worker share the database,
+// and one is killed in each wave, while its votes await finality.
+func TestTwoCopiesAndTheirRestartsOversellNothing(t *testing.T) {
+	const waves, lanes, stock = 4, 8, 25
+	port := testnet.Ledger("port", [2]string{"warehouse", "worker"})
+	port.FinalityMS = 300
+	n := testnet.Start(t, testnet.Ledger("bank"), port)
+	path := filepath.Join(t.TempDir(), "warehouse.db")
+	w, _, err := openWarehouse(n.Ctx, path, stock)
+	n.Check(err)
+	defer w.db.Close()
+	kills := [2]func(){startWorker(n, path), startWorker(n, path)}
+	defer func() { kills[0](); kills[1]() }()
+
+	bank, atPort := n.Client("bank"), n.Client("port")
+	var orders []*client.Pending
+	for wave := range waves {
+		sender := bank.NewSender()
+		for lane := range uint8(lanes) {
+			pending, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "port/warehouse", Lane: lane, Payload: []byte(`{"shipment": "s", "pallets": 1}`)})
+			n.Check(err)
+			orders = append(orders, pending)
+		}
+		n.Until("the wave has arrived", func() bool {
+			pairs, err := atPort.Pairs(n.Ctx, &ferryv1.Pair{From: "bank/echo", To: "port/warehouse", Lane: lanes - 1})
+			return err == nil && pairs[0].Received > uint64(wave)
+		})
+		kills[wave%2]()
+		kills[wave%2] = startWorker(n, path)
+	}
+
+	executed := 0
+	for _, pending := range orders {
+		saved, err := pending.Wait(n.Ctx)
+		n.Check(err)
+		status, err := bank.Await(n.Ctx, "echo", saved)
+		if n.Check(err); status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+			executed++
+		}
+	}
+	var count, left int
+	n.Until("the workers have committed all", func() bool {
+		n.Check(w.db.QueryRow(`SELECT (SELECT count(*) FROM shipped), stock FROM state`).Scan(&count, &left))
+		return count >= executed
+	})
+	if executed != stock || count != stock || left != 0 {
+		t.Errorf("of %d pallets, %d were promised, %d are shipped and %d are left", stock, executed, count, left)
+	}
+}
+
 // The worker is killed while each wave of orders is in flight. The stock runs out in the last.
 func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 	const waves, wave, stock = 6, 500, 2750
@@ -36,12 +93,7 @@ func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 		n.Check(w.db.QueryRow(`SELECT count(*) FROM shipped`).Scan(&count))
 		return count
 	}
-	start := func() (kill func()) {
-		worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File, "-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
-		worker.Env, worker.Stderr = append(os.Environ(), asWorker+"=1"), os.Stderr
-		n.Check(worker.Start())
-		return func() { _, _ = worker.Process.Kill(), worker.Wait() }
-	}
+	start := func() (kill func()) { return startWorker(n, path) }
 
 	bank := n.Client("bank")
 	sender, sent := bank.NewSender(), 0

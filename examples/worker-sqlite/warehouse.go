@@ -19,27 +19,24 @@ type order struct {
 	Pallets  int64  `json:"pallets"`
 }
 
-type pair struct {
-	from string
-	lane uint32
-}
-
 // warehouse promises pallets when it votes, and ships them when the verdict is final.
 type warehouse struct {
 	db *sql.DB
-	// free is the stock that is neither shipped nor reserved.
+	// free is the stock that is neither shipped nor reserved. Reservations need not survive a crash,
+	// because the votes that made them do not.
 	free int64
-	// reserved holds the pallets of accepted orders, by pair and index. It need not survive a crash,
-	// because undecided calls are offered again.
-	reserved map[pair]map[uint64]int64
 }
 
 const schema = `
 CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, stock INTEGER NOT NULL, height INTEGER NOT NULL, position INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS shipped (caller TEXT NOT NULL, lane INTEGER NOT NULL, call INTEGER NOT NULL, shipment TEXT NOT NULL, pallets INTEGER NOT NULL);`
+CREATE TABLE IF NOT EXISTS history (id INTEGER PRIMARY KEY, mark TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS shipped (caller TEXT NOT NULL, lane INTEGER NOT NULL, call INTEGER NOT NULL, shipment TEXT NOT NULL, pallets INTEGER NOT NULL);
+INSERT OR IGNORE INTO history VALUES (1, '');`
+
+const readState = `SELECT stock, height, position, mark FROM state, history`
 
 func openDatabase(path string) (*sql.DB, error) {
-	return sql.Open("sqlite", "file:"+url.PathEscape(path)+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(wal)")
+	return sql.Open("sqlite", "file:"+url.PathEscape(path)+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(wal)&_txlock=immediate")
 }
 
 func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *ferryv1.Cursor, error) {
@@ -47,12 +44,12 @@ func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *
 	if err != nil {
 		return nil, nil, err
 	}
-	w, cursor := &warehouse{db: db, reserved: map[pair]map[uint64]int64{}}, &ferryv1.Cursor{}
+	w, cursor := &warehouse{db: db}, &ferryv1.Cursor{}
 	if _, err = db.ExecContext(ctx, schema); err == nil {
 		_, err = db.ExecContext(ctx, `INSERT OR IGNORE INTO state VALUES (1, ?, 0, 0)`, stock)
 	}
 	if err == nil {
-		err = db.QueryRowContext(ctx, `SELECT stock, height, position FROM state`).Scan(&w.free, &cursor.Height, &cursor.Position)
+		err = db.QueryRowContext(ctx, readState).Scan(&w.free, &cursor.Height, &cursor.Position, &cursor.Mark)
 	}
 	if err != nil {
 		db.Close()
@@ -62,13 +59,6 @@ func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *
 }
 
 func (w *warehouse) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-	p := pair{run.Pair.From, run.Pair.Lane}
-	if run.Restart {
-		for _, pallets := range w.reserved[p] {
-			w.free += pallets
-		}
-		w.reserved[p] = map[uint64]int64{}
-	}
 	votes := make([]client.Vote, len(run.Offers))
 	for i, offer := range run.Offers {
 		var o order
@@ -79,43 +69,57 @@ func (w *warehouse) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, er
 			votes[i] = client.Vote{Refuse: true, Result: []byte("not enough stock")}
 		default:
 			w.free -= o.Pallets
-			w.reserved[p][offer.Index] = o.Pallets
-			votes[i] = client.Vote{Result: fmt.Appendf(nil, `{"released": %d}`, o.Pallets)}
+			votes[i] = client.Vote{
+				Result:  fmt.Appendf(nil, `{"released": %d}`, o.Pallets),
+				Release: func() { w.free += o.Pallets },
+			}
 		}
 	}
 	return votes, nil
 }
 
+// shipped is the order that a decision lets out. It is empty for a call that was rolled back.
+func shipped(d *ferryv1.Decision) (o order) {
+	if d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+		_ = json.Unmarshal(d.Payload, &o) // vote accepts no order that fails here.
+	}
+	return o
+}
+
 // commit stores the effects and the cursor in one transaction, so a crash keeps both or neither.
 func (w *warehouse) commit(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
+	for _, d := range decisions {
+		w.free -= shipped(d).Pallets
+	}
 	tx, err := w.db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // It does nothing after Commit.
+
+	// A second copy of the worker may have stored some of these, and more.
+	stock, stored := int64(0), &ferryv1.Cursor{}
+	if err := tx.QueryRowContext(ctx, readState).Scan(&stock, &stored.Height, &stored.Position, &stored.Mark); err != nil {
+		return err
+	}
+	decisions, next = client.Unapplied(decisions, next, stored)
+
 	insert, err := tx.PrepareContext(ctx, `INSERT INTO shipped VALUES (?, ?, ?, ?, ?)`)
 	if err != nil {
 		return err
 	}
-	var shipped int64
 	for _, d := range decisions {
-		reserved := w.reserved[pair{d.Pair.From, d.Pair.Lane}]
-		w.free += reserved[d.Index]
-		delete(reserved, d.Index)
-		if d.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
-			continue
+		if o := shipped(d); o.Pallets > 0 {
+			if _, err := insert.ExecContext(ctx, d.Pair.From, d.Pair.Lane, d.Index, o.Shipment, o.Pallets); err != nil {
+				return err
+			}
+			stock -= o.Pallets
 		}
-		var o order
-		if err := json.Unmarshal(d.Payload, &o); err != nil {
-			return err
-		}
-		if _, err := insert.ExecContext(ctx, d.Pair.From, d.Pair.Lane, d.Index, o.Shipment, o.Pallets); err != nil {
-			return err
-		}
-		shipped += o.Pallets
 	}
-	w.free -= shipped
-	if _, err := tx.ExecContext(ctx, `UPDATE state SET stock = stock - ?, height = ?, position = ?`, shipped, next.Height, next.Position); err != nil {
+	if _, err := tx.ExecContext(ctx, `UPDATE state SET stock = ?, height = ?, position = ?`, stock, next.Height, next.Position); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, `UPDATE history SET mark = ?`, next.Mark); err != nil {
 		return err
 	}
 	return tx.Commit()

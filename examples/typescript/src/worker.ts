@@ -1,10 +1,11 @@
-// Clears shipments for customs/clearance, and keeps the list of cleared ones in a file.
+// Clears shipments for customs/clearance within a quota that all callers share, and keeps its books in a file.
+import { EventEmitter, once } from "node:events";
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { fromJson, toJson } from "@bufbuild/protobuf";
 import { type Value, ValueSchema } from "@bufbuild/protobuf/wkt";
 import { connect, persist } from "./gateway.js";
-import { Encoding, type Offer } from "./gen/ferry/v1/gateway_pb.js";
-import { Verdict } from "./gen/ferry/v1/status_pb.js";
+import { Encoding, type Offer, type Run } from "./gen/ferry/v1/gateway_pb.js";
+import { type Pair, Verdict } from "./gen/ferry/v1/status_pb.js";
 
 if (process.argv.length !== 6) {
   console.error("usage: worker.js ADDRESS CERTIFICATE TOKEN STATE");
@@ -14,50 +15,105 @@ const [address, certificate, token, stateFile] = process.argv.slice(2);
 const gateway = connect(address, certificate, token);
 const service = "clearance";
 const maxTonnes = 30;
+const quotaTonnes = 1000;
 const maxVoteRequests = 64;
+
+// The books hold what is final, and the cursor that it goes up to.
+const books = { height: "0", position: 0, mark: "", tonnes: 0, cleared: [] as string[] };
+if (existsSync(stateFile)) Object.assign(books, JSON.parse(readFileSync(stateFile, "utf8")));
+const progress = new EventEmitter();
+
+// What the worker remembers of a pair. It need not survive a crash, because the votes that it stands for do not.
+type Caller = {
+  // The tonnes promised to undecided calls, by index.
+  reserved: Map<bigint, number>;
+  // The last index decided. Verdicts can overtake offers.
+  decided: bigint;
+};
+const callers = new Map<string, Caller>();
+let reservedTonnes = 0;
+
+function callerOf(pair?: Pair): Caller {
+  const name = `${pair?.from} ${pair?.lane}`;
+  if (!callers.has(name)) callers.set(name, { reserved: new Map(), decided: 0n });
+  return callers.get(name)!;
+}
+
+function release(caller: Caller, index: bigint) {
+  reservedTonnes -= caller.reserved.get(index) ?? 0;
+  caller.reserved.delete(index);
+}
 
 function declaration(payload?: Value): { shipment: string; tonnes: number } | undefined {
   const { shipment, tonnes } = Object(payload && toJson(ValueSchema, payload));
-  return typeof shipment === "string" && typeof tonnes === "number" ? { shipment, tonnes } : undefined;
+  return typeof shipment === "string" && typeof tonnes === "number" && tonnes > 0 ? { shipment, tonnes } : undefined;
 }
 
-// A vote has no effect of its own: the call may still expire, or be offered again.
-function vote({ index, json }: Offer) {
+// A vote only reserves: the call may still expire, or be offered again.
+function vote(caller: Caller, { index, json }: Offer) {
   const declared = declaration(json);
   if (!declared || declared.tonnes > maxTonnes) {
     return { index, refuse: true, text: `declare a shipment of at most ${maxTonnes} tonnes` };
   }
+  if (books.tonnes + reservedTonnes + declared.tonnes > quotaTonnes) {
+    return { index, refuse: true, text: "the quota is used up" };
+  }
+  caller.reserved.set(index, declared.tonnes);
+  reservedTonnes += declared.tonnes;
   return { index, json: fromJson(ValueSchema, { cleared: declared.shipment }) };
+}
+
+async function ballot({ pair, round, restart, height, offers }: Run) {
+  const caller = callerOf(pair);
+  if (restart) {
+    while (BigInt(books.height) <= height) await once(progress, "moved");
+    for (const index of caller.reserved.keys()) release(caller, index);
+  }
+  const undecided = offers.filter(({ index }) => index > caller.decided);
+  return { pair, round, votes: undecided.map((offer) => vote(caller, offer)) };
 }
 
 // Votes are pipelined: the next offers are answered while earlier votes wait for their block.
 const voting = new Set<Promise<unknown>>();
 
 async function answerOffers() {
-  for await (const { runs } of gateway.offers({ service, encoding: Encoding.JSON })) {
+  // No call that the books hold as decided may be offered.
+  for await (const { runs } of gateway.offers({ service, encoding: Encoding.JSON, minHeight: lastHeight() })) {
     if (runs.length === 0) continue;
-    const ballots = runs.map(({ pair, round, offers }) => ({ pair, round, votes: offers.map(vote) }));
+    const ballots: Awaited<ReturnType<typeof ballot>>[] = [];
+    for (const run of runs) ballots.push(await ballot(run));
     const request: Promise<unknown> = persist(() => gateway.vote({ ballots })).then(() => voting.delete(request));
     voting.add(request);
     if (voting.size >= maxVoteRequests) await Promise.race(voting);
   }
 }
 
+// The last block that the books hold anything of.
+function lastHeight(): bigint {
+  const next = BigInt(books.height);
+  return books.position > 0 || next === 0n ? next : next - 1n;
+}
+
 async function applyVerdicts() {
-  const state: { height: string; position: number; cleared: string[] } = existsSync(stateFile)
-    ? JSON.parse(readFileSync(stateFile, "utf8"))
-    : { height: "0", position: 0, cleared: [] };
-  const from = { height: BigInt(state.height), position: state.position };
+  const from = { height: BigInt(books.height), position: books.position, mark: books.mark };
   for await (const { decisions, cursor } of gateway.verdicts({ service, cursor: from, encoding: Encoding.JSON })) {
-    if (decisions.length === 0) continue;
-    for (const { verdict, json } of decisions) {
-      if (verdict === Verdict.EXECUTED) state.cleared.push(declaration(json)!.shipment);
+    for (const { pair, index, verdict, json } of decisions) {
+      const caller = callerOf(pair);
+      release(caller, index);
+      caller.decided = index;
+      if (verdict !== Verdict.EXECUTED) continue;
+      const { shipment, tonnes } = declaration(json)!;
+      books.cleared.push(shipment);
+      books.tonnes += tonnes;
     }
-    // One rename stores the effects together with the cursor.
-    state.height = String(cursor!.height);
-    state.position = cursor!.position;
-    writeFileSync(`${stateFile}.new`, JSON.stringify(state), { flush: true });
-    renameSync(`${stateFile}.new`, stateFile);
+    Object.assign(books, { height: String(cursor!.height), position: cursor!.position, mark: cursor!.mark });
+    if (decisions.length > 0) {
+      // One rename stores the effects together with the cursor. A second copy writes whole books too.
+      const draft = `${stateFile}.${process.pid}`;
+      writeFileSync(draft, JSON.stringify(books), { flush: true });
+      renameSync(draft, stateFile);
+    }
+    progress.emit("moved");
   }
 }
 
