@@ -38,6 +38,10 @@ type Env struct {
 	Steps, Bytes int
 	// Proposal comes from the node that proposed the block, and must be the same on all.
 	Proposal Proposal
+	// Limits bounds the queued work of slow services. It too comes from the proposer, and any bytes are safe.
+	Limits []byte
+	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
+	Allow func(service string) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
 }
@@ -73,6 +77,8 @@ type Block struct {
 	env    Env
 	nowMs  int64
 	agenda agenda
+	// quotas are by the services' positions.
+	quotas []quota
 
 	stats     Stats
 	rotation  *route.TrustRoot
@@ -97,6 +103,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	memory := b.takeScratch()
 	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
 	block.adoptVersions()
+	block.quotas = readLimits(env.Limits, len(block.settings.Services))
 	block.agenda = block.readAgenda()
 	block.handler.block = block
 	block.adoptKey()

@@ -40,8 +40,9 @@ type Config struct {
 
 // Broker makes blocks and views. It holds no state of the ledger, and is safe for concurrent use.
 type Broker struct {
-	config Config
-	build  registry.Build
+	config  Config
+	build   registry.Build
+	watcher Watcher
 
 	mu sync.Mutex
 	// decoded remembers a few registries by the hash of their encoding.
@@ -101,6 +102,8 @@ type settings struct {
 type service struct {
 	*registry.Service
 	handlers contract.Contract
+	// position is its place in the registry, which never changes.
+	position int
 }
 
 func (s *service) isWorker() bool { return s != nil && s.Contract == Worker }
@@ -132,7 +135,7 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	}
 	for i, registered := range decoded.Services {
 		handlers := b.handlers(registered.Contract, s.versions)
-		s.services[registered.Name] = &service{&decoded.Services[i], handlers}
+		s.services[registered.Name] = &service{&decoded.Services[i], handlers, i}
 	}
 	for _, gateway := range decoded.Gateways {
 		s.gateways[gateway.Key] = true

@@ -85,7 +85,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ru
 	case service.isWorker():
 		return ruleByVote(p, call, m)
 	case service.handlers.Execute == nil:
-		return ruling{reason: contract.Refused, result: []byte("the service takes no calls")}
+		return ruling{reason: contract.Refused, result: []byte(codeNoHandler)}
 	}
 
 	var result []byte
@@ -98,7 +98,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ru
 		})
 		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
 			oversized = true
-			return fmt.Errorf("the result is %d bytes, and the caller's ledger takes %d at most", len(result), limit)
+			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, len(result), limit)
 		}
 		return err
 	})

@@ -136,7 +136,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 		}
 	}
 	if made != ack {
-		return fmt.Errorf("it acks a segment %d that this ledger never made", ack.Segment)
+		return fmt.Errorf("%w: segment %d", errAck, ack.Segment)
 	}
 	return nil
 }
@@ -144,7 +144,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 	terms, in := &r.peer.Accept, &b.intake
 	if uint64(len(body)) > terms.SegmentBytes {
-		return errors.New("it is over the size in the terms")
+		return fmt.Errorf("%w: the segment is %d bytes", errTerms, len(body))
 	}
 	b.prefetchSegment(r, body)
 	for reader := codec.NewReader(body); reader.Len() > 0; {
@@ -161,10 +161,10 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 		}
 		p := b.pair(r, message.Kind == route.Receipt, message.Pair)
 		t, size := in.trial(p), uint64(len(message.Body))
-		problem := ""
+		problem, kind := "", errOrder
 		switch {
 		case size > terms.PayloadBytes:
-			problem = "is over the size in the terms"
+			problem, kind = "is over the size in the terms", errTerms
 		case message.Kind == route.Cancel:
 			if message.Index > t.received {
 				problem = "is cancelled before it was sent"
@@ -182,10 +182,11 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 			in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
 			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls || in.window.bytes > terms.RouteBytes {
 				problem = "is beyond the window"
+				kind = errTerms
 			}
 		}
 		if problem != "" {
-			return fmt.Errorf("index %d of %s to %s, lane %d, %s", message.Index, p.name.From, p.name.To, p.name.Lane, problem)
+			return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.Index, p.name.From, p.name.To, p.name.Lane, problem)
 		}
 		b.arrivals = append(b.arrivals, arrival{pair: p, message: message})
 	}

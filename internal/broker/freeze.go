@@ -13,9 +13,9 @@ import (
 
 // freeze stops intake from a peer that has contradicted itself, and keeps the delivery (R15).
 func (b *Block) freeze(r *peerRoutes, evidence []byte, contradiction error) {
-	r.frozen, r.frozenFrom, r.dirty = cleanText(contradiction.Error()), b.env.Height, true
+	r.frozen, r.frozenFrom, r.dirty = freezeCode(contradiction), b.env.Height, true
 	b.store.Set(b.keys.numbered(tagEvidence, r.id, b.env.Height), evidence)
-	b.notice(event.Frozen, r.peer.Name, r.frozen)
+	b.notice(event.Frozen, r.peer.Name, cleanText(contradiction.Error()))
 }
 
 // thaw resumes intake at the same cursor. The evidence stays.

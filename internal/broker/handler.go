@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,9 @@ type handlerContext struct {
 	service string
 	// queued is set when the run is queued work and not part of a transaction.
 	queued bool
+	// stepping is the pair whose head the queued work is for, and settling the name of its handler at a source.
+	stepping *pair
+	settling string
 
 	writes  []write
 	latest  map[string]int
@@ -79,8 +83,8 @@ func (h *handlerContext) lend(original []byte) []byte {
 	return slices.Clip(h.lent)
 }
 
-// guard runs contract code, and returns nil if it succeeded.
-func guard(inBroker *bool, handler func() error) (failed *failure) {
+// guard runs contract code, and returns nil if it succeeded. panicked gets what the failure's text leaves out.
+func guard(inBroker *bool, handler func() error, panicked func(cause any)) (failed *failure) {
 	defer func() {
 		cause := recover()
 		if *inBroker {
@@ -90,7 +94,8 @@ func guard(inBroker *bool, handler func() error) (failed *failure) {
 			panic(cause)
 		}
 		if cause != nil {
-			failed = &failure{text: cleanText("panic: " + describe(cause)), panicked: true}
+			panicked(cause)
+			failed = &failure{text: cleanText(codePanic + ": " + describe(cause)), panicked: true}
 		}
 	}()
 	if err := handler(); err != nil {
@@ -102,6 +107,8 @@ func guard(inBroker *bool, handler func() error) (failed *failure) {
 // describe avoids printing an arbitrary value, whose addresses would differ between validators.
 func describe(cause any) string {
 	switch cause.(type) {
+	case runtime.Error:
+		return codeRuntimeError
 	case string, error:
 		return fmt.Sprint(cause)
 	}
@@ -114,7 +121,7 @@ func cleanText(text string) string {
 
 // run commits the handler's effects if it succeeds, and discards them if not.
 func (h *handlerContext) run(handler func() error) *failure {
-	failed := guard(&h.inBroker, handler)
+	failed := h.watched(handler)
 	if failed != nil {
 		h.discard()
 	} else {
@@ -184,20 +191,23 @@ func (h *handlerContext) Log(data []byte) {
 
 func (h *handlerContext) charge(size int) {
 	if h.written += size + 1; h.written > MaxWrittenBytes {
-		panic("the handler wrote over " + strconv.Itoa(MaxWrittenBytes) + " bytes")
+		panic(codeWritesTooLarge)
 	}
 }
 
 func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	if len(h.sends) >= MaxSends {
-		return contract.Call{}, fmt.Errorf("a handler may send %d calls at most", MaxSends)
+		return contract.Call{}, errors.New(codeTooManySends)
 	}
 	op := txn.Op{
 		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
 		Timeout: request.Timeout, Body: bytes.Clone(request.Payload),
 	}
-	if err := op.Validate(); err != nil {
-		return contract.Call{}, err
+	if len(op.Body) > txn.MaxPayloadBytes {
+		return contract.Call{}, errors.New(codePayloadTooLarge)
+	}
+	if op.Validate() != nil {
+		return contract.Call{}, errors.New(codeInvalidRequest)
 	}
 	b := h.block
 	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
@@ -207,11 +217,8 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	h.inBroker = true
 	call, refusal := h.reserve(&op)
 	h.inBroker = before
-	switch {
-	case refusal.RetryAfter > 0 || refusal.Code == event.PeerFrozen:
-		return contract.Call{}, fmt.Errorf("%w: %s", contract.ErrNotReady, refusal.Detail)
-	case refusal.Code.Refusal():
-		return contract.Call{}, errors.New(refusal.Detail)
+	if refusal.Code.Refusal() {
+		return contract.Call{}, sendError(refusal)
 	}
 	b.brokerKeys++
 	call.Payload = request.Payload

@@ -100,22 +100,23 @@ func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
 	for name, lie := range map[string]struct {
 		ack      route.Cursor
 		messages []route.Message
+		kind     string
 	}{
-		"follows index 1":      {messages: []route.Message{first, message(route.Call, 3)}},
-		"was never sent":       {messages: []route.Message{first, message(route.Receipt, 1)}},
-		"cancelled before":     {messages: []route.Message{first, message(route.Cancel, 2)}},
-		"beyond the window":    {messages: []route.Message{first, message(route.Call, 2), message(route.Call, 3)}},
-		"over the size":        {messages: []route.Message{first, oversized}},
-		"malformed encoding":   {messages: []route.Message{first, message(9, 2)}},
-		"not the last message": {messages: []route.Message{{Kind: route.Rotation, Body: root.Encode()}, first}},
-		"one or more":          {messages: []route.Message{first, {Kind: route.Rotation, Body: route.TrustRoot{Kind: quorum.Kind}.Encode()}}},
-		"never made":           {ack: route.Cursor{Segment: 1}, messages: []route.Message{first}},
+		"follows index 1":      {kind: "out of order", messages: []route.Message{first, message(route.Call, 3)}},
+		"was never sent":       {kind: "out of order", messages: []route.Message{first, message(route.Receipt, 1)}},
+		"cancelled before":     {kind: "out of order", messages: []route.Message{first, message(route.Cancel, 2)}},
+		"beyond the window":    {kind: "terms", messages: []route.Message{first, message(route.Call, 2), message(route.Call, 3)}},
+		"over the size":        {kind: "terms", messages: []route.Message{first, oversized}},
+		"malformed encoding":   {kind: "malformed", messages: []route.Message{first, message(9, 2)}},
+		"not the last message": {kind: "malformed", messages: []route.Message{{Kind: route.Rotation, Body: root.Encode()}, first}},
+		"one or more":          {kind: "malformed", messages: []route.Message{first, {Kind: route.Rotation, Body: route.TrustRoot{Kind: quorum.Kind}.Encode()}}},
+		"never made":           {kind: "never made", ack: route.Cursor{Segment: 1}, messages: []route.Message{first}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, smallWindows())
 			evidence := f.lie(lie.ack, lie.messages...)
-			f.b.Step(evidence)
-			if status := f.b.View().Routes()[0]; !strings.Contains(status.Frozen, name) || status.Cursor != 0 {
+			f.equal(strings.Contains(frozenFor(f.b.Step(evidence)), name), true)
+			if status := f.b.View().Routes()[0]; !strings.Contains(status.Frozen, lie.kind) || status.Cursor != 0 {
 				t.Fatalf("the route is %v", status)
 			}
 			kept, _ := f.b.View().Evidence("a")
@@ -142,8 +143,9 @@ func TestR15APeerThatAnswersCallsCannotWithholdItsAck(t *testing.T) {
 	toA := f.calls(0, "ok")[0]
 	toA.Peer.Ledger = "a"
 	f.b.Do(toA)
-	f.b.Step(f.lie(route.Cursor{}, route.Message{Kind: route.Receipt, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
-	f.equal(strings.HasSuffix(f.b.View().Routes()[0].Frozen, "its segment is not acked"), true)
+	block := f.b.Step(f.lie(route.Cursor{}, route.Message{Kind: route.Receipt, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
+	f.equal(strings.HasSuffix(frozenFor(block), "its segment is not acked"), true)
+	f.equal(f.b.View().Routes()[0].Frozen, "it sends a message out of order")
 	f.runs(f.b, "lock1")
 }
 
@@ -163,7 +165,7 @@ func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
 	_, err := f.b.View().Rewound("a", 1).Check(brokertest.Verifiers(), decoded)
 	f.equal(errors.Is(err, route.ErrFork), true)
 	f.b.Step(fork)
-	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route at segment 1")
+	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route")
 	f.a.Receive(f.b)
 	f.runs(f.a, "lock1")
 }
@@ -177,4 +179,14 @@ func TestR10TermsCannotOutgrowABlock(t *testing.T) {
 	f.admin(f.a, registry.Change{SetPeer: &peer})
 	peer.Accept.DeliveryBytes++
 	f.equal(f.a.Admin(registry.Change{SetPeer: &peer}).Code, event.Rejected)
+}
+
+// frozenFor is the reason in the block's notice of a freeze.
+func frozenFor(block brokertest.Block) string {
+	for notice := range event.Notices(block.Events.Notices) {
+		if notice.Kind == event.Frozen {
+			return notice.Text
+		}
+	}
+	return ""
 }

@@ -82,7 +82,7 @@ func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
 	case size > routes.peer.Send.PayloadBytes:
 		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size, op.Peer.Ledger, routes.peer.Send.PayloadBytes)
 	case routes.frozen != "":
-		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + routes.frozen}
+		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
 	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
 	if op.After != "" && b.keyed(op.Service, op.After).pair != p {

@@ -14,12 +14,13 @@ func (b *Block) settle(p *pair) bool {
 	m, record := b.mark(p, receipt.Index), b.call(p, receipt.Index)
 
 	handlers := &b.settings.services[p.name.From].handlers
-	handler := handlers.Rollback
+	handler, name := handlers.Rollback, "Rollback"
 	if receipt.Reason == contract.Executed {
-		handler = handlers.Callback
+		handler, name = handlers.Callback, "Callback"
 	}
 	if handler != nil && !m.waived {
 		h := b.open(p.name.From, true)
+		h.settling = name
 		outcome := contract.Outcome{Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Result: h.lend(receipt.Body)}
 		if failed := h.run(func() error { return handler(h, outcome) }); failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)

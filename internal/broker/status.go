@@ -169,7 +169,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
 			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
 			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages, Undecided: r.undecided,
-			ReceivedUnixMs: r.receivedMs, Frozen: r.frozen,
+			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
 		}
 		if r.acked != r.head {
 			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"errors"
+	"fmt"
 
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
@@ -97,10 +98,14 @@ func (v *View) QueryContract(service string, input []byte) (output []byte, err e
 		return nil, ErrNoQuery
 	}
 	reader := &appReader{view: v, service: service}
+	var cause any
 	failed := guard(&reader.inBroker, func() (err error) {
 		output, err = found.handlers.Query(reader, input)
 		return err
-	})
+	}, func(panicked any) { cause = panicked })
+	if cause != nil {
+		return nil, fmt.Errorf("panic: %.256v", cause)
+	}
 	if failed != nil {
 		return nil, errors.New(failed.text)
 	}

@@ -18,6 +18,7 @@ func (b *Block) makeReady(p *pair) {
 // step tries the head of a pair's inbox. It reports whether the pair wants another turn in this block.
 func (b *Block) step(p *pair) bool {
 	var moved bool
+	b.handler.stepping = p
 	if p.source {
 		moved = b.settle(p)
 	} else {
@@ -40,7 +41,8 @@ func (b *Block) retryHeld() {
 		r.unasked = r.held.len()
 	}
 	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
-		if p := b.pairByID(b.pop(&r.held)); b.step(p) {
+		// A limited service's held pairs take their turns among its others, so that neither kind uses up its runs.
+		if p := b.pairByID(b.pop(&r.held)); b.allowance(p) != Unlimited || b.step(p) {
 			b.makeReady(p)
 		}
 		r.unasked--
@@ -51,15 +53,22 @@ func (b *Block) retryHeld() {
 	}
 }
 
-// workReady takes a step for each of a route's pairs in turn (R9).
+// workReady takes a step for each of a route's pairs in turn (R9). The pairs of a service that has spent its
+// allowance wait for the next block, and those that had no turn in this one go first.
 func (b *Block) workReady() {
+	var putOff []*pair
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
 	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, func(r *peerRoutes) bool {
-		if p := b.pairByID(b.pop(&r.ready)); b.step(p) {
+		if p := b.pairByID(b.pop(&r.ready)); b.allowance(p) == Spent {
+			putOff = append(putOff, p)
+		} else if b.step(p) {
 			r.ready.push(p.id)
 		}
 		return r.ready.len() > 0
 	})
+	for _, p := range putOff {
+		b.makeReady(p)
+	}
 }
 
 // WorkAhead does queued work before End, for an engine that fills a block over time. It takes three quarters

@@ -26,7 +26,7 @@ func runSim(ctx context.Context, p *process) error {
 		Watermark:      filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
 		Key:            p.PrivateKey, Listener: p.Listener,
-		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) },
+		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) }, Stuck: p.Stuck,
 	})
 }
 

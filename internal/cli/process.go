@@ -37,6 +37,8 @@ type process struct {
 	// Ready must be called with true once the process serves: the launcher waits for that. Later calls
 	// change the answer of /readyz.
 	Ready func(ready bool)
+	// Stuck makes /readyz fail and name a handler that has not returned, until it is given "".
+	Stuck func(run string)
 }
 
 type processFlags struct {
@@ -103,7 +105,7 @@ func (a *app) runProcess(ctx context.Context, role netfile.Role, name string, fl
 	}
 
 	var first sync.Once
-	p.Metrics = server.Registry
+	p.Metrics, p.Stuck = server.Registry, server.SetStuck
 	p.Ready = func(ready bool) {
 		server.SetReady(ready)
 		if ready {

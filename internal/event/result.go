@@ -72,13 +72,7 @@ func (b *BatchResult) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = codec.AppendUints(b.Session.Append(out), b.Sequence, uint64(len(b.Results)))
 		for i := range b.Results {
-			result := &b.Results[i]
-			if out = append(out, byte(result.Code)); result.Code == Saved {
-				out = codec.AppendUints(out, result.Index)
-				continue
-			}
-			out = codec.AppendUints(result.Append(out), result.SavedHeight, uint64(result.RetryAfter.Milliseconds()))
-			out = codec.AppendBytes(out, result.Detail)
+			out = b.Results[i].appendTo(out)
 		}
 		return out
 	})
@@ -89,14 +83,25 @@ func Results(section []byte) iter.Seq2[BatchResult, error] {
 	return records(section, func(r *codec.Reader) BatchResult {
 		batch := BatchResult{Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(txn.MaxBatchOps))}
 		for i := range batch.Results {
-			result := &batch.Results[i]
-			if result.Code = Code(r.Byte()); result.Code == Saved {
-				result.Index = r.Uint()
-				continue
-			}
-			result.Place, result.SavedHeight = ReadPlace(r), r.Uint()
-			result.RetryAfter, result.Detail = time.Duration(r.UpTo(math.MaxInt64/1_000_000))*time.Millisecond, r.Text()
+			batch.Results[i].read(r)
 		}
 		return batch
 	})
+}
+
+func (r *Result) appendTo(out []byte) []byte {
+	if out = append(out, byte(r.Code)); r.Code == Saved {
+		return codec.AppendUints(out, r.Index)
+	}
+	out = codec.AppendUints(r.Append(out), r.SavedHeight, uint64(r.RetryAfter.Milliseconds()))
+	return codec.AppendBytes(out, r.Detail)
+}
+
+func (r *Result) read(in *codec.Reader) {
+	if r.Code = Code(in.Byte()); r.Code == Saved {
+		r.Index = in.Uint()
+		return
+	}
+	r.Place, r.SavedHeight = ReadPlace(in), in.Uint()
+	r.RetryAfter, r.Detail = time.Duration(in.UpTo(math.MaxInt64/1_000_000))*time.Millisecond, in.Text()
 }

@@ -69,6 +69,8 @@ type Config struct {
 	Gossip func(raw []byte, carrier string)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
+	// Stuck, if set, gets the name of a handler's run that has not returned, and "" if it does after all.
+	Stuck   func(run string)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -96,6 +98,7 @@ type Host struct {
 	intake    intake
 	streams   streams
 	prompter  prompter
+	handlers  handlers
 	budget    budget
 	senders   senders
 	announcer announcer
@@ -133,6 +136,11 @@ func New(config Config) (*Host, error) {
 		announcer: announcer{boxes: map[*outbox]struct{}{}},
 	}
 	h.intake.senders = &h.senders
+	if config.Stuck == nil {
+		config.Stuck = func(string) {}
+	}
+	h.handlers = handlers{share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, services: map[string]*timing{}}
+	config.Broker.Watch(&h.handlers)
 	h.faults.Store(&Faults{})
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {

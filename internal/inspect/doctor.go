@@ -147,6 +147,15 @@ func (v *visit) ledger(l *Ledger) {
 			})
 		}
 	}
+	if l.StuckHandler != "" {
+		v.broken[l.Name] = true
+		v.add(Finding{
+			Kind: StuckHandler, Subject: l.Name, From: l.Name,
+			Problem: fmt.Sprintf("it makes no block, because this has not returned: %q", l.StuckHandler),
+			Next:    "correct the contract, keeping its version, and restart every node with it; docs/runbook.md has the conditions",
+		})
+		return
+	}
 	if !l.Read() || !due {
 		return
 	}

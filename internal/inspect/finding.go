@@ -15,6 +15,7 @@ type Kind string
 // The kinds. Causes come before their effects in a diagnosis, in this order.
 const (
 	UnreachableLedger Kind = "unreachable ledger"
+	StuckHandler      Kind = "stuck handler"
 	HaltedLedger      Kind = "halted ledger"
 	FrozenRoute       Kind = "frozen route"
 	UnregisteredPeer  Kind = "unregistered peer"
@@ -27,7 +28,7 @@ const (
 )
 
 var kindOrder = []Kind{
-	UnreachableLedger, HaltedLedger, FrozenRoute, UnregisteredPeer, NeglectedRoute,
+	UnreachableLedger, StuckHandler, HaltedLedger, FrozenRoute, UnregisteredPeer, NeglectedRoute,
 	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown,
 }
 

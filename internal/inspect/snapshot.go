@@ -46,6 +46,8 @@ type Ledger struct {
 	Unsettled uint64 `json:"unsettled"`
 	Undecided uint64 `json:"undecided"`
 	HeldPairs uint64 `json:"held_pairs"`
+	// StuckHandler names the run of a handler that has not returned.
+	StuckHandler string `json:"stuck_handler,omitempty"`
 }
 
 // Read reports whether the ledger's state is in the snapshot.
@@ -216,6 +218,7 @@ func (s *Snapshot) merge(readings []*reading) {
 			continue
 		}
 		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
+		r.StuckHandler = r.routes.StuckHandler
 		for _, status := range r.routes.Routes {
 			r.Saved += status.Saved
 			r.Unsettled += status.Saved - status.Settled

@@ -25,6 +25,7 @@ type Server struct {
 	Registry *prometheus.Registry
 
 	ready    atomic.Bool
+	stuck    atomic.Pointer[string]
 	listener net.Listener
 	server   *http.Server
 	served   chan error
@@ -43,6 +44,10 @@ func Start(address string) (*Server, error) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if run := s.stuck.Load(); run != nil && *run != "" {
+			http.Error(w, "not ready: a handler has not returned: "+*run, http.StatusServiceUnavailable)
+			return
+		}
 		if !s.ready.Load() {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 			return
@@ -64,6 +69,9 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 
 // SetReady sets the answer of /readyz.
 func (s *Server) SetReady(ready bool) { s.ready.Store(ready) }
+
+// SetStuck makes /readyz fail and name a run of a handler, unless that is empty.
+func (s *Server) SetStuck(run string) { s.stuck.Store(&run) }
 
 // Close stops the server.
 func (s *Server) Close() error {

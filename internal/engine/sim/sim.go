@@ -72,6 +72,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Ready, if set, is called once the ledger has recovered and is about to serve.
 	Ready func()
+	// Stuck is as in host.Config.
+	Stuck func(run string)
 
 	disk vfs.FS
 }

@@ -2173,10 +2173,12 @@ func (*RoutesRequest) Descriptor() ([]byte, []int) {
 }
 
 type RoutesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	TimeUnixMs    int64                  `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	Routes        []*v1.RouteStatus      `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Height     uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	TimeUnixMs int64                  `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Routes     []*v1.RouteStatus      `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The run of a handler that has not returned on the answering node, if there is one.
+	StuckHandler  string `protobuf:"bytes,4,opt,name=stuck_handler,json=stuckHandler,proto3" json:"stuck_handler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2230,6 +2232,13 @@ func (x *RoutesResponse) GetRoutes() []*v1.RouteStatus {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *RoutesResponse) GetStuckHandler() string {
+	if x != nil {
+		return x.StuckHandler
+	}
+	return ""
 }
 
 type InboxRequest struct {
@@ -2977,12 +2986,13 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
-	"\rRoutesRequest\"y\n" +
+	"\rRoutesRequest\"\x9e\x01\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12-\n" +
-	"\x06routes\x18\x03 \x03(\v2\x15.ferry.v1.RouteStatusR\x06routes\"Z\n" +
+	"\x06routes\x18\x03 \x03(\v2\x15.ferry.v1.RouteStatusR\x06routes\x12#\n" +
+	"\rstuck_handler\x18\x04 \x01(\tR\fstuckHandler\"Z\n" +
 	"\fInboxRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x1a.ferry.ledger.v1.InboxReadR\x05pairs\"q\n" +

@@ -1,0 +1,192 @@
+// Package runaway_test gives real ledgers handlers that are slow, never return, or overflow their stacks.
+package runaway_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/cli/clitest"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/launch"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// With this variable set, a process is the build in which the contract has been corrected.
+const corrected = "FERRY_TEST_CORRECTED"
+
+var engines = []string{"sim"}
+
+func TestMain(m *testing.M) {
+	clitest.MainWith(m, map[string]contract.Contract{"unruly": {Execute: execute}})
+}
+
+func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
+	switch order := string(call.Payload); {
+	case order == "dawdle":
+		time.Sleep(10 * time.Millisecond)
+	case order == "behave":
+	case os.Getenv(corrected) != "":
+		return nil, fmt.Errorf("will not %s", order)
+	case order == "hang":
+		time.Sleep(time.Hour)
+	case order == "overflow":
+		recurse(0)
+	}
+	return fmt.Append(nil, ctx.Height()), nil
+}
+
+func recurse(depth int) int {
+	if depth < 0 {
+		return 0
+	}
+	return recurse(depth+1) + 1
+}
+
+func onEachEngine(t *testing.T, test func(o *clitest.Operator)) {
+	t.Parallel()
+	for _, engine := range engines {
+		t.Run(engine, func(t *testing.T) {
+			o := clitest.Running(t, "--engine", engine, "--block-ms", "200", "--service", "customs/desk=unruly")
+			t.Cleanup(o.LogOnFailure)
+			test(o)
+		})
+	}
+}
+
+// R9
+func TestSlowHandlersAreSpreadOverBlocks(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))
+		o.Must(err)
+		c, err := client.Open(o.Layout.File, "port", token)
+		o.Must(err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(o.Context(), 2*time.Minute)
+		defer cancel()
+
+		const calls = 300
+		saved := make([]client.Saved, calls)
+		var sending sync.WaitGroup
+		for i := range saved {
+			sending.Go(func() {
+				var err error
+				if saved[i], err = c.Send(ctx, client.Call{From: "echo", To: "customs/desk", Payload: []byte("dawdle")}); err != nil {
+					o.Error(err)
+				}
+			})
+		}
+		sending.Wait()
+		other, err := c.Call(ctx, client.Call{From: "echo", To: "customs/echo"})
+		o.Must(err)
+
+		inBlock, lastSettled := map[string]int{}, uint64(0)
+		for _, call := range saved {
+			status, err := c.Await(ctx, "echo", call)
+			o.Must(err)
+			inBlock[string(status.Result)]++
+			lastSettled = max(lastSettled, status.SettledHeight)
+		}
+		// Half an interval holds ten runs. A replicated ledger gives a service that it has never timed a trial of 64.
+		long := 0
+		for _, runs := range inBlock {
+			if runs > 11 {
+				long++
+			}
+			if runs > 64 || long > 1 {
+				o.Fatalf("the runs by block are %v", inBlock)
+			}
+		}
+		if other.SettledHeight >= lastSettled {
+			o.Errorf("a call to another service settled in block %d, and the last slow one in %d", other.SettledHeight, lastSettled)
+		}
+	})
+}
+
+const culprit = "Execute of service desk, for index 2 of port/echo -> customs/desk lane 0"
+
+func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		send(o, "hang")
+		o.Eventually("doctor", "stuck handler: customs", culprit)
+		for _, node := range nodes(o) {
+			until(o, "its readiness", func() string { return readiness(o, node) }, "503 not ready: a handler has not returned: "+culprit)
+			until(o, "its log", func() string { return logOf(o, node) }, `makes no block until it does" process=`+node.Name+` handler="`+culprit)
+		}
+		resume(o, "hang")
+	})
+}
+
+func TestAHandlerThatOverflowsItsStackIsNamedAndTheLedgerResumes(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		// A node needs over a gigabyte to get that far.
+		if len(nodes(o)) > 1 {
+			o.Skip("one node shows it")
+		}
+		send(o, "overflow")
+		node := nodes(o)[0]
+		until(o, "its log", func() string { return logOf(o, node) }, "stack overflow")
+		until(o, "its log", func() string { return logOf(o, node) }, culprit)
+		resume(o, "overflow")
+	})
+}
+
+func send(o *clitest.Operator, order string) {
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
+	o.Expect("call port/echo customs/desk "+order+" --key culprit --detach", 0, "saved")
+	o.Expect("call port/echo customs/desk behave --key behind --detach", 0, "saved")
+}
+
+// resume follows the runbook.
+func resume(o *clitest.Operator, order string) {
+	var specs []launch.Spec
+	for _, node := range nodes(o) {
+		node.Kill()
+		spec := node.Spec
+		spec.Env = append(spec.Env, corrected+"=1")
+		specs = append(specs, spec)
+	}
+	o.Must(o.Group.StartAll(o.Context(), specs))
+	o.Eventually("trace behind", "executed")
+	o.Expect("trace culprit", 0, "will not "+order)
+	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
+}
+
+func nodes(o *clitest.Operator) (running []*launch.Process) {
+	for _, node := range o.Network().Ledger("customs").Nodes {
+		running = append(running, o.Group.Process(node.Name))
+	}
+	return running
+}
+
+func logOf(o *clitest.Operator, p *launch.Process) string {
+	log, err := os.ReadFile(p.Log)
+	o.Must(err)
+	return string(log)
+}
+
+func readiness(o *clitest.Operator, p *launch.Process) string {
+	response, err := http.Get("http://" + p.Telemetry() + "/readyz")
+	o.Must(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	o.Must(err)
+	return fmt.Sprint(response.StatusCode, " ", string(body))
+}
+
+func until(o *clitest.Operator, what string, read func() string, want string) {
+	o.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(read(), want); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			o.Fatalf("%s never said %q", what, want)
+		}
+	}
+}
