@@ -14,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/registry"
@@ -188,14 +189,16 @@ func listen(stream *ledger.Carry, heads chan<- *ledgerv1.Head, forged bool) erro
 
 // next returns the next forgery, made from the newest true delivery, or nil when it is a replay's turn.
 func (f *forger) next() []byte {
-	delivery, err := route.DecodeDelivery(slices.Clone(f.kept[len(f.kept)-1]))
+	forged := slices.Clone(f.kept[len(f.kept)-1])
+	delivery, err := envelope.Decode(forged)
 	if f.turn++; err != nil || f.turn%4 == 0 {
 		return nil
 	}
 	start, proof := delivery.Start.Link, delivery.Proof
+	encrypted := forged[len(route.AppendHeading([]byte{envelope.Tag}, start, proof, delivery.Segments())):]
 	switch {
 	case f.turn%4 == 1:
-		parts := slices.DeleteFunc([][]byte{delivery.Bodies[0], delivery.Bodies[0], proof.Statement, start[:]}, func(part []byte) bool { return len(part) == 0 })
+		parts := [][]byte{encrypted, encrypted, proof.Statement, start[:]}
 		part := parts[f.random.IntN(len(parts))]
 		part[f.random.IntN(len(part))] ^= 1 << f.random.IntN(8)
 	case f.turn%4 == 2:
@@ -206,5 +209,5 @@ func (f *forger) next() []byte {
 		delivery.Seal.Source, delivery.Seal.Destination = delivery.Seal.Destination, delivery.Seal.Source
 		proof.Statement = delivery.Seal.Statement()
 	}
-	return route.EncodeDelivery(start, delivery.Bodies, proof)
+	return append(route.AppendHeading([]byte{envelope.Tag}, start, proof, delivery.Segments()), encrypted...)
 }

@@ -75,7 +75,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	if err != nil {
 		b.arrivals = slices.Delete(b.arrivals, before, len(b.arrivals))
 		if b.pardons(r, delivery.Seal.Ack, checked.AttestedMs) {
-			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R17)
+			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R18)
 		}
 		b.freeze(r, tx.Raw, err)
 		b.freezes = append(b.freezes, route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})

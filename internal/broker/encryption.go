@@ -33,7 +33,7 @@ func ReadProposal(r *codec.Reader) Proposal {
 	return Proposal{Seed: r.Hash(), Key: r.Hash(), DiskLow: r.Bool()}
 }
 
-// OwnKey is the public half of the ledger's encryption key. The broker never sees the other half (R18).
+// OwnKey is the public half of the ledger's encryption key. The broker never sees the other half (R19).
 type OwnKey struct {
 	route.Key
 	// Height is the block that adopted and stated it.

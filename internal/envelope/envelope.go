@@ -1,4 +1,4 @@
-// Package envelope encrypts deliveries from one ledger to another, so that relays cannot read them (R17).
+// Package envelope encrypts deliveries from one ledger to another, so that relays cannot read them (R18).
 //
 // An envelope is a delivery whose heading is in the clear and whose segments are encrypted to the
 // destination's key. It is made outside consensus, and may be made again under any key. It proves nothing:

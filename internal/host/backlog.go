@@ -24,8 +24,13 @@ const (
 )
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
-// after the segment, or if the peer has acked the next one, which is then pruned.
+// after the segment, if the peer has acked the next one, which is then pruned, or if it has announced no key.
 func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
+		if err := s.admitAnnouncement(announcement); err != nil {
+			return nil, err
+		}
+	}
 	return read(s, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
 		peers := p.Registry().Peers
 		at := slices.IndexFunc(peers, func(peer registry.Peer) bool { return peer.Name == request.GetPeer() })
@@ -40,7 +45,7 @@ func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest
 		last := min(response.Head.GetSegment(), after+readSegments)
 		for size := 0; after < last && size+pieceBytes <= readBytes; {
 			delivery, segments, err := s.rebuild(p, &peers[at], after, last)
-			if err != nil || segments == 0 {
+			if err != nil || delivery == nil {
 				return response, err
 			}
 			response.Deliveries = append(response.Deliveries, delivery)
@@ -50,7 +55,7 @@ func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest
 	})
 }
 
-// rebuild makes one delivery of the segments that follow after, up to last at most, and says how many
+// rebuild makes one envelope of the segments that follow after, up to last at most, and says how many
 // it holds.
 func (h *Host) rebuild(p reading, peer *registry.Peer, after, last uint64) (delivery []byte, segments uint64, err error) {
 	var (
@@ -83,5 +88,5 @@ func (h *Host) rebuild(p reading, peer *registry.Peer, after, last uint64) (deli
 	if end.Position >= len(block.GetStatements()) {
 		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s", end.Height, h.config.Ledger, after+segments, peer.Name)
 	}
-	return route.EncodeDelivery(start, bodies, route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
+	return h.encrypt(peer.Name, start, bodies, route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
 }

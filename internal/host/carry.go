@@ -137,7 +137,7 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 		if len(raw) > 0 && raw[0] == txn.BatchTag {
 			return connect.NewError(connect.CodeInvalidArgument, "Carry takes deliveries; a member sends batches by Submit")
 		}
-		c.counts.deliveries[c.admit(raw, from).Admission].Add(1)
+		c.counts.deliveries[c.admitEnvelope(raw, from).Admission].Add(1)
 	}
 	if echo := request.GetEcho(); echo != 0 {
 		c.outbox.setEcho(echo)

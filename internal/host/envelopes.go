@@ -10,7 +10,7 @@ import (
 )
 
 // Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope
-// and keepPreview (R17). Blocks, and what the ledger's nodes pass to each other, are in the clear.
+// and keepPreview (R18). Blocks, and what the ledger's nodes pass to each other, are in the clear.
 
 // senders encrypt to each peer's latest key. A key counts from its admission to the mempool: its proof
 // has been checked by then, and the block only makes the node remember it.
@@ -68,13 +68,11 @@ func (h *Host) refuse(refusal *mempool.Candidate, from origin) *mempool.Candidat
 	return refusal
 }
 
-// openPreview returns the delivery in an envelope of one segment. Many tiny segments would take far
-// more to hold than the bytes that they are counted for.
-func (h *Host) openPreview(encoded []byte) (raw []byte, ok bool) {
-	sealed, err := envelope.Decode(encoded)
-	if err != nil || sealed.Segments() != 1 {
-		return nil, false
+// openPreview returns the delivery in an envelope of one segment, or nil. Many tiny segments would take
+// far more to hold than the bytes that they are counted for.
+func (h *Host) openPreview(encoded []byte) (delivery []byte) {
+	if sealed, err := envelope.Decode(encoded); err == nil && sealed.Segments() == 1 {
+		delivery, _ = sealed.Open(h.ring.Keys()...)
 	}
-	raw, err = sealed.Open(h.ring.Keys()...)
-	return raw, err == nil
+	return delivery
 }

@@ -28,6 +28,8 @@ type fixture struct {
 	peer           *ledgertest.Peer
 	gateway, relay *ledger.Client
 	calls          int
+	// announcement is the ledger's last that a stream has brought.
+	announcement []byte
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -37,7 +39,15 @@ func newFixture(t *testing.T) *fixture {
 	f.Memory = ledgertest.NewMemory(t, f.world.Spec)
 	f.peer = f.world.NewPeer(t, peerName, f.Root())
 	f.gateway, f.relay = f.dial(f.world.Gateway), f.dial(f.world.Relays[peerName])
+	f.Host.Offer(f.peer.Announcement, "")
 	return f
+}
+
+// call returns the peer's next call, as a relay would bring it. A stream must have been opened.
+func (f *fixture) call(service, key string) []byte { return f.envelope(f.peer.Call(service, key)) }
+
+func (f *fixture) envelope(delivery []byte) []byte {
+	return ledgertest.Envelope(f.t, f.announcement, delivery)
 }
 
 func (f *fixture) dial(key ed25519.PrivateKey) *ledger.Client {
@@ -88,6 +98,9 @@ func (f *fixture) exchange(stream *ledger.Carry, request *ledgerv1.CarryRequest)
 		response, err := stream.Receive()
 		f.must(err)
 		heads, cursors = append(heads, response.GetHeads()...), append(cursors, response.GetCursors()...)
+		if announcement := response.GetAnnouncement(); announcement != nil {
+			f.announcement = announcement
+		}
 		if response.GetEcho() != 0 {
 			return heads, cursors
 		}

@@ -46,7 +46,7 @@ func TestABlockWaitsForAForecastDelivery(t *testing.T) {
 			t.Fatalf("the block did not wait for the %s segment", key)
 		default:
 		}
-		f.exchange(carrier, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.peer.Call("echo", key)}})
+		f.exchange(carrier, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", key)}})
 	}
 	<-released
 	f.must(f.ctx.Err())
@@ -63,7 +63,7 @@ func TestAFalseForecastIsGivenUp(t *testing.T) {
 func TestForecastsThatHoldNoBlock(t *testing.T) {
 	f := newFixture(t)
 	carrier := f.watch(f.relay)
-	f.exchange(carrier, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.peer.Call("echo", "key")}})
+	f.exchange(carrier, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "key")}})
 	for name, request := range map[string]*ledgerv1.CarryRequest{
 		"of a segment that has come": forecastOf(peerName, 1, 0),
 		"for a later block":          forecastOf(peerName, 2, time.Hour),

@@ -31,7 +31,7 @@ func TestNothingShowsBeforePublish_R11(t *testing.T) {
 	f.Host.Publish(prepared)
 	read, err = f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName})
 	f.must(err)
-	if heads, _ = f.news(stream); len(heads) != 1 || len(read.GetDeliveries()) != 1 || !bytes.Equal(heads[0].GetDelivery(), read.GetDeliveries()[0]) {
+	if heads, _ = f.news(stream); len(heads) != 1 || len(read.GetDeliveries()) != 1 || !bytes.Equal(f.peer.Open(heads[0].GetDelivery()), f.peer.Open(read.GetDeliveries()[0])) {
 		t.Errorf("after Publish the push is %v and the read %v, want the same delivery", heads, read)
 	}
 }
@@ -44,8 +44,9 @@ func TestWatchersHearACursorFallBack_R12(t *testing.T) {
 	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			f.Step()
 			owner, standby := f.watch(f.relay), f.watch(f.relay)
-			request := &ledgerv1.CarryRequest{Deliveries: [][]byte{f.peer.Call("echo", "a"), f.peer.Call("echo", "b")}}
+			request := &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "a"), f.call("echo", "b")}}
 			f.exchange(owner, request)
 			f.news(standby)
 			lose(f)
@@ -64,7 +65,7 @@ func TestWatchersHearACursorFallBack_R12(t *testing.T) {
 func TestInclusionAndAHarmlessReorgWakeNoRelay(t *testing.T) {
 	f := newFixture(t)
 	stream := f.watch(f.relay)
-	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.peer.Call("echo", "a")}})
+	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "a")}})
 	f.Execute()
 	f.Undo(true)
 	if !f.Host.Backlogged() {
@@ -104,7 +105,9 @@ func TestAPausedRelayHoldsUpNobody(t *testing.T) {
 		if size := len(bytes.Join(response.GetDeliveries(), nil)); size == 0 || size > 4<<20 || reads > blocks {
 			t.Fatalf("read %d brought %d bytes", reads, size)
 		}
-		f.peer.Block(response.GetDeliveries()...)
+		for _, encoded := range response.GetDeliveries() {
+			f.peer.Block(f.peer.Open(encoded))
+		}
 	}
 }
 
@@ -170,11 +173,11 @@ func TestStaleReads(t *testing.T) {
 func TestMetricsFollowTheLedger(t *testing.T) {
 	f := newFixture(t)
 	stream, twin := f.watch(f.relay), f.peer.Fork()
-	waiting := f.peer.Call("worker", "a")
+	waiting := f.call("worker", "a")
 	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{waiting, waiting}})
 	f.submit(3, 10)
 	f.Step()
-	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{twin.Call("worker", "b")}})
+	f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.envelope(twin.Call("worker", "b"))}})
 	f.Step()
 	f.submit(1, 10)
 	first, _ := f.Block(1)

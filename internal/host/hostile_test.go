@@ -31,7 +31,7 @@ func TestAPreviewOfManySegmentsIsNotKept(t *testing.T) {
 		seal.Head = seal.Head.Next(route.Commit(nil).Root())
 	}
 	proof := route.Commit([][]byte{seal.Statement()}).Prove(0, make([]byte, 100))
-	f.exchange(sender, &ledgerv1.CarryRequest{Previews: [][]byte{route.EncodeDelivery(route.Hash{}, make([][]byte, route.MaxDeliverySegments), proof)}})
+	f.exchange(sender, &ledgerv1.CarryRequest{Previews: [][]byte{f.envelope(route.EncodeDelivery(route.Hash{}, make([][]byte, route.MaxDeliverySegments), proof))}})
 	if _, cursors := f.news(watcher); len(cursors) > 0 {
 		t.Errorf("a watcher heard %v", cursors)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
@@ -33,7 +34,7 @@ func previewsOf(pushes []push) (previews []push) {
 		}
 		spent[head.GetPeer()] += size
 		blank := bytes.Clone(p.full.GetDelivery())
-		delivery, err := route.DecodeDelivery(blank)
+		delivery, err := envelope.Decode(blank)
 		if err != nil {
 			panic("host: our own delivery does not decode: " + err.Error())
 		}
@@ -79,11 +80,11 @@ func (p *previews) take(peer string, segment uint64) (found *txn.Tx) {
 	return found
 }
 
-// keepPreview hashes a preview and tells the route's watchers. One that is of no use is dropped unanswered.
-func (c *carry) keepPreview(raw []byte) {
+// keepPreview opens and hashes a preview, and tells the route's watchers. One that is of no use is dropped unanswered.
+func (c *carry) keepPreview(encoded []byte) {
+	raw := c.openPreview(encoded)
 	delivery, err := route.DecodeDelivery(raw)
-	// Many tiny segments would take far more to hold than the bytes that they are counted for.
-	if err != nil || len(delivery.Bodies) != 1 {
+	if err != nil {
 		return
 	}
 	peer, segment := delivery.Seal.Source, delivery.Seal.Head.Segment

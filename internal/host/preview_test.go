@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/route"
 )
 
 // attestationIn returns the part of a delivery that is its attestation, not a copy.
 func (f *fixture) attestationIn(delivery []byte) []byte {
 	f.t.Helper()
-	decoded, err := route.DecodeDelivery(delivery)
+	decoded, err := envelope.Decode(delivery)
 	f.must(err)
 	return decoded.Proof.Attestation
 }
@@ -60,7 +60,7 @@ func TestAPreviewAndItsAttestationMakeTheDelivery(t *testing.T) {
 func TestOnlyAnAttestedPreviewIsAdmitted(t *testing.T) {
 	f := newFixture(t)
 	carrier, other := f.watch(f.relay), f.watch(f.relay)
-	preview := f.peer.Call("echo", "key")
+	preview := f.call("echo", "key")
 	attestation := bytes.Clone(f.attestationIn(preview))
 	clear(f.attestationIn(preview))
 	altered, forged := bytes.Clone(preview), bytes.Clone(attestation)

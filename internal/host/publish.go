@@ -108,7 +108,7 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 		commitment := route.Commit(final.Block.GetStatements())
 		for i, segment := range final.Segments {
 			seal := segment.Seal
-			delivery := route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, final.Block.GetAttestation()))
+			delivery := h.encrypt(seal.Destination, segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, final.Block.GetAttestation()))
 			bare := &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(delivery))}
 			full := &ledgerv1.Head{Peer: bare.Peer, Segment: bare.Segment, Link: bare.Link, Bytes: bare.Bytes, Delivery: delivery}
 			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full: full, bare: bare})

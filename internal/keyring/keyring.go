@@ -1,4 +1,4 @@
-// Package keyring holds the secret with which a node opens the envelopes for its ledger (R18).
+// Package keyring holds the secret with which a node opens the envelopes for its ledger (R19).
 //
 // The ledger's state has only the public half. Whichever node proposes the block that needs a new key
 // makes one, and the other nodes ask it, or each other, for the secret. If none has it, the ledger takes

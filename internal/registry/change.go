@@ -32,7 +32,7 @@ type Change struct {
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
-	// RetireKey has the next block replace this ledger's encryption key (R18).
+	// RetireKey has the next block replace this ledger's encryption key (R19).
 	RetireKey bool   `json:"retire_key,omitempty"`
 	Trust     *Trust `json:"trust,omitempty"`
 	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the

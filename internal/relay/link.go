@@ -135,6 +135,7 @@ func (l *link) serve(reached func()) error {
 			reached()
 			l.setStream(s)
 		}
+		l.hearAnnouncement(s, response.GetAnnouncement())
 		l.dispatch(response)
 	}
 }

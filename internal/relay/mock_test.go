@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/merkle"
@@ -28,6 +29,7 @@ type mockLedger struct {
 	net  *network
 	name string
 	node ledger.Node
+	key  *envelope.Key
 
 	// All the rest is guarded by the network's lock.
 	validator ed25519.PrivateKey
@@ -64,6 +66,7 @@ func (n *network) addLedger(t *testing.T, name string) {
 	key := identity.NewKey()
 	l := &mockLedger{
 		net: n, name: name, node: ledger.Node{Name: name, Address: listener.Addr().String(), Key: identity.Public(key)},
+		key:      envelope.NewKey(envelope.NewSecret()),
 		outgoing: map[string][]*ledgerv1.Head{}, incoming: map[string][]route.Receiver{}, carrier: map[string]string{},
 		streams: map[*mockStream]bool{}, answers: map[ledgerv1.Admission]int{}, frozen: map[string]bool{}, mute: map[string]bool{},
 	}
@@ -103,7 +106,10 @@ func (l *mockLedger) seal(peer string, message []byte) {
 	if err := errors.Join(err, attestErr); err != nil {
 		panic(err)
 	}
-	delivery := route.EncodeDelivery(start.Link, [][]byte{body}, block.Prove(0, attestation))
+	delivery, err := envelope.NewSender(l.net.ledgers[peer].key.Public).Encrypt(start.Link, [][]byte{body}, block.Prove(0, attestation))
+	if err != nil {
+		panic(err)
+	}
 	l.outgoing[peer] = append(l.outgoing[peer], &ledgerv1.Head{Segment: seal.Head.Segment, Link: seal.Head.Link[:], Delivery: delivery})
 }
 
@@ -126,14 +132,15 @@ func (l *mockLedger) head(peer string) *ledgerv1.Head {
 func (l *mockLedger) delivery(peer string, segment uint64) []byte {
 	delivery := slices.Clone(l.outgoing[peer][segment-1].GetDelivery())
 	if l.forge {
-		delivery[len(delivery)-1]++
+		attestation := attestationIn(delivery)
+		attestation[len(attestation)-1]++
 	}
 	return delivery
 }
 
 // attestationIn returns the part of a delivery that is its attestation, not a copy.
 func attestationIn(delivery []byte) []byte {
-	decoded, err := route.DecodeDelivery(delivery)
+	decoded, err := envelope.Decode(delivery)
 	if err != nil {
 		panic(err)
 	}
@@ -217,6 +224,10 @@ func (l *mockLedger) respond(s *mockStream, response *ledgerv1.CarryResponse) {
 }
 
 func (l *mockLedger) admit(s *mockStream, encoded []byte) {
+	sealed, err := envelope.Decode(encoded)
+	if err == nil {
+		encoded, _ = sealed.Open(l.key)
+	}
 	delivery, err := route.DecodeDelivery(encoded)
 	if err != nil {
 		l.answers[ledgerv1.Admission_ADMISSION_INVALID]++

@@ -14,7 +14,7 @@ import (
 // maxPreviews bounds those of one route that await their attestation.
 const maxPreviews = 256
 
-// A preview is a delivery that was hashed and passed on before its block was
+// A preview is a delivery that was passed on before its block was
 // final. Only its proof is kept, to check the attestation against.
 type preview struct {
 	segment uint64
@@ -30,10 +30,7 @@ func (t *track) upcoming(now time.Duration, notice *ledgerv1.Head) {
 	if !wanted || len(notice.GetDelivery()) == 0 || len(t.previews) >= maxPreviews {
 		return
 	}
-	delivery, err := route.DecodeDelivery(notice.GetDelivery())
-	if err == nil {
-		err = errors.Join(t.receiverAt(delivery.Start).Place(&delivery.Heading), delivery.CheckChain())
-	}
+	delivery, err := t.decode(notice.GetDelivery())
 	if err != nil {
 		t.relay.metrics.unverified.Inc()
 		t.complain(now, "not carrying a preview that fails verification", err.Error())
@@ -41,7 +38,7 @@ func (t *track) upcoming(now time.Duration, notice *ledgerv1.Head) {
 	}
 	if t.to.offer(offer{kind: previewOffer, bytes: notice.GetDelivery()}) {
 		t.relay.metrics.previews.Inc()
-		t.relay.metrics.bytes.Add(float64(delivery.Size))
+		t.relay.metrics.bytes.Add(float64(len(notice.GetDelivery())))
 		// The statement is copied so that it does not keep the body alive.
 		proof := route.Proof{Statement: bytes.Clone(delivery.Proof.Statement), Path: delivery.Proof.Path}
 		t.previews = append(t.previews, preview{delivery.Seal.Head.Segment, proof})

@@ -32,7 +32,7 @@ const (
 
 var errSilent = errors.New("the ledger does not answer")
 
-// An offer is one thing for a destination.
+// An offer is one thing for a ledger.
 type offer struct {
 	kind  offerKind
 	bytes []byte
@@ -45,7 +45,8 @@ type offer struct {
 type offerKind uint8
 
 const (
-	previewOffer offerKind = iota
+	announcementOffer offerKind = iota
+	previewOffer
 	attestationOffer
 	deliveryOffer
 )
@@ -61,6 +62,8 @@ type stream struct {
 	wake  chan struct{}
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
+	// announced is the ledger's last announcement of its encryption key.
+	announced atomic.Pointer[[]byte]
 
 	mu sync.Mutex
 	// Only the last interest in each peer matters, which bounds these.
@@ -189,11 +192,13 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
 		return request // In a large request they would arrive late, and so tell a later time.
 	}
-	count, bytes, last := 0, 0, previewOffer
+	count, bytes, last := 0, 0, announcementOffer
 	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes && s.offers[count].kind >= last; count++ {
 		o := s.offers[count]
 		bytes, last = bytes+len(o.bytes), o.kind
 		switch o.kind {
+		case announcementOffer:
+			request.Announcements = append(request.Announcements, o.bytes)
 		case previewOffer:
 			request.Previews = append(request.Previews, o.bytes)
 		case attestationOffer:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/route"
@@ -32,6 +33,8 @@ type track struct {
 	from, to *stream
 	// root is the destination's trust root for the source.
 	root route.TrustRoot
+	// announced is the destination's announcement that was last offered on from.
+	announced *[]byte
 	// fetching is the stream under which a read is running, if one is.
 	fetching *stream
 	carrying bool
@@ -80,13 +83,14 @@ func (t *track) advance(event func(now time.Duration)) {
 		return
 	}
 	if s := t.source.stream.Load(); s != t.from {
-		t.from, t.previews = s, nil
+		t.from, t.previews, t.announced = s, nil, nil
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
 		t.to, t.previews = s, nil
 		t.core.DestinationConnected(s != nil)
 	}
+	t.announce()
 	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
@@ -149,8 +153,11 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
 		o.kind, o.source, o.segment, verify = attestationOffer, t.source.name, parcel.Last, t.verifyAttestation
 	}
 	if err := verify(parcel); err != nil {
-		t.relay.metrics.unverified.Inc()
-		t.complain(now, "not carrying a delivery that fails verification", err.Error())
+		// An unanswered delivery may hold a rotation, which only the destination can read (R14).
+		if parcel.After <= t.core.Status().Pending {
+			t.relay.metrics.unverified.Inc()
+			t.complain(now, "not carrying a delivery that fails verification", err.Error())
+		}
 		return false
 	}
 	if !t.to.offer(o) {
@@ -161,31 +168,28 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
 	return true
 }
 
-// verify checks a delivery from its own start. Whether that is the
-// destination's link is for the destination to judge, since it must see a fork
-// to freeze its peer (R15).
+// verify checks a delivery's seal. Only the destination can see whether the segments hash to it, and
+// whether they start at its own link, which it must judge in order to freeze a peer that forks (R15).
 func (t *track) verify(parcel decide.Parcel) error {
-	delivery, err := route.DecodeDelivery(parcel.Bytes)
+	delivery, err := t.decode(parcel.Bytes)
 	if err != nil {
 		return err
 	}
 	if delivery.Start.Segment != parcel.After || delivery.Seal.Head.Segment != parcel.Last {
 		return errors.New("delivery is not of the segment that the source announced")
 	}
-	intake, err := t.receiverAt(delivery.Start).Check(t.relay.config.Verifiers, delivery)
-	if err != nil {
-		return err
-	}
-	// What follows a rotation need not wait for the destination to announce it (R14).
-	t.root = intake.Next.Root
-	return nil
+	_, err = t.relay.config.Verifiers.Check(t.root, delivery.Proof)
+	return err
 }
 
-func (t *track) receiverAt(cursor route.Cursor) route.Receiver {
-	return route.Receiver{
-		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name,
-		Cursor: cursor, Root: t.root,
+// decode refuses an envelope of another route.
+func (t *track) decode(encoded []byte) (*envelope.Envelope, error) {
+	delivery, err := envelope.Decode(encoded)
+	if err != nil {
+		return nil, err
 	}
+	receiver := route.Receiver{Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name, Cursor: delivery.Start}
+	return delivery, receiver.Place(&delivery.Heading)
 }
 
 func (t *track) fetch(from *stream, after uint64) {
@@ -214,13 +218,15 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 		return nil, ctx.Err()
 	}
 	t.relay.metrics.fetches.Inc()
-	response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
+	response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
+		Peer: t.destination.name, After: after, Announcement: t.destination.stream.Load().announcement(),
+	})
 	if err != nil {
 		return nil, err
 	}
 	var parcels []decide.Parcel
 	for _, encoded := range response.GetDeliveries() {
-		delivery, err := route.DecodeDelivery(encoded)
+		delivery, err := envelope.Decode(encoded)
 		if err != nil {
 			return nil, err
 		}

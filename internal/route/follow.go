@@ -31,7 +31,7 @@ func (t Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, enc
 		rotatedAt = claim.Height
 	}
 	claim, err := t.check(verifiers, topic, encoded)
-	if err == nil && claim.Height <= rotatedAt {
+	if err == nil && rotatedAt > 0 && claim.Height <= rotatedAt {
 		err = fmt.Errorf("block %d is from before its validators took over, after block %d", claim.Height, rotatedAt)
 	}
 	return claim, err

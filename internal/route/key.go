@@ -22,7 +22,7 @@ func (k PublicKey) IsZero() bool { return k == PublicKey{} }
 
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
-// Key is a ledger's encryption key (R18).
+// Key is a ledger's encryption key (R19).
 type Key struct {
 	// Number rises with each key. It is the block time at which the key was adopted, or the next free
 	// number, so that it also rises on a ledger that was restored from a backup.
@@ -86,7 +86,7 @@ func (a *Announcement) Place(held Key) error {
 	return nil
 }
 
-// CheckKey is R18. Beside the error of Place, it returns ErrProof unless the source's validators
+// CheckKey is R19. Beside the error of Place, it returns ErrProof unless the source's validators
 // attested the key: those of Root, or those to whom the announcement's rotations lead from there.
 func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) error {
 	if err := untrusted.Place(r.Key); err != nil {

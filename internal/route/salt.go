@@ -17,7 +17,7 @@ const (
 )
 
 // Seed is a block's secret random. It salts each hash that outsiders see, so that they cannot test a
-// guess at what was hashed (R17). One salt tells nothing of another.
+// guess at what was hashed (R18). One salt tells nothing of another.
 type Seed [32]byte
 
 // What a salt is for.

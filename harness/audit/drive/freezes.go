@@ -11,6 +11,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
+	"tidewater.example/ferry/harness/audit/wire"
 )
 
 // betweenFreezes keeps a short run to one freeze.
@@ -168,7 +169,11 @@ func (f *freeze) replayEvidence(ctx context.Context, l *ledger) error {
 		if route.Frozen != "" {
 			return fmt.Errorf("%s is frozen on %s after its thaw: %s", f.Name, n.Name, route.Frozen)
 		}
-		return l.tell(ctx, n, f.Name, raw("pardoned evidence", file.Delivery))
+		key, err := n.encryptionKey(ctx)
+		if err != nil {
+			return err
+		}
+		return l.tell(ctx, n, f.Name, whole("pardoned evidence", wire.Envelope(key, file.Delivery)))
 	})
 }
 

@@ -29,13 +29,18 @@ func whole(kind string, d wire.Delivery) lie { return raw(kind, d.Encode()) }
 //
 // Honest relays are quicker, so an altered delivery is mostly turned down as a duplicate, unread.
 // Those that are sealed anew do extend the cursor, and nothing but their proof is wrong.
-func liesAbout(genuine []wire.Delivery, final uint64, pending wire.Cursor) (lies []lie) {
+// The rogue cannot read the true segments, so it moves and cuts their ciphertext, and encrypts calls of its own.
+func liesAbout(key wire.Key, genuine []wire.Delivery, final uint64, pending wire.Cursor) (lies []lie) {
 	last := genuine[len(genuine)-1]
-	reseal := func(after wire.Cursor, segments ...wire.Segment) wire.Delivery {
+	renumber := func(after wire.Cursor, count uint64) wire.Delivery {
 		d := last
-		d.Start, d.Segments, d.Head.Number = after.Link, segments, after.Number+uint64(len(segments))
-		d.Head.Link = d.Link()
+		d.Start, d.Count, d.Head.Number = after.Link, count, after.Number+count
 		return d
+	}
+	reseal := func(after wire.Cursor, segment wire.Segment) wire.Delivery {
+		d := renumber(after, 1)
+		d.Head.Link = d.Link(segment)
+		return d.Holding(key, segment)
 	}
 	// No honest call is on this pair, so its first index is always the next.
 	order := escrow.Order{Act: escrow.Plain, ID: "invented", Amount: 1}
@@ -43,8 +48,7 @@ func liesAbout(genuine []wire.Delivery, final uint64, pending wire.Cursor) (lies
 	invented := reseal(pending, call)
 	flipped := last.Encode()
 	flipped[rand.IntN(len(flipped))] ^= 1 << rand.IntN(8)
-	replaced := last
-	replaced.Segments = slices.Repeat([]wire.Segment{call}, len(last.Segments))
+	replaced := last.Holding(key, slices.Repeat([]wire.Segment{call}, int(last.Count))...)
 	lies = append(lies, whole("invented", invented), whole("signed by the rogue", selfSigned(invented)), previewed(invented),
 		raw("with a bit changed", flipped), whole("with other calls", replaced),
 		whole("forked", reseal(wire.Cursor{Number: last.After(), Link: last.Start}, call)))
@@ -54,14 +58,13 @@ func liesAbout(genuine []wire.Delivery, final uint64, pending wire.Cursor) (lies
 	}
 
 	if last.After() != pending.Number {
-		lies = append(lies, whole("renumbered", reseal(pending, last.Segments...)))
+		lies = append(lies, whole("renumbered", renumber(pending, last.Count)))
 	}
-	if messages := last.Segments[0]; len(messages) > 1 {
-		reordered, shortened := last, last
-		reordered.Segments, shortened.Segments = slices.Clone(last.Segments), slices.Clone(last.Segments)
-		reordered.Segments[0], shortened.Segments[0] = slices.Concat(messages[1:], messages[:1]), messages[1:]
-		lies = append(lies, whole("reordered", reordered), whole("with a message left out", shortened))
-	}
+	// The encrypted part ends with two cipher blocks of segments, at least, and one of tag.
+	reordered, shortened, end := last, last, len(last.Encrypted)
+	front, first, second, tag := last.Encrypted[:end-48], last.Encrypted[end-48:end-32], last.Encrypted[end-32:end-16], last.Encrypted[end-16:]
+	reordered.Encrypted, shortened.Encrypted = slices.Concat(front, second, first, tag), slices.Concat(front, tag)
+	lies = append(lies, whole("reordered", reordered), whole("with its end left out", shortened))
 	for _, d := range genuine {
 		if d.Head.Number <= final {
 			lies = append(lies, whole("replayed", d))

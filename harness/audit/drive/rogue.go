@@ -34,7 +34,11 @@ func (l *ledger) deceive(ctx context.Context) {
 		}
 		pending := wire.Cursor{Number: survey.Cursors[at].Pending}
 		copy(pending.Link[:], survey.Cursors[at].PendingLink)
-		lies := liesAbout(kept[source], route.Cursor, pending)
+		key, err := target.encryptionKey(ctx)
+		if err != nil {
+			continue
+		}
+		lies := liesAbout(key, kept[source], route.Cursor, pending)
 		for _, sender := range l.ledgers {
 			if d := sender.sent.Load(); d != nil && d.Destination != l.Name {
 				lies = append(lies, whole("misaddressed", *d))
@@ -59,8 +63,10 @@ func (l *ledger) fetch(ctx context.Context, peer *ledger, after uint64) (deliver
 			f.Flaw = err.Error()
 		case d.Source != l.Name || d.Destination != peer.Name:
 			f.Flaw = fmt.Sprintf("it is sealed from %s to %s", d.Source, d.Destination)
-		case d.Link() != d.Head.Link:
-			f.Flaw = "its segments do not hash to its seal"
+		case len(d.Encrypted) < wire.LeastEncrypted || (len(d.Encrypted)-wire.LeastEncrypted)%32 != 0:
+			f.Flaw = "its encrypted part is not padded"
+		case bytes.Contains(d.Encrypted, []byte(history.Vault+"\x04"+history.Till)):
+			f.Flaw = "a service's name can be read in it"
 		case !bytes.Contains(d.Attestation, commitment[:]):
 			f.Flaw = "its path does not lead to its header"
 		default:
@@ -81,6 +87,25 @@ func (l *ledger) fetch(ctx context.Context, peer *ledger, after uint64) (deliver
 	}
 	note(l.driver, &l.history.Fetches, f)
 	return deliveries, nil
+}
+
+// encryptionKey is the one that the node announces to every relay.
+func (n *node) encryptionKey(ctx context.Context) (wire.Key, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	stream, err := n.rogue.Carry(ctx)
+	if err != nil {
+		return wire.Key{}, err
+	}
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	if err := stream.Send(&ledgerv1.CarryRequest{Echo: 1}); err != nil {
+		return wire.Key{}, err
+	}
+	response, err := stream.Receive()
+	if err != nil {
+		return wire.Key{}, err
+	}
+	return wire.AnnouncedKey(response.GetAnnouncement())
 }
 
 // tell offers lies to a node one after another, and writes down its answers.

@@ -1,4 +1,4 @@
-// Package wire reads and writes deliveries, and reads outcomes, as the protocol's page lays them out.
+// Package wire reads and writes deliveries in their envelopes, and reads outcomes, as the protocol's page lays them out.
 package wire
 
 import (
@@ -24,7 +24,7 @@ type Cursor struct {
 // Segment is a list of encoded messages.
 type Segment [][]byte
 
-// Delivery is consecutive segments with the seal of the last, and that seal's proof.
+// Delivery is an envelope: consecutive segments, encrypted, with the seal of the last and that seal's proof.
 type Delivery struct {
 	Start                        Hash
 	Network, Source, Destination string
@@ -32,11 +32,22 @@ type Delivery struct {
 	Sides                        uint64
 	Siblings                     []Hash
 	Attestation                  []byte
-	Segments                     []Segment
+	Count                        uint64
+	// Encrypted is all that follows the count.
+	Encrypted []byte
 }
 
 // Decode accepts only bytes that Encode gives back.
-func Decode(data []byte) (d Delivery, err error) {
+func Decode(data []byte) (Delivery, error) {
+	d := readHeading(data)
+	if d.Count == 0 || !bytes.Equal(d.Encode(), data) {
+		return d, errors.New("it is not an envelope in its one encoding")
+	}
+	return d, nil
+}
+
+// readHeading takes an envelope or a delivery in the clear, which differ only in their first byte and their end.
+func readHeading(data []byte) (d Delivery) {
 	r := reader{bytes.NewBuffer(data)}
 	r.Next(1)
 	d.Start = r.hash()
@@ -49,31 +60,19 @@ func Decode(data []byte) (d Delivery, err error) {
 		d.Siblings = append(d.Siblings, r.hash())
 	}
 	d.Attestation = r.sized()
-	for count := r.number(); count > 0 && r.Len() > 0; count-- {
-		var segment Segment
-		for messages := (reader{bytes.NewBuffer(r.sized())}); messages.Len() > 0; {
-			segment = append(segment, messages.sized())
-		}
-		d.Segments = append(d.Segments, segment)
-	}
-	if len(d.Segments) == 0 || !bytes.Equal(d.Encode(), data) {
-		return d, errors.New("it is not a delivery in its one encoding")
-	}
-	return d, nil
+	d.Count = r.number()
+	d.Encrypted = r.Bytes()
+	return d
 }
 
-// Encode returns the delivery as a transaction.
+// Encode returns the delivery as a relay carries it.
 func (d Delivery) Encode() []byte {
-	data := appendSized(append([]byte{1}, d.Start[:]...), d.seal())
+	data := appendSized(append([]byte{4}, d.Start[:]...), d.seal())
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(d.Siblings))), d.Sides)
 	for _, sibling := range d.Siblings {
 		data = append(data, sibling[:]...)
 	}
-	data = binary.AppendUvarint(appendSized(data, d.Attestation), uint64(len(d.Segments)))
-	for _, segment := range d.Segments {
-		data = appendSized(data, appendSized(nil, segment...))
-	}
-	return data
+	return append(binary.AppendUvarint(appendSized(data, d.Attestation), d.Count), d.Encrypted...)
 }
 
 func (d Delivery) seal() []byte {
@@ -85,12 +84,12 @@ func (d Delivery) seal() []byte {
 }
 
 // After is the number of the segment before the delivery's first.
-func (d Delivery) After() uint64 { return d.Head.Number - uint64(len(d.Segments)) }
+func (d Delivery) After() uint64 { return d.Head.Number - d.Count }
 
-// Link hashes the segments from the starting link.
-func (d Delivery) Link() Hash {
+// Link hashes segments from the starting link.
+func (d Delivery) Link(segments ...Segment) Hash {
 	link := d.Start
-	for i, segment := range d.Segments {
+	for i, segment := range segments {
 		root := tree(segment)
 		link = sum([]byte("ferry/link/v1"), link[:], binary.BigEndian.AppendUint64(nil, d.After()+1+uint64(i)), root[:])
 	}

@@ -83,9 +83,9 @@ func newFixture(t *testing.T) *fixture {
 		Schedule: schedule.Schedule{Seed: 1, Interval: 20 * time.Millisecond, Jitter: 5 * time.Millisecond},
 		Finality: 50 * time.Millisecond, BlockSteps: 1000, BlockBytes: 8 << 20, EmptyBlocks: true, Assist: true,
 		DataDir: filepath.Join(t.TempDir(), "data"), Watermark: filepath.Join(t.TempDir(), "watermark"),
-		Validators: f.heldKeys,
-		Verifiers:  route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
-		Key:        identity.NewKey(), Logger: slog.New(slog.DiscardHandler), disk: vfs.Default,
+		Validators: f.heldKeys, DecryptionKeys: t.TempDir(),
+		Verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		Key:       identity.NewKey(), Logger: slog.New(slog.DiscardHandler), disk: vfs.Default,
 	}
 	return f
 }

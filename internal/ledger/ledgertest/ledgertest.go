@@ -65,9 +65,12 @@ var (
 		{"peer-rotation-r14", checkPeerRotation},
 		{"fork-r15", checkFork},
 		{"reads", checkReads},
+		{"envelopes-r18", checkEnvelopes},
 	}
 	inTurn = []check{
 		{"restart-r11", checkRestart},
+		{"peer-key-r19", checkPeerKey},
+		{"own-key-r19", checkOwnKey},
 		{"rotation-r14", checkRotation},
 	}
 )

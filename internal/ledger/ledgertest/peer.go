@@ -2,13 +2,16 @@ package ledgertest
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
@@ -25,6 +28,9 @@ type Peer struct {
 	state     kv.Memory
 	validator ed25519.PrivateKey
 	height    uint64
+	// key opens what the world's ledger sends, and Announcement shows that ledger its public half.
+	key          *envelope.Key
+	Announcement []byte
 }
 
 // NewPeer starts one of the world's peers, trusting root for the world's ledger.
@@ -35,7 +41,36 @@ func (w *World) NewPeer(t *testing.T, name string, root route.TrustRoot) *Peer {
 	genesis := w.members()
 	genesis.Root, genesis.Peers = rootOf(p.validator), []registry.Peer{w.peer(w.Ledger, root)}
 	must(t, p.broker.Genesis(p.state, genesis))
+	p.ReplaceKey()
 	return p
+}
+
+// ReplaceKey makes a block that adopts a new encryption key, and forgets the old one.
+func (p *Peer) ReplaceKey() {
+	p.key = envelope.NewKey(envelope.NewSecret())
+	p.Block()
+}
+
+// Open returns the delivery in an envelope for the peer.
+func (p *Peer) Open(encoded []byte) []byte {
+	p.t.Helper()
+	sealed, err := envelope.Decode(encoded)
+	must(p.t, err)
+	delivery, err := sealed.Open(p.key)
+	must(p.t, err)
+	return delivery
+}
+
+// Envelope encrypts a delivery to the key in an announcement.
+func Envelope(t *testing.T, announcement, delivery []byte) []byte {
+	t.Helper()
+	announced, err := route.DecodeAnnouncement(announcement)
+	must(t, err)
+	d, err := route.DecodeDelivery(delivery)
+	must(t, err)
+	encoded, err := envelope.NewSender(announced.Key.Public).Encrypt(d.Start.Link, d.Bodies, d.Proof)
+	must(t, err)
+	return encoded
 }
 
 // Fork returns a copy of the peer, whose validator will sign another history.
@@ -77,7 +112,10 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 	p.t.Helper()
 	p.height++
 	now := time.Now()
-	block := p.broker.Begin(p.state, broker.Env{Height: p.height, Time: now, Interval: time.Second, Steps: p.world.BlockSteps, Bytes: p.world.BlockBytes})
+	env := broker.Env{Height: p.height, Time: now, Interval: time.Second, Steps: p.world.BlockSteps, Bytes: p.world.BlockBytes}
+	env.Proposal.Key = p.key.Public
+	_, _ = rand.Read(env.Proposal.Seed[:])
+	block := p.broker.Begin(p.state, env)
 	for _, raw := range transactions {
 		tx, err := txn.Parse(txn.Target{Network: p.world.Network, Ledger: p.name}, raw)
 		must(p.t, err)
@@ -91,6 +129,9 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 	attestation, err := quorum.Attest(rootOf(p.validator), []ed25519.PrivateKey{p.validator},
 		quorum.Header{Height: p.height, TimeMs: now.UnixMilli(), Commitment: commitment.Root()})
 	must(p.t, err)
+	if at := slices.IndexFunc(out.Statements, route.KeyTopic.Matches); at >= 0 {
+		p.Announcement = route.EncodeAnnouncement(nil, commitment.Prove(at, attestation).Append(nil))
+	}
 	for i, segment := range out.Segments {
 		deliveries = append(deliveries, route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
 	}

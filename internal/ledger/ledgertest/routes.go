@@ -31,7 +31,7 @@ func checkOutgoing(s *session) {
 	if stage := s.lookup("call/0").GetStage(); stage != ferryv1.Stage_STAGE_SAVED {
 		s.Fatalf("a call that was pushed is %s", stage)
 	}
-	owner.deliver(s.peer.Block(full.GetDelivery())[0], accepted)
+	owner.deliver(s.peer.Block(s.peer.Open(full.GetDelivery()))[0], accepted)
 	s.await("the outcome", func() bool { return s.lookup("call/0").GetStage() == ferryv1.Stage_STAGE_SETTLED })
 	if call := s.lookup("call/0"); call.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED || len(call.GetResult()) != 10 {
 		s.Errorf("the call ended as %v", call)
@@ -55,7 +55,7 @@ func checkIncoming(s *session) {
 
 	owner.deliver(second, gap)
 	owner.deliver(altered, invalid)
-	owner.deliver([]byte{route.DeliveryTag}, invalid)
+	owner.offer([]byte{route.DeliveryTag}, invalid)
 	owner.deliver(first, accepted)
 	if answer := owner.deliver(second, accepted); answer.GetPending() != 2 || answer.GetOffered() != 2 {
 		s.Fatalf("the second delivery's answer is %v", answer)

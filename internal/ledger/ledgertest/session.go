@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/registry"
@@ -136,7 +137,7 @@ func (s *session) drain() (read []*route.Delivery, back [][]byte) {
 	s.Helper()
 	for {
 		after := s.peer.Receiver().Cursor.Segment
-		response, err := s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name, After: after})
+		response, err := s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name, After: after, Announcement: s.peer.Announcement})
 		must(s.T, err)
 		if after == response.GetHead().GetSegment() {
 			return read, back
@@ -145,6 +146,7 @@ func (s *session) drain() (read []*route.Delivery, back [][]byte) {
 			s.Fatalf("no delivery after segment %d, and the head is %d", after, response.GetHead().GetSegment())
 		}
 		for _, raw := range response.GetDeliveries() {
+			raw = s.peer.Open(raw)
 			delivery, err := route.DecodeDelivery(raw)
 			must(s.T, err)
 			read, back = append(read, delivery), append(back, s.peer.Block(raw)...)
@@ -165,17 +167,20 @@ type carrier struct {
 	stream  *ledger.Carry
 	heads   []*ledgerv1.Head
 	cursors []*ledgerv1.Cursor
+	// announcement is the ledger's last.
+	announcement []byte
 }
 
-// carry opens a stream that watches both routes with the peer.
+// carry opens a stream that watches both routes with the peer, and brings its key.
 func (s *session) carry(client *ledger.Client, outgoing ledgerv1.Interest) *carrier {
 	s.Helper()
 	stream, err := client.Carry(s.ctx)
 	must(s.T, err)
 	s.Cleanup(stream.Close)
 	_ = stream.Send(&ledgerv1.CarryRequest{ // a failure shows at Receive
-		Outgoing: []*ledgerv1.Watch{{Peer: s.name, Interest: outgoing}},
-		Incoming: []*ledgerv1.Watch{{Peer: s.name, Interest: ledgerv1.Interest_INTEREST_PROGRESS}},
+		Announcements: [][]byte{s.peer.Announcement},
+		Outgoing:      []*ledgerv1.Watch{{Peer: s.name, Interest: outgoing}},
+		Incoming:      []*ledgerv1.Watch{{Peer: s.name, Interest: ledgerv1.Interest_INTEREST_PROGRESS}},
 	})
 	return &carrier{session: s, stream: stream}
 }
@@ -185,6 +190,9 @@ func (c *carrier) receive() *ledgerv1.CarryResponse {
 	response, err := c.stream.Receive()
 	must(c.T, err)
 	c.heads, c.cursors = append(c.heads, response.GetHeads()...), append(c.cursors, response.GetCursors()...)
+	if announcement := response.GetAnnouncement(); announcement != nil {
+		c.announcement = announcement
+	}
 	return response
 }
 
@@ -215,14 +223,45 @@ func (c *carrier) cursor() (cursor *ledgerv1.Cursor) {
 	return cursor
 }
 
+func (c *carrier) envelope(delivery []byte) []byte {
+	c.Helper()
+	for c.announcement == nil {
+		c.receive()
+	}
+	return Envelope(c.T, c.announcement, delivery)
+}
+
 func (c *carrier) deliver(delivery []byte, want ledgerv1.Admission) *ledgerv1.Cursor {
 	c.Helper()
-	must(c.T, c.stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{delivery}}))
+	return c.insist(func() []byte { return c.envelope(delivery) }, want)
+}
+
+// offer sends any bytes as a delivery.
+func (c *carrier) offer(encoded []byte, want ledgerv1.Admission) *ledgerv1.Cursor {
+	c.Helper()
+	return c.insist(func() []byte { return encoded }, want)
+}
+
+// insist tries again, as a relay would, while the node is fetching its key or announcing another.
+func (c *carrier) insist(encode func() []byte, want ledgerv1.Admission) *ledgerv1.Cursor {
+	c.Helper()
+	var answer *ledgerv1.Cursor
+	c.await("the node to hold its key", func() bool {
+		answer = c.answerTo(encode())
+		return answer.GetDetail() != envelope.ErrOtherKey.Error()
+	})
+	if answer.GetAdmission() != want {
+		c.Fatalf("the answer to a delivery is %v, want %s", answer, want)
+	}
+	return answer
+}
+
+func (c *carrier) answerTo(encoded []byte) *ledgerv1.Cursor {
+	c.Helper()
+	must(c.T, c.stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{encoded}}))
 	for {
-		if answer := c.cursor(); answer.GetAdmission() == want {
+		if answer := c.cursor(); answer.GetAdmission() != ledgerv1.Admission_ADMISSION_UNSPECIFIED {
 			return answer
-		} else if answer.GetAdmission() != ledgerv1.Admission_ADMISSION_UNSPECIFIED {
-			c.Fatalf("the answer to a delivery is %v, want %s", answer, want)
 		}
 	}
 }
