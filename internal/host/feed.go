@@ -38,8 +38,8 @@ type feed struct {
 	mu       sync.Mutex
 	watchers watchers
 	heads    map[string]*ledgerv1.Head
-	// upcoming are the previews of the blocks that are prepared and not yet published, in order.
-	upcoming []push
+	// upcoming are the previews of the blocks that have run and are not yet published, in order.
+	upcoming []upcoming
 }
 
 func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {
@@ -58,28 +58,12 @@ func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {
 	}
 }
 
-func (f *feed) preview(previews []push) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.upcoming = append(f.upcoming, previews...)
-	for _, preview := range previews {
-		for _, w := range f.watchers[preview.bare.GetPeer()] {
-			if w.previews {
-				w.outbox.addHead(preview.to(w))
-			}
-		}
-	}
-	f.wake(previews)
-}
-
-func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
+func (f *feed) publish(height uint64, heads map[string]*ledgerv1.Head, pushes []push) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.heads = heads
+	f.upcoming = slices.DeleteFunc(f.upcoming, func(u upcoming) bool { return u.height <= height })
 	for _, push := range pushes {
-		if push.attested != nil {
-			f.upcoming = slices.Delete(f.upcoming, 0, 1)
-		}
 		for _, w := range f.watchers[push.bare.GetPeer()] {
 			w.outbox.addHead(push.to(w))
 		}

@@ -19,11 +19,17 @@ type forecast struct {
 	final   time.Time
 }
 
-// forecast tells each route's carriers of a prepared block.
+// Forecaster is all that a host offers only to an engine that knows when its blocks will be final, and can
+// put off a cut. No real ledger does, and nothing else depends on it.
+type Forecaster struct{ host *Host }
+
+// Forecaster returns the host's.
+func (h *Host) Forecaster() Forecaster { return Forecaster{h} }
+
+// Tell tells each route's carriers when a prepared block is planned to be final.
+func (f Forecaster) Tell(p *Publication, final time.Time) { f.host.feed.forecast(p.pushes, final) }
+
 func (f *feed) forecast(pushes []push, final time.Time) {
-	if final.IsZero() {
-		return
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var told []*outbox
@@ -67,9 +73,10 @@ func (c *carry) expect(forecasts []*ledgerv1.Forecast) error {
 	return nil
 }
 
-// AwaitForecast holds a block that is planned for cut until the mempool has the deliveries that were forecast
+// Await holds a block that is planned for cut until the mempool has the deliveries that were forecast
 // to be final by then, and never past cut + limit. It reports whether it waited. It receives from Arrived.
-func (h *Host) AwaitForecast(ctx context.Context, cut time.Time, limit time.Duration) (waited bool) {
+func (f Forecaster) Await(ctx context.Context, cut time.Time, limit time.Duration) (waited bool) {
+	h := f.host
 	// The later bound allows for a forecast's own time on the way.
 	from, to := cut.Add(-limit), cut.Add(limit/4)
 	ctx, cancel := context.WithDeadline(ctx, cut.Add(limit))

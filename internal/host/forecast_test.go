@@ -12,10 +12,11 @@ func TestCarriersHearWhenASegmentWillBeFinal(t *testing.T) {
 	carrier := f.watch(f.relay)
 	f.submit(1, 10)
 	f.Execute()
-	f.Planned = time.Now().Add(time.Hour)
+	planned := time.Now().Add(time.Hour)
 	publication, err := f.Prepare()
 	f.must(err)
 	defer f.Host.Publish(publication)
+	f.Host.Forecaster().Tell(publication, planned)
 
 	response, err := carrier.Receive()
 	f.must(err)
@@ -24,7 +25,7 @@ func TestCarriersHearWhenASegmentWillBeFinal(t *testing.T) {
 	}
 	told := response.GetForecasts()[0]
 	left := time.Duration(told.GetFinalInUs()) * time.Microsecond
-	if told.GetPeer() != peerName || told.GetSegment() != 1 || left > time.Hour || left < time.Until(f.Planned)-time.Microsecond {
+	if told.GetPeer() != peerName || told.GetSegment() != 1 || left > time.Hour || left < time.Until(planned)-time.Microsecond {
 		t.Errorf("the forecast is %v", told)
 	}
 }
@@ -38,7 +39,7 @@ func TestABlockWaitsForAForecastDelivery(t *testing.T) {
 	carrier := f.watch(f.relay)
 	f.exchange(carrier, forecastOf(peerName, 2, 0))
 	released := make(chan bool)
-	go func() { released <- f.Host.AwaitForecast(f.ctx, time.Now(), time.Hour) }()
+	go func() { released <- f.Host.Forecaster().Await(f.ctx, time.Now(), time.Hour) }()
 	for _, key := range []string{"first", "second"} {
 		f.news(carrier)
 		select {
@@ -56,7 +57,7 @@ func TestABlockWaitsForAForecastDelivery(t *testing.T) {
 func TestAFalseForecastIsGivenUp(t *testing.T) {
 	f := newFixture(t)
 	f.exchange(f.watch(f.relay), forecastOf(peerName, 1, -time.Hour))
-	f.Host.AwaitForecast(f.ctx, time.Now().Add(20*time.Millisecond-time.Hour), time.Hour)
+	f.Host.Forecaster().Await(f.ctx, time.Now().Add(20*time.Millisecond-time.Hour), time.Hour)
 	f.must(f.ctx.Err())
 }
 
@@ -70,7 +71,7 @@ func TestForecastsThatHoldNoBlock(t *testing.T) {
 		"long overdue":               forecastOf(peerName, 2, -2*time.Hour),
 		"from no peer":               forecastOf("stranger", 1, 0),
 	} {
-		if f.exchange(carrier, request); f.Host.AwaitForecast(f.ctx, time.Now(), time.Hour) {
+		if f.exchange(carrier, request); f.Host.Forecaster().Await(f.ctx, time.Now(), time.Hour) {
 			t.Errorf("the block waited on a forecast %s", name)
 		}
 	}

@@ -1,55 +1,21 @@
 package host
 
 import (
-	"bytes"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
 
-// A preview is a delivery with zeros for its attestation. It travels and is hashed between Prepare and
-// Publish, so that at finality a large segment costs no more time than a small one. It proves nothing,
-// and enters the mempool only once its attestation has passed the usual check (R11, R12).
+// A destination keeps a preview opened and hashed. It enters the mempool only once its attestation has
+// passed the usual check (R11, R12).
 const (
-	// minPreviewBytes is where the time saved is worth a second exchange.
-	minPreviewBytes = 48 << 10
-	// maxRoutePreviewBytes of one block fit a stream's outbox, and what the destination keeps. The rest is pushed whole.
-	maxRoutePreviewBytes = 28 << 20
 	// maxKeptPreviews and maxKeptPreviewBytes bound one stream's. The oldest make room.
 	maxKeptPreviews     = 1024
 	maxKeptPreviewBytes = 32 << 20
 )
-
-// previewsOf makes the previews of a block's pushes, and gives those pushes their short form.
-func previewsOf(pushes []push) (previews []push) {
-	spent := map[string]int{}
-	for i, p := range pushes {
-		head, size := p.bare, len(p.full.GetDelivery())
-		if size < minPreviewBytes || spent[head.GetPeer()]+size > maxRoutePreviewBytes {
-			continue
-		}
-		spent[head.GetPeer()] += size
-		blank := bytes.Clone(p.full.GetDelivery())
-		delivery, err := envelope.Decode(blank)
-		if err != nil {
-			panic("host: our own delivery does not decode: " + err.Error())
-		}
-		pushes[i].attested = &ledgerv1.Head{
-			Peer: head.Peer, Segment: head.Segment, Link: head.Link, Bytes: head.Bytes,
-			Attestation: bytes.Clone(delivery.Proof.Attestation),
-		}
-		clear(delivery.Proof.Attestation)
-		previews = append(previews, push{
-			full: &ledgerv1.Head{Peer: head.Peer, Upcoming: head.Segment, Bytes: head.Bytes, Delivery: blank},
-			bare: &ledgerv1.Head{Peer: head.Peer, Upcoming: head.Segment, Bytes: head.Bytes},
-		})
-	}
-	return previews
-}
 
 // previews are those that one stream sent, oldest first. No other stream can complete or displace them.
 type previews struct {
@@ -65,7 +31,7 @@ func (p *previews) add(tx *txn.Tx) {
 	}
 }
 
-// take removes a route's previews up to a segment, and returns that segment's, or nil.
+// take removes a route's previews up to a segment, and returns that segment's latest, or nil.
 func (p *previews) take(peer string, segment uint64) (found *txn.Tx) {
 	p.kept = slices.DeleteFunc(p.kept, func(tx *txn.Tx) bool {
 		seal := &tx.Delivery.Seal

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/ledger"
 )
@@ -25,6 +26,7 @@ func (f *fixture) watchPreviews(stream *ledger.Carry, interest ledgerv1.Interest
 // R11: a large segment goes ahead of finality, but its attestation does not.
 func TestAPreviewAndItsAttestationMakeTheDelivery(t *testing.T) {
 	f := newFixture(t)
+	f.Step() // An attested block shows how much room an attestation needs.
 	plain, standby := f.watch(f.relay), f.watch(f.relay)
 	f.watchPreviews(standby, ledgerv1.Interest_INTEREST_PROGRESS)
 	f.submit(50, 1<<10)
@@ -96,5 +98,31 @@ func TestOnlyAnAttestedPreviewIsAdmitted(t *testing.T) {
 	routes, err := f.gateway.Routes(f.ctx, &ledgerv1.RoutesRequest{})
 	if f.must(err); routes.GetRoutes()[0].GetDecided() != 1 {
 		t.Errorf("after a block: %v", routes.GetRoutes()[0])
+	}
+}
+
+// R11: a preview goes out as soon as its block has run. If that block is lost, nothing completes it.
+func TestThePreviewOfALostBlockIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.Step()
+	carrier := f.watch(f.relay)
+	f.watchPreviews(carrier, ledgerv1.Interest_INTEREST_DELIVERIES)
+	f.submit(50, 1<<10)
+	f.Execute()
+	lost, _ := f.news(carrier)
+	f.Undo(true)
+	f.submit(1, 10)
+	f.Step()
+	heads, _ := f.news(carrier)
+	if len(lost) != 1 || len(heads) != 2 || lost[0].GetUpcoming() != 1 || heads[0].GetUpcoming() != 1 || heads[1].GetSegment() != 1 {
+		t.Fatalf("the carrier heard %d notices before the reorg and %d after it", len(lost), len(heads))
+	}
+	for i, preview := range [][]byte{lost[0].GetDelivery(), heads[0].GetDelivery()} {
+		decoded, err := envelope.Decode(preview)
+		f.must(err)
+		decoded.Proof.Attestation = heads[1].GetAttestation()
+		if _, err := attest.NewVerifiers().Check(f.Root(), decoded.Proof); (err == nil) != (i == 1) {
+			t.Errorf("preview %d with the attestation: %v", i, err)
+		}
 	}
 }

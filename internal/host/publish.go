@@ -23,8 +23,6 @@ type Final struct {
 	// Segments are those that the block cut, in the order of its statements.
 	Segments []broker.Sealed
 	State    State
-	// Planned is when the block is to be final, if the engine can tell before Publish.
-	Planned time.Time
 }
 
 // Record returns the record of an executed block, for the engine to add the attestation to.
@@ -56,19 +54,35 @@ type Publication struct {
 
 // A push is one new segment, as relays that carry its route and relays that only watch get it.
 type push struct {
-	full, bare *ledgerv1.Head
-	// attested is for those that were sent a preview, if it had one.
-	attested *ledgerv1.Head
+	bare     *ledgerv1.Head
+	delivery []byte
+	// attestation is set if delivery is only the preview.
+	attestation []byte
+}
+
+func (h *Host) newPush(segment broker.Sealed, proof route.Proof, preview []byte) push {
+	seal, p := segment.Seal, push{delivery: preview, attestation: proof.Attestation}
+	if preview == nil {
+		p = push{delivery: h.encrypt(seal.Destination, segment.Previous, [][]byte{segment.Body}, proof)}
+	}
+	p.bare = &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(p.delivery))}
+	return p
 }
 
 func (p push) to(w watcher) *ledgerv1.Head {
-	switch {
-	case !w.deliveries:
+	if !w.deliveries {
 		return p.bare
-	case w.previews && p.attested != nil:
-		return p.attested
 	}
-	return p.full
+	head := &ledgerv1.Head{Peer: p.bare.Peer, Segment: p.bare.Segment, Link: p.bare.Link, Bytes: p.bare.Bytes}
+	switch {
+	case p.attestation == nil:
+		head.Delivery = p.delivery
+	case w.previews:
+		head.Attestation = p.attestation
+	default:
+		head.Delivery = complete(p.delivery, p.attestation)
+	}
+	return head
 }
 
 func (h *Host) newPublication(final Final) *Publication {
@@ -106,15 +120,11 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 	if len(final.Segments) > 0 {
 		p.heads = maps.Clone(last.heads)
 		commitment := route.Commit(final.Block.GetStatements())
+		previews := h.feed.previewsOf(final.Block, commitment.Root())
 		for i, segment := range final.Segments {
-			seal := segment.Seal
-			delivery := h.encrypt(seal.Destination, segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, final.Block.GetAttestation()))
-			bare := &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(delivery))}
-			full := &ledgerv1.Head{Peer: bare.Peer, Segment: bare.Segment, Link: bare.Link, Bytes: bare.Bytes, Delivery: delivery}
-			p.heads[bare.Peer], p.pushes = bare, append(p.pushes, push{full: full, bare: bare})
+			next := h.newPush(segment, commitment.Prove(i, final.Block.GetAttestation()), previews[i])
+			p.heads[next.bare.GetPeer()], p.pushes = next.bare, append(p.pushes, next)
 		}
-		h.feed.forecast(p.pushes, final.Planned)
-		h.feed.preview(previewsOf(p.pushes))
 	}
 	h.chain.prepared = p
 	return p, nil
@@ -128,7 +138,7 @@ func (h *Host) Publish(p *Publication) {
 	if last == nil || last.roles != p.roles {
 		h.review()
 	}
-	h.feed.publish(p.heads, p.pushes)
+	h.feed.publish(p.block.GetHeight(), p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
 	h.announcer.publish(p.announcement)
 	p.pushes = nil

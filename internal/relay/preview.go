@@ -26,7 +26,10 @@ type preview struct {
 func (t *track) upcoming(now time.Duration, notice *ledgerv1.Head) {
 	wanted := t.core.Upcoming(now, notice.GetUpcoming(), int(notice.GetBytes()))
 	pending := t.core.Status().Pending
-	t.previews = slices.DeleteFunc(t.previews, func(p preview) bool { return p.segment <= pending })
+	t.previews = slices.DeleteFunc(t.previews, func(p preview) bool {
+		// A segment that is announced again is of a block that replaces a lost one.
+		return p.segment <= pending || p.segment >= notice.GetUpcoming()
+	})
 	if !wanted || len(notice.GetDelivery()) == 0 || len(t.previews) >= maxPreviews {
 		return
 	}

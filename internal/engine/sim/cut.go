@@ -60,7 +60,7 @@ func (c *chain) timeOf(slot int64, now time.Time) time.Time {
 
 // hold waits for deliveries that are about to arrive, and returns by how much that has put off the cut.
 func (c *chain) hold(ctx context.Context, planned time.Time) time.Duration {
-	if !c.Assist || !c.host.AwaitForecast(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
+	if !c.Assist || !c.host.Forecaster().Await(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
 		return 0
 	}
 	held := time.Since(planned)
@@ -100,6 +100,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 	}
 	c.host.Executed(c.store.Tip())
 	c.host.Took(b.record, o.worked+time.Since(began))
+	c.host.Preview(b.record, b.segments)
 	c.waiting.push(b)
 	c.metrics.executed.Observe(time.Since(planned).Seconds())
 	return false

@@ -38,13 +38,12 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		if err := c.commit(b); err != nil {
 			return err
 		}
-		final := host.Final{Block: b.record, Segments: b.segments, State: c.store.Final()}
-		if c.Assist {
-			final.Planned = b.plannedFinalAt
-		}
-		prepared, err := c.host.Prepare(final)
+		prepared, err := c.host.Prepare(host.Final{Block: b.record, Segments: b.segments, State: c.store.Final()})
 		if err != nil {
 			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
+		}
+		if c.Assist {
+			c.host.Forecaster().Tell(prepared, b.plannedFinalAt)
 		}
 		took := time.Since(start)
 		slowest, lastTwo = max(took, slowest-slowest/16), [2]time.Duration{lastTwo[1], took}

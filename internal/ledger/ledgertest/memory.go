@@ -29,9 +29,6 @@ import (
 // to. It shows what an engine owes its host, and lets a test stop between any two steps. Its methods are
 // for one goroutine at a time.
 type Memory struct {
-	// Planned, if set, is when the blocks that it prepares are forecast to be final.
-	Planned time.Time
-
 	Node    ledger.Node
 	Host    *host.Host
 	Metrics *prometheus.Registry
@@ -131,6 +128,7 @@ func (m *Memory) Execute() {
 	m.blocks = append(m.blocks, next)
 	m.mu.Unlock()
 	m.Host.Executed(m.lend(next))
+	m.Host.Preview(next.record, next.segments)
 }
 
 func (m *Memory) env(height uint64, now time.Time) broker.Env {
@@ -158,7 +156,7 @@ func (m *Memory) Prepare() (*host.Publication, error) {
 	if err := m.attest(block.record, root); err != nil {
 		return nil, err
 	}
-	return m.Host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: m.lend(block), Planned: m.Planned})
+	return m.Host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: m.lend(block)})
 }
 
 func (m *Memory) attest(record *ledgerv1.Block, root route.TrustRoot) (err error) {
