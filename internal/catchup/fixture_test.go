@@ -46,6 +46,8 @@ type chain struct {
 	unchained uint64
 	// flavour tells a forged chain's writes from the true one's, after block forkAfter.
 	flavour, forkAfter uint64
+	// load, if set, adds to each block.
+	load func(kv.Store, *ledgerv1.Block)
 }
 
 func newChain() *chain {
@@ -88,6 +90,9 @@ func (c *chain) execute(state kv.Store, height uint64) *ledgerv1.Block {
 		}
 	}
 	record := &ledgerv1.Block{Height: height, TimeUnixMs: int64(1000 * height), Logs: fmt.Appendf(nil, "logs of %d", height)}
+	if c.load != nil {
+		c.load(state, record)
+	}
 	if height == 1 {
 		encoded, _ := json.Marshal(registry.Registry{Root: c.root(0)})
 		state.Set([]byte("R"), encoded)

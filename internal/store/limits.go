@@ -53,7 +53,7 @@ const (
 	// A shared store keeps old log files up to one keptLogShare-th of its state's size: a node that
 	// is further behind than that does about as well to copy the state. During an export it keeps as
 	// much as the state and exportLogBytes more, for the blocks that are made meanwhile.
-	keptLogShare    = 8
+	keptLogShare    = 16
 	maxKeptLogBytes = 4 << 30
 	exportLogBytes  = 1 << 30
 
