@@ -25,6 +25,21 @@ groups:
         annotations:
           summary: "{{ $labels.process }} is still catching up, or is cut off from its validators."
 
+      - alert: FerryDiskFilling
+        expr: >
+          predict_linear(ferry_ledger_disk_free_bytes[6h], 2 * 86400) < ferry_ledger_disk_reserve_bytes
+          or ferry_ledger_disk_free_bytes < 4 * ferry_ledger_disk_reserve_bytes
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.process }} is filling, and it will soon refuse new calls."
+
+      - alert: FerryDiskLow
+        expr: ferry_ledger_disk_free_bytes < ferry_ledger_disk_reserve_bytes
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.process }} is nearly full, and its blocks refuse new calls."
+
       - alert: FerryPeerFrozen
         expr: ferry_ledger_peer_frozen == 1
         labels: { severity: page }

@@ -53,3 +53,20 @@ tests:
           - exp_labels: { severity: ticket, process: dead }
             exp_annotations:
               summary: "Calls wait at the head of a pair on dead: a worker is down, or a contract is not ready."
+
+  - name: a filling disk is reported long before it is low, and a steady one is not
+    interval: 1m
+    input_series:
+      - { series: 'ferry_ledger_disk_free_bytes{process="filling"}', values: 100000-50x60 }
+      - { series: 'ferry_ledger_disk_free_bytes{process="steady"}', values: 100000+0x60 }
+      - { series: 'ferry_ledger_disk_reserve_bytes{process="filling"}', values: 1000+0x60 }
+      - { series: 'ferry_ledger_disk_reserve_bytes{process="steady"}', values: 1000+0x60 }
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: FerryDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: ticket, process: filling }
+            exp_annotations:
+              summary: The disk of filling is filling, and it will soon refuse new calls.
+      - eval_time: 45m
+        alertname: FerryDiskLow

@@ -17,7 +17,7 @@ import (
 // proposes calls it once for the block, and every node gives the same value to the broker. It works before Start.
 func (h *Host) Proposal() (proposal broker.Proposal) {
 	_, _ = rand.Read(proposal.Seed[:]) // documented never to fail
-	proposal.Key = h.ring.Propose()
+	proposal.Key, proposal.DiskLow = h.ring.Propose(), h.diskLow()
 	return proposal
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
 	Blocks                 Blocks
+	// Disk, if set, makes this node's blocks refuse new calls while it is nearly full.
+	Disk Disk
 	// Interval, if set, is the time between blocks, to which [Host.Took] then fits them.
 	Interval time.Duration
 	// Cuts, if set, returns when the next few blocks will be cut.
@@ -100,6 +102,7 @@ type Host struct {
 	prompter  prompter
 	handlers  handlers
 	budget    budget
+	disk      diskWatch
 	senders   senders
 	announcer announcer
 	ring      *keyring.Ring

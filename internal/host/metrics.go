@@ -41,6 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ferry_ledger_"+name, help, nil, labels), kind, value)
 	}
 	c.collectTraffic(emit)
+	c.collectDisk(emit)
 	if p := c.chain.hold(0); p != nil {
 		defer p.release()
 		c.collectState(c.reading(p), emit)
