@@ -20,16 +20,18 @@ import (
 
 func (a *app) ledgerCommand() *cobra.Command {
 	var allowFaults bool
+	var consensusListen string
 	cmd := a.processCommand(netfile.RoleLedger, "Run one node of a ledger", func(ctx context.Context, p *process) error {
 		if err := keepName(p); err != nil {
 			return err
 		}
 		headroom.Limit()
 		if p.Ledger.Engine == netfile.Comet {
-			return afterLedger(runComet(ctx, p, allowFaults))
+			return afterLedger(runComet(ctx, p, allowFaults, consensusListen))
 		}
 		return afterLedger(runSim(ctx, p))
 	})
+	cmd.Flags().StringVar(&consensusListen, "consensus-listen", "", "listen for the other CometBFT nodes on this `host:port`, not on consensus_address")
 	cmd.Flags().BoolVar(&allowFaults, "allow-faults", false, "let the admin inject a scenario's faults into a CometBFT node; for tests")
 	return cmd
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"net"
 	"path/filepath"
 	"time"
 
@@ -10,11 +11,15 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 )
 
-func runComet(ctx context.Context, p *process, allowFaults bool) error {
+func runComet(ctx context.Context, p *process, allowFaults bool, listen string) error {
 	l := p.Ledger
+	consensus, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(listen, l.Nodes[p.Index].ConsensusAddress))
+	if err != nil {
+		return WithNext(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
+	}
 	var nodes []comet.Node
 	for _, node := range l.Nodes {
-		nodes = append(nodes, comet.Node{Name: node.Name, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
+		nodes = append(nodes, comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
 	earlier := 0
 	for _, other := range p.Network.Ledgers {
@@ -34,7 +39,7 @@ func runComet(ctx context.Context, p *process, allowFaults bool) error {
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
 		Keyring:     keyringOf(p),
-		AllowFaults: allowFaults, Listener: p.Listener, Logger: p.Logger, Metrics: p.Metrics,
+		AllowFaults: allowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready,
 	})

@@ -177,7 +177,7 @@ func (h *Host) Register(server *connect.Server) {
 // service keeps the handlers out of the API that engines see.
 type service struct{ *Host }
 
-// Start is called once, with the last final block and the state after the last executed one. Height 0
+// Start is called first, with the last final block and the state after the last executed one. Height 0
 // is the genesis, whose record needs only a time. Segments are not needed.
 func (h *Host) Start(final Final, tip State) {
 	view := h.config.Broker.View(tip)
@@ -204,12 +204,19 @@ func (h *Host) SetServing(serving bool) {
 // SetFaults replaces the faults in force.
 func (h *Host) SetFaults(faults Faults) { h.faults.Store(&faults) }
 
-// Close releases the states that the host holds. The engine calls it last, after its server has
-// returned, and releases any Publication that it did not publish with Discard.
+// Close unloads the host for good. The engine calls it last, after its server has returned, and
+// releases any Publication that it did not publish with Discard.
 func (h *Host) Close() {
 	h.SetServing(false)
 	h.stopRing()
 	h.readers.Wait()
+	h.Unload()
+}
+
+// Unload stops serving, and releases the states that the host holds and its mempool. It is for a node
+// whose state is about to be replaced, and Start may follow it.
+func (h *Host) Unload() {
+	h.SetServing(false)
 	h.chain.close()
 	h.intake.mu.Lock()
 	defer h.intake.mu.Unlock()

@@ -18,9 +18,11 @@ import (
 // The file has two slots, written in turn and in place: a torn write spoils only the mark that was
 // not yet signed for, and a write needs no new space.
 const (
-	magic     = "ferry watermark 1\n"
-	slotBytes = 4096
-	markBytes = len(magic) + 8 + 32
+	magic = "ferry watermark 1\n"
+	// detailedMagic starts a mark that has a detail.
+	detailedMagic = "ferry watermark 2\n"
+	slotBytes     = 4096
+	markBytes     = len(magic) + 8 + 32
 )
 
 // Mark names one block.
@@ -28,6 +30,8 @@ type Mark struct {
 	Height uint64
 	// Digest tells the block from any other at its height.
 	Digest [32]byte
+	// Detail is whatever else it takes to make the same signature again.
+	Detail [32]byte
 }
 
 // File is an open watermark. It is not safe for concurrent use.
@@ -130,11 +134,18 @@ func (f *File) Close() error {
 
 func (m Mark) encode() []byte {
 	out := append(binary.BigEndian.AppendUint64([]byte(magic), m.Height), m.Digest[:]...)
+	if m.Detail != ([32]byte{}) {
+		copy(out, detailedMagic)
+		out = append(out, m.Detail[:]...)
+	}
 	return binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out))
 }
 
 func decode(slot []byte) (Mark, bool) {
 	mark := Mark{Height: binary.BigEndian.Uint64(slot[len(magic):]), Digest: [32]byte(slot[len(magic)+8 : markBytes])}
+	if string(slot[:len(magic)]) == detailedMagic {
+		mark.Detail = [32]byte(slot[markBytes:])
+	}
 	encoded := mark.encode()
 	return mark, string(slot[:len(encoded)]) == string(encoded)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/route"
 )
@@ -68,9 +69,33 @@ func (c chain) commit(header *types.Header, edit func(*types.Vote)) *types.Commi
 	return commit
 }
 
+// encodeHeader makes an attestation as a node of rules version 1 did.
+func encodeHeader(header *types.Header, commit *types.Commit) ([]byte, error) {
+	encoded, err := header.ToProto().Marshal()
+	if err != nil {
+		return nil, fmt.Errorf("encode header %d: %w", header.Height, err)
+	}
+	parts := commit.BlockID.PartSetHeader
+	out := codec.AppendUints(codec.AppendBytes(nil, encoded), uint64(commit.Round), uint64(parts.Total))
+	out = append(out, parts.Hash...)
+	missing := quorum.Threshold(len(commit.Signatures))
+	for position, vote := range commit.Signatures {
+		if vote.BlockIDFlag != types.BlockIDFlagCommit {
+			continue
+		}
+		// Seconds wrap round if negative: one validator's absurd clock must not spoil the attestation.
+		out = codec.AppendUints(out, uint64(position), uint64(vote.Timestamp.Unix()), uint64(vote.Timestamp.Nanosecond()))
+		out = append(out, vote.Signature...)
+		if missing--; missing == 0 {
+			return out, nil
+		}
+	}
+	return nil, fmt.Errorf("the commit of block %d needs %d more signatures", header.Height, missing)
+}
+
 func (c chain) attest(t testing.TB, header *types.Header, edit func(*types.Vote)) []byte {
 	t.Helper()
-	attestation, err := comet.Attest(header, c.commit(header, edit))
+	attestation, err := encodeHeader(header, c.commit(header, edit))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -60,23 +61,46 @@ func (h Header) signedBytes(root []byte) []byte {
 	return h.append(append([]byte(headerDomain), set[:]...))
 }
 
-// Attest signs the header with just enough of the keys, ignoring those outside the root. The caller
-// owes R11: the block is final and durable, and no other was signed at its height.
-func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]byte, error) {
+// Sign returns one validator's signature. The caller owes R11: the block is final and durable, and no
+// other was signed at its height.
+func (h Header) Sign(root route.TrustRoot, key ed25519.PrivateKey) []byte {
+	return ed25519.Sign(key, h.signedBytes(root.Data))
+}
+
+// Signed reports whether a signature is that of the validator at a position in the root.
+func (h Header) Signed(root route.TrustRoot, position int, signature []byte) bool {
 	validators := Validators(root.Data)
-	missing := Threshold(len(validators))
-	signed, out := header.signedBytes(root.Data), header.append(nil)
+	return position < len(validators) && expandedKeys.Verify(voi.PublicKey(validators[position]), h.signedBytes(root.Data), signature)
+}
+
+// Join makes an attestation from just enough of the signatures, which are by position. It returns nil if
+// they are too few.
+func (h Header) Join(root route.TrustRoot, signatures map[int][]byte) []byte {
+	needed := Threshold(len(Validators(root.Data)))
+	if len(signatures) < needed {
+		return nil
+	}
+	out := h.append(nil)
+	for _, position := range slices.Sorted(maps.Keys(signatures))[:needed] {
+		out = append(codec.AppendUints(out, uint64(position)), signatures[position]...)
+	}
+	return out
+}
+
+// Attest signs the header with just enough of the keys, ignoring those outside the root.
+func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]byte, error) {
+	validators, signatures := Validators(root.Data), map[int][]byte{}
 	for position, validator := range validators {
 		held := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool { return bytes.Equal(key[ed25519.SeedSize:], validator) })
 		if held < 0 {
 			continue
 		}
-		out = append(codec.AppendUints(out, uint64(position)), ed25519.Sign(keys[held], signed)...)
-		if missing--; missing == 0 {
-			return out, nil
+		signatures[position] = header.Sign(root, keys[held])
+		if attestation := header.Join(root, signatures); attestation != nil {
+			return attestation, nil
 		}
 	}
-	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators), missing)
+	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators), Threshold(len(validators))-len(signatures))
 }
 
 // expandedKeys keeps the tables that a check needs of each recent key, 1.6 KiB apiece. It changes no answer.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ type cluster struct {
 	// edit, if set, changes a node's configuration at each start.
 	edit  func(node int, cfg *comet.Config)
 	stops []func() error
+	// ended says whose Run has returned.
+	ended []atomic.Bool
 	log   sharedLog
 	sent  int
 }
@@ -72,6 +75,7 @@ func newCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cl
 func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	c := &cluster{t: t, ctx: ctx, layout: netfile.In(t.TempDir()), edit: edit, stops: make([]func() error, validators)}
+	c.ended = make([]atomic.Bool, validators)
 	t.Cleanup(func() {
 		defer cancel()
 		c.stop(c.all()...)
@@ -123,7 +127,7 @@ func (c *cluster) watermark(node int) string {
 }
 
 func (c *cluster) lastSigned(node int) string {
-	return filepath.Join(filepath.Dir(c.watermark(node)), "last-signed.json")
+	return filepath.Join(filepath.Dir(c.watermark(node)), "last-signed")
 }
 
 func (c *cluster) start(nodes ...int) {
@@ -137,16 +141,18 @@ func (c *cluster) tryStart(node int) error {
 	l, self := c.ledger, c.ledger.Nodes[node]
 	listener, err := net.Listen("tcp", self.Address)
 	c.check(err)
+	consensus, err := net.Listen("tcp", self.ConsensusAddress)
+	c.check(err)
 	listening := make(chan struct{})
 	cfg := comet.Config{
 		Network: c.network.Name, Ledger: l.Name, Genesis: c.network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
 		Verifiers: attest.NewVerifiers(), Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: true,
 		Key: c.key(c.layout.ProcessKey(self.Name)), ValidatorKeys: c.layout.SigningKeys(l, node),
-		Watermark: c.watermark(node), DataDir: c.data(node), Listener: listener,
+		Watermark: c.watermark(node), DataDir: c.data(node), Listener: listener, ConsensusListener: consensus,
 		Logger: slog.New(slog.NewTextHandler(&c.log, nil)).With("node", node), Listening: func() { close(listening) },
 	}
 	for _, n := range l.Nodes {
-		cfg.Nodes = append(cfg.Nodes, comet.Node{Name: n.Name, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
+		cfg.Nodes = append(cfg.Nodes, comet.Node{Name: n.Name, Address: n.Address, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
 	}
 	cfg.Keyring = keyring.Config{Dir: c.layout.DecryptionKeys(self.Name), Siblings: slices.Delete(ledger.NodesOf(l), node, node+1), Key: cfg.Key}
 	if c.edit != nil {
@@ -154,7 +160,12 @@ func (c *cluster) tryStart(node int) error {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	done := make(chan error, 1)
-	go func() { done <- comet.Run(ctx, cfg) }()
+	c.ended[node].Store(false)
+	go func() {
+		err := comet.Run(ctx, cfg)
+		c.ended[node].Store(true)
+		done <- err
+	}()
 	select {
 	case err := <-done:
 		cancel()

@@ -1,15 +1,18 @@
-// Package comet runs a ledger's broker as an ABCI application on CometBFT, one validator to a process.
+// Package comet runs a ledger on several validators, one to a process, which agree on blocks with CometBFT.
 //
-// Block h is executed when it is decided, and its commitment is the app hash in header h+1. When
-// that header is decided, block h is stored with it as its attestation, and only then shown to anyone.
+// A transaction goes to every node as soon as one admits it. At a block's slot the proposer lists the hashes
+// of those that it takes, in a manifest, and CometBFT agrees on that manifest. Each node executes the block
+// while it is voted on. Once it is decided they store it, sign its commitment and swap signatures. A quorum of
+// those is the block's attestation, and only then is it shown to anyone.
 //
 // Invariants:
 //   - A published block was executed alike by a quorum, and is on each of their disks (R11).
-//   - Execution depends on the decided blocks alone, which hold the genesis too.
-//   - A node that has just started signs and answers nothing until it has caught up with its peers.
-//   - CometBFT listens on one port, and keeps no connection but with the ledger's own nodes.
+//   - CometBFT sees no block whose transactions are not on this node's disk.
+//   - No node takes part in a height until the block before it is attested.
+//   - A node that has just started votes for and answers nothing until it has caught up with its peers.
+//   - The consensus port keeps no connection but with the ledger's own nodes.
 //
-// docs/cometbft.md is the operator's view.
+// Start with driver.go, which has the one loop that owns the node's state. docs/cometbft.md is the operator's view.
 package comet
 
 import (
@@ -35,15 +38,21 @@ import (
 	"tidewater.example/ferry/internal/route"
 )
 
-// Name is the engine's name in a network file.
-const Name = "comet"
+const (
+	// Name is the engine's name in a network file.
+	Name = "comet"
+	// MaxBlockBytes bounds a block's capacity.
+	MaxBlockBytes = 96 << 20
+)
 
 // ErrBehind means that a ledger's only node has lost blocks that it attested.
 var ErrBehind = errors.New("its data is empty or old")
 
 // Node is one of a ledger's processes. It is a validator while it holds a key of the present set.
 type Node struct {
-	Name             string
+	Name string
+	// Address is where it serves the ledger interface.
+	Address          string
 	ConsensusAddress string
 	Key              identity.PublicKey
 }
@@ -70,35 +79,35 @@ type Config struct {
 	Watermark string
 	DataDir   string
 	Keyring   keyring.Config
-	// Listener is for the ledger interface. Run closes it.
-	Listener net.Listener
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.
+	Listener, ConsensusListener net.Listener
+	Logger                      *slog.Logger
+	Metrics                     prometheus.Registerer
 	// AllowFaults lets the admin make this node lose transactions, answer late and misstate the time. It is for tests.
 	AllowFaults bool
-	// Listening, if set, is called once both ports are open. The node may not answer until much later.
+	// Listening, if set, is called once the node has opened its data. The node may not answer until much later.
 	Listening func()
 	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
 	Answering func(bool)
-
-	// clockError is set by tests, whose nodes share one machine's clock.
-	clockError time.Duration
 }
-
-// now has no monotonic reading. Stamps have none, and after a step of the clock times with and without one disagree.
-func (c *Config) now() time.Time { return time.Now().Add(c.clockError).Round(0) }
 
 func (c *Config) self() Node {
 	key := identity.Public(c.Key)
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Key == key })]
 }
 
-// chainID covers all that execution depends on outside the blocks, so nodes that differ in it never meet.
-func (c *Config) chainID() string {
+func (c *Config) others() []Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n == c.self() })
+}
+
+// waitingBytes is more than a mempool holds.
+func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, registry.MaxDeliveryBytes) }
+
+// settings covers all that execution depends on outside the blocks, so nodes that differ in it never meet.
+func (c *Config) settings() hash {
 	settings := codec.AppendBytes(codec.AppendBytes(nil, c.Network), c.Ledger)
 	settings = codec.AppendUints(settings, uint64(c.GenesisTime.UnixMilli()), uint64(c.Interval), uint64(c.BlockSteps), uint64(c.BlockBytes))
-	sum := sha256.Sum256(append(settings, c.Genesis.Root.Encode()...))
-	return fmt.Sprintf("%s%x", attest.ChainPrefix, sum[:16])
+	return sha256.Sum256(append(settings, c.Genesis.Root.Encode()...))
 }
 
 func (c *Config) validate() error {
@@ -119,6 +128,7 @@ func (c *Config) validate() error {
 // Run runs one node until ctx ends or the node fails.
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
+	defer cfg.ConsensusListener.Close()
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	if cfg.Metrics == nil {
 		cfg.Metrics = prometheus.NewRegistry()

@@ -174,8 +174,15 @@ func TestOnlyValidatorResumesOrRefuses(t *testing.T) {
 	}
 	c.ledger.BlockSteps--
 
-	// CometBFT's blocks are the authority: the ledger's own store may be any distance behind them.
-	c.check(os.RemoveAll(c.data(0) + "/ledger"))
+	// It needs both the store and the last block's votes.
+	for _, part := range []string{"/ledger", "/consensus"} {
+		c.check(os.Rename(c.data(0)+part, c.data(0)+"/aside"))
+		if err := c.tryStart(0); !errors.Is(err, comet.ErrBehind) {
+			t.Fatalf("without %s: %v", part, err)
+		}
+		c.check(os.RemoveAll(c.data(0) + part))
+		c.check(os.Rename(c.data(0)+"/aside", c.data(0)+part))
+	}
 	c.start(0)
 	c.audit(0, c.save(0))
 }
@@ -293,8 +300,10 @@ func TestNodeThatExecutesDifferentlyStops(t *testing.T) {
 		if err == nil && info.GetHeight() >= saved {
 			t.Fatalf("the odd node published block %d", info.GetHeight())
 		}
-		return err != nil && strings.Contains(c.log.String(), "CONSENSUS FAILURE")
+		return err != nil && c.ended[3].Load()
 	})
-	_ = c.tryStop(3) // it may not have returned its error before being told to stop
+	if err := c.tryStop(3); err == nil || !strings.Contains(err.Error(), "executed it differently") {
+		t.Fatalf("the odd node ended with: %v", err)
+	}
 	c.save(1)
 }

@@ -4,182 +4,285 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/evidence"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
-
-	attest "tidewater.example/ferry/internal/attest/comet"
 )
 
-const (
-	// appVersion is in every header. It rises when a block's transactions change their meaning.
-	appVersion = 1
-	// blockSlackBytes holds the header, the last commit, evidence and the framing of transactions.
-	blockSlackBytes = 4 << 20
-	// MaxBlockBytes is the capacity that fits CometBFT's largest block.
-	MaxBlockBytes = types.MaxBlockSizeBytes - blockSlackBytes
-	// maxReportedVotes keeps a report, at about 240 bytes a vote, within maxReportBytes.
-	maxReportedVotes = 2048
-)
+// maxInputs bounds what waits for CometBFT. What does not fit is given again when the height stalls.
+const maxInputs = 4096
 
-// machine is CometBFT's consensus with its executor, block sync and evidence pool, wired as its
-// own node package would. That package also brings RPC, a mempool, indexers, peer exchange and
-// state sync, none of which may run here.
+// machine is CometBFT's consensus state machine, and nothing else of CometBFT. It agrees on one hash for
+// each height. The driver gives it every message, tells it when to begin, and does all that follows a decision.
+//
+// It makes no move at a height until it is given a message or the word to begin.
 type machine struct {
-	state    *consensus.State
-	reactors map[string]p2p.Reactor
-	// work tells an idle ledger to make a block.
-	work signal
-	// running is closed once block sync has ended and consensus has replayed its log.
-	running     chan struct{}
-	markRunning func()
-	// stopped is closed when consensus ends. It catches its own panics, and would leave a node that does nothing.
-	stopped chan struct{}
-	app     proxy.AppConns
-	events  *types.EventBus
+	epoch *epoch
+	// self is the validator that it signs as.
+	self address
+	// outputs has the values below, in the order in which they arose.
+	outputs chan any
+	inputs  chan func(*consensus.State)
+	// outlook is set by the driver, and read before each of CometBFT's steps.
+	outlook atomic.Pointer[outlook]
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	// The rest belongs to CometBFT's goroutine.
+	state     *consensus.State
+	settings  *config.ConsensusConfig
+	first     int64
+	at        position
+	announced *types.Proposal
 }
 
-// consensusSettings has no TimeoutCommit: the pacer sets it for each block.
-func consensusSettings(cfg *Config) *config.ConsensusConfig {
-	settings := config.DefaultConsensusConfig()
-	settings.SetWalFile(filepath.Join(cfg.DataDir, "consensus-log", "log"))
-	settings.CreateEmptyBlocks, settings.TimeoutCommit = cfg.EmptyBlocks, 0
-	// A missing proposer costs the first and the third of these. Each further round waits longer.
-	settings.TimeoutPropose = min(max(cfg.Interval, 400*time.Millisecond), 3*time.Second)
-	settings.TimeoutPrevote, settings.TimeoutPrecommit = settings.TimeoutPropose/4, settings.TimeoutPropose/4
-	// Gossip polls. A block waits for it three times: for its parts, prevotes and precommits.
-	settings.PeerGossipSleepDuration = min(max(cfg.Interval/100, 5*time.Millisecond), 20*time.Millisecond)
-	return settings
-}
-
-func genesisState(cfg *Config) (*types.GenesisDoc, state.State, error) {
-	doc := &types.GenesisDoc{ChainID: cfg.chainID(), GenesisTime: cfg.GenesisTime.UTC(), ConsensusParams: types.DefaultConsensusParams()}
-	doc.ConsensusParams.Block.MaxBytes = int64(cfg.BlockBytes + blockSlackBytes)
-	doc.ConsensusParams.Version.App = appVersion
-	for _, validator := range attest.Validators(cfg.Genesis.Root.Data) {
-		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: validator.PubKey, Power: validator.VotingPower})
+// These are a machine's outputs, beside the *types.Vote that it signs and the error that ends it.
+type (
+	// position is a round that it has entered. A value sent to begin ends its wait in round 0: the
+	// proposer proposes, and any other validator gives up on the proposal.
+	position struct {
+		height int64
+		round  int32
+		begin  signal
 	}
-	first, err := state.MakeGenesisState(doc)
-	return doc, first, err
-}
-
-// newMachine brings the app level with CometBFT's blocks, by replaying those that it lacks.
-// After a success the caller owes a close.
-func newMachine(ctx context.Context, cfg *Config, disk *disk, app *app) (_ *machine, err error) {
-	log := app.log
-	m := &machine{work: app.work, running: make(chan struct{}), stopped: make(chan struct{}), events: types.NewEventBus()}
-	m.markRunning = sync.OnceFunc(func() {
-		close(m.running)
-		go func() {
-			m.state.Wait()
-			close(m.stopped)
-		}()
-	})
-	m.app = proxy.NewAppConns(proxy.NewLocalClientCreator(app), proxy.NopMetrics())
-	if err := errors.Join(m.app.Start(), m.events.Start()); err != nil {
-		return nil, fmt.Errorf("start CometBFT: %w", err)
+	// wanted asks for the hash to propose.
+	wanted struct {
+		height int64
+		answer chan hash
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, m.close())
-		}
-	}()
+	// agreed is a block that it has proposed or decided.
+	agreed struct {
+		manifest hash
+		part     *types.Part
+		proposal *types.Proposal
+		commit   *types.Commit
+	}
+)
 
-	last, err := m.replay(ctx, cfg, disk, log)
-	if err != nil {
+// startMachine starts consensus at a height. The parent is nil for an epoch's first block.
+func startMachine(log logger, path consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook) (*machine, error) {
+	before := e.stateBefore(height, parent)
+	if err := path.rewrite(height, before.LastBlockHeight); err != nil {
+		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
+	}
+	m := &machine{
+		epoch: e, self: key.address(), outputs: make(chan any, 64), inputs: make(chan func(*consensus.State), maxInputs),
+		settings: config.DefaultConsensusConfig(), first: before.InitialHeight,
+	}
+	m.ctx, m.cancel = context.WithCancel(log.stopping)
+	log.stopping = m.ctx
+	m.outlook.Store(first)
+	m.settings.SetWalFile(string(path))
+	m.settings.CreateEmptyBlocks, m.settings.TimeoutCommit = false, 0
+
+	blocks, evidence := blockStore{machine: m, parent: parent}, state.EmptyEvidencePool{}
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{machine: m}), proxy.NopMetrics())
+	executor := state.NewBlockExecutor(stateStore{epoch: e}, log, app, &mempool.NopMempool{}, evidence, blocks)
+	m.state = consensus.NewState(m.settings, before, executor, blocks, m, evidence)
+	m.state.SetLogger(log)
+	m.state.SetPrivValidator(voter{key, m})
+
+	// Consensus needs a bus, and a reactor to drain its statistics. The bus is stopped, so publishing to it
+	// costs nothing, and the reactor has no peers.
+	events, reactor := types.NewEventBus(), consensus.NewReactor(m.state, false)
+	if err := errors.Join(events.Start(), events.Stop()); err != nil {
 		return nil, err
 	}
-	pool, err := evidence.NewPool(disk.evidence, disk.states, disk.blocks)
-	if err != nil {
-		return nil, fmt.Errorf("open CometBFT's evidence: %w", err)
-	}
-	var voter types.PrivValidator = app.signer
-	tolerance := app.pacer.settings.BlockTimeTolerance
-	if cfg.AllowFaults {
-		// A skewed node's wall clock is not really wrong, and would refuse its own blocks as too early.
-		voter, tolerance = skewedSigner{voter, &app.faults}, 0
-	}
-	executor := state.NewBlockExecutor(disk.states, log, m.app.Consensus(), &mempool.NopMempool{}, pool, disk.blocks,
-		state.BlockExecutorWithBlockTimeTolerance(tolerance))
-	m.state = consensus.NewState(app.pacer.settings, last.Copy(), executor, disk.blocks, m, pool)
-	m.state.SetLogger(log)
-	m.state.SetPrivValidator(voter)
-
-	// Block sync waits for a peer, which a ledger's only validator can do without.
-	key, _ := app.signer.GetPubKey()
-	syncFirst := last.Validators.Size() > 1 || !last.Validators.HasAddress(key.Address())
-	votes := consensus.NewReactor(m.state, syncFirst)
-	votes.SetEventBus(m.events)
-	// Block sync finds the consensus reactor by this name.
-	m.reactors = map[string]p2p.Reactor{
-		"CONSENSUS": votes,
-		// Given its address, a validator with a third of the power would skip the sync.
-		"BLOCKSYNC": blocksync.NewReactor(syncFirst, false, last.Copy(), executor, disk.blocks, nil, 0, blocksync.NopMetrics()),
-		"EVIDENCE":  evidence.NewReactor(pool),
-	}
+	reactor.SetEventBus(events)
+	reactor.SetSwitch(p2p.NewSwitch(config.DefaultP2PConfig(), nil))
+	executor.SetEventBus(types.NopEventBus{})
+	m.running.Go(func() { m.run(reactor) })
 	return m, nil
 }
 
-func (m *machine) replay(ctx context.Context, cfg *Config, disk *disk, log logger) (state.State, error) {
-	doc, first, err := genesisState(cfg)
-	if err != nil {
-		return state.State{}, fmt.Errorf("genesis: %w", err)
+func (m *machine) run(reactor *consensus.Reactor) {
+	if err := reactor.Start(); err != nil {
+		m.tell(fmt.Errorf("start CometBFT: %w", err))
+		return
 	}
-	last, err := disk.states.Load()
-	switch {
-	case err != nil:
-		return state.State{}, fmt.Errorf("read CometBFT's state: %w", err)
-	case last.IsEmpty() || disk.blocks.Height() == 0:
-		last = first
-	case last.ChainID != first.ChainID:
-		return state.State{}, fmt.Errorf("%s holds another ledger, or this one with other first validators, "+
-			"block_ms, block_steps or block_mib: restore those in the network file", cfg.DataDir)
-	}
-	handshake := consensus.NewHandshaker(disk.states, last, disk.blocks, doc)
-	handshake.SetLogger(log)
-	if err := handshake.HandshakeWithContext(ctx, m.app); err != nil {
-		return state.State{}, fmt.Errorf("replay CometBFT's blocks: %w", err)
-	}
-	return disk.states.Load()
-}
-
-// TxsAvailable is what consensus waits on between messages. It first does so after replaying its
-// log, and gives no other sign of that moment.
-func (m *machine) TxsAvailable() <-chan struct{} {
-	m.markRunning()
-	return m.work
-}
-
-// withVotes adds to a report what consensus has seen of the block that it is deciding.
-func (m *machine) withVotes(r report) report {
-	round := m.state.GetRoundState()
-	r.Height, r.Proposed = round.Height-1, round.Round
-	if round.Proposal != nil {
-		r.Proposed++
-	}
-	for number := round.Votes.Round(); number >= 0 && len(r.Votes) < maxReportedVotes; number-- {
-		for _, set := range []*types.VoteSet{round.Votes.Prevotes(number), round.Votes.Precommits(number)} {
-			for i := range set.Size() {
-				if vote := set.GetByIndex(int32(i)); vote != nil {
-					if encoded, err := vote.ToProto().Marshal(); err == nil {
-						r.Votes = append(r.Votes, encoded)
-					}
-				}
+	// Consensus catches its own panics, and would leave a node that does nothing.
+	m.running.Go(func() {
+		m.state.Wait()
+		m.tell(errors.New("CometBFT failed, and its log line says why"))
+	})
+	// CometBFT's queue blocks when it is full, even after a failure. So nobody waits for this goroutine.
+	go func() {
+		for m.ctx.Err() == nil {
+			select {
+			case input := <-m.inputs:
+				input(m.state)
+			case <-m.ctx.Done():
 			}
 		}
-	}
-	return r
+	}()
+	<-m.ctx.Done()
+	_ = reactor.Stop() // it was started just above
 }
 
-// close is called after the reactors have stopped, if they ever started.
-func (m *machine) close() error { return errors.Join(m.app.Stop(), m.events.Stop()) }
+// stop returns once the machine has closed its log, and can sign no more.
+func (m *machine) stop() {
+	m.cancel()
+	m.running.Wait()
+}
+
+func (m *machine) tell(output any) {
+	select {
+	case m.outputs <- output:
+	case <-m.ctx.Done():
+	}
+}
+
+func (m *machine) give(input func(*consensus.State)) {
+	select {
+	case m.inputs <- input:
+	default:
+	}
+}
+
+// giveVote passes on a vote that the driver has checked and bounded. CometBFT lets each peer open only two
+// future rounds, so each round passes for a peer of its own.
+func (m *machine) giveVote(vote *types.Vote, contested bool) {
+	m.give(func(s *consensus.State) {
+		// CometBFT counts a validator's second vote only for a block that some peer says has a majority.
+		if contested {
+			_ = s.GetRoundState().Votes.SetPeerMaj23(vote.Round, vote.Type, p2p.ID(vote.BlockID.Key()), vote.BlockID)
+		}
+		_, _ = s.AddVote(vote, p2p.ID(fmt.Sprint("round-", vote.Round))) // only queues it
+	})
+}
+
+func (m *machine) giveProposal(p *proposal) {
+	m.give(func(s *consensus.State) {
+		// Both only queue it.
+		_ = s.SetProposal(p.signed, "peer")
+		_ = s.AddProposalBlockPart(p.height, p.signed.Round, p.part, "peer")
+	})
+}
+
+// TxsAvailable is what consensus waits on in round 0. It asks for the channel before every step, on its own
+// goroutine, which makes this the place to read its state and set its timeouts.
+func (m *machine) TxsAvailable() <-chan struct{} {
+	now := &m.state.RoundState
+	if now.Height != m.at.height || now.Round != m.at.round {
+		if now.Height != m.at.height {
+			m.at.begin = newSignal()
+		}
+		m.at.height, m.at.round = now.Height, now.Round
+		m.tell(m.at)
+	}
+	m.announce()
+	m.setTimeouts(now)
+	return m.at.begin
+}
+
+// announce tells the driver of this validator's own proposal.
+func (m *machine) announce() {
+	now := &m.state.RoundState
+	if p := now.Proposal; p != nil && p != m.announced && m.epoch.proposer(p.Height, p.Round) == m.self && now.ProposalBlock.HashesTo(p.BlockID.Hash) {
+		m.announced = p
+		m.tell(agreed{manifest: hash(now.ProposalBlock.Txs[0]), part: now.ProposalBlockParts.GetPart(0), proposal: p})
+	}
+}
+
+// setTimeouts sets the waits of the steps that may come next. In its first pass over the validators a height
+// wastes no time on a round that cannot succeed. After that every wait grows, as consensus needs in order to end.
+func (m *machine) setTimeouts(now *cstypes.RoundState) {
+	view, next := m.outlook.Load(), now.Round
+	if now.Step >= cstypes.RoundStepPropose {
+		next++
+	}
+	firstPass, proposer := int(next) < len(m.epoch.turns), m.epoch.proposer(now.Height, next)
+	propose := max(time.Until(view.slot), 0) + view.patience + view.patience*time.Duration(next)/2
+	timedByDriver := next == 0 && now.Height != m.first
+	if proposer != m.self && (timedByDriver || firstPass && view.absent[proposer]) {
+		propose = 0
+	}
+	stragglers := view.patience / 10 * time.Duration(1+now.Round)
+	m.settings.TimeoutPropose, m.settings.TimeoutPrevote, m.settings.TimeoutPrecommit = propose, stragglers, stragglers
+	if id, _ := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); firstPass && id.IsZero() && now.Step >= cstypes.RoundStepPrecommit {
+		m.settings.TimeoutPrecommit = 0
+	}
+	m.settings.TimeoutProposeDelta, m.settings.TimeoutPrevoteDelta, m.settings.TimeoutPrecommitDelta = 0, 0, 0
+}
+
+// application is the machine's ABCI application. It accepts every block, since the driver gives CometBFT
+// only those that this node would vote for.
+type application struct {
+	abci.BaseApplication
+	machine *machine
+}
+
+func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	var id hash
+	answer := make(chan hash, 1)
+	a.machine.tell(wanted{request.Height, answer})
+	select {
+	case id = <-answer:
+	case <-a.machine.ctx.Done(): // a machine that is stopping signs nothing
+	}
+	return &abci.ResponsePrepareProposal{Txs: [][]byte{id[:]}}, nil
+}
+
+func (a application) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.machine.announce() // now, and not after the syncs of this validator's prevote
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: blockResults}, nil
+}
+
+// blockStore has the methods that consensus calls. It passes each decision to the driver, which stores it.
+type blockStore struct {
+	state.BlockStore
+	machine *machine
+	parent  *types.Commit
+}
+
+func (blockStore) Height() int64                        { return 0 }
+func (b blockStore) LoadSeenCommit(int64) *types.Commit { return b.parent }
+
+// LoadBlockMeta shows the app hash that every block has, which is none. So CometBFT never adds a block to prove one.
+func (blockStore) LoadBlockMeta(int64) *types.BlockMeta { return new(types.BlockMeta) }
+
+func (b blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	b.machine.tell(agreed{manifest: hash(block.Txs[0]), part: parts.GetPart(0), commit: commit})
+}
+
+// stateStore has the methods that consensus calls. It keeps nothing, since the epoch can work it all out.
+type stateStore struct {
+	state.Store
+	epoch *epoch
+}
+
+func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error) {
+	return s.epoch.set.Copy(), nil
+}
+func (stateStore) Save(state.State) error { return nil }
+
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+// signal is a level that one goroutine waits on.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

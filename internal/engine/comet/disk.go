@@ -3,30 +3,29 @@ package comet
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	dbm "github.com/cometbft/cometbft-db"
-	"github.com/cometbft/cometbft/state"
-	cmtstore "github.com/cometbft/cometbft/store"
 
 	"tidewater.example/ferry/internal/store"
 	"tidewater.example/ferry/internal/watermark"
 )
 
-// disk is all of a node's storage. CometBFT's blocks are the authority: the store holds only
-// attested blocks, and is brought up to them by replay.
+// disk is all of a node's storage. The store has every decided block that this node has executed.
+// The recent blocks and CometBFT's log are needed only until then.
 type disk struct {
-	store     *store.Store
-	watermark *watermark.File
-	blocks    *cmtstore.BlockStore
-	states    state.Store
-	evidence  dbm.DB
-	closers   []func() error
+	store      *store.Store
+	recent     *recent
+	log        consensusLog
+	watermark  *watermark.File
+	lastSigned *lastSigned
+	closers    []func() error
 }
 
 func openDisk(cfg *Config) (_ *disk, err error) {
-	d := new(disk)
+	dir := filepath.Join(cfg.DataDir, "consensus")
+	d := &disk{log: consensusLog(filepath.Join(dir, "log"))}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -36,21 +35,13 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.store.Close)
-	// The app commits each record whole, so one that a crash kept out of the history needs no repair.
-	for _, record := range d.store.Unattested() {
-		if err := d.store.Attest(record); err != nil {
-			return nil, err
-		}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), syncDir(cfg.DataDir)); err != nil {
+		return nil, err
 	}
-
-	db, err := openBlockDB(filepath.Join(cfg.DataDir, "blocks"), cfg.Logger)
-	if err != nil {
-		return nil, fmt.Errorf("open CometBFT's database in %s: %w", cfg.DataDir, err)
+	if d.recent, err = openRecent(dir); err != nil {
+		return nil, err
 	}
-	d.closers = append(d.closers, db.Close)
-	d.blocks = cmtstore.NewBlockStore(dbm.NewPrefixDB(db, []byte("b")))
-	d.states = state.NewStore(dbm.NewPrefixDB(db, []byte("s")), state.StoreOptions{DiscardABCIResponses: true})
-	d.evidence = dbm.NewPrefixDB(db, []byte("e"))
+	d.closers = append(d.closers, d.recent.close)
 
 	// Where there are peers, they stand in for a lost watermark.
 	alone := len(cfg.Nodes) == 1
@@ -58,11 +49,22 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
-	if attested := int64(d.watermark.Mark().Height); alone && attested > 0 && d.blocks.Height() <= attested {
+	if signed := d.watermark.Mark().Height; alone && d.store.Height() < signed {
 		return nil, fmt.Errorf("%w: it attested block %d, %s ends at block %d, and there is no other node to catch up from",
-			ErrBehind, attested, cfg.DataDir, d.blocks.Height())
+			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
+	if d.lastSigned, err = openLastSigned(filepath.Join(filepath.Dir(cfg.Watermark), "last-signed")); err != nil {
+		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
+	}
+	d.closers = append(d.closers, d.lastSigned.file.Close)
 	return d, nil
+}
+
+// removeFirstFormat deletes the files that only a node of rules version 1 reads.
+func removeFirstFormat(cfg *Config) error {
+	return errors.Join(
+		os.RemoveAll(filepath.Join(cfg.DataDir, "blocks")), os.RemoveAll(filepath.Join(cfg.DataDir, "consensus-log")),
+		os.RemoveAll(filepath.Join(filepath.Dir(cfg.Watermark), "last-signed.json")))
 }
 
 func (d *disk) close() (err error) {

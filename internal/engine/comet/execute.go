@@ -2,22 +2,24 @@ package comet
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/catchup"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/store"
 	"tidewater.example/ferry/internal/txn"
 )
 
-// executor is the deterministic part of the app.
+// executor is the deterministic part of the engine.
 type executor struct {
-	cfg      *Config
-	broker   *broker.Broker
-	proposal broker.Proposal
+	cfg    *Config
+	broker *broker.Broker
 	// parse is txn.Parse, or anything quicker with the same results.
 	parse func(raw []byte) (*txn.Tx, error)
 }
@@ -32,29 +34,37 @@ func newExecutor(cfg *Config) executor {
 	}
 }
 
-// executed is a block that has run.
+// executed is a block that has run on a draft, which is still open.
 type executed struct {
-	record     *ledgerv1.Block
-	segments   []broker.Sealed
-	commitment route.Hash
-	rotation   *route.TrustRoot
-	due        bool
-	backlog    uint64
+	manifest hash
+	draft    *store.Draft
+	record   *ledgerv1.Block
+	out      broker.Output
 	// skipped counts the transactions that changed nothing.
 	skipped int
+	took    time.Duration
 }
 
-// execute runs a decided block. It trusts nothing about the transactions of any block but the first.
-func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]byte) (*executed, error) {
-	height, unwritten := draft.Height(), draft.Digest()
+// execute runs a block after the given one, which is nil for the first. It trusts nothing about the
+// transactions of any block but the first. After an error the draft is abandoned.
+func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) (_ *executed, err error) {
+	defer func() {
+		if err != nil {
+			draft.Abandon()
+			err = fmt.Errorf("execute block %d: %w", c.height, err)
+		}
+	}()
+	defer kv.Catch(&err)
+	began, height, txs := time.Now(), draft.Height(), c.bodies
 	if height == 1 {
 		if err := e.writeGenesis(draft, txs); err != nil {
 			return nil, err
 		}
 		txs = nil
 	}
+	blockTime := time.UnixMilli(max(c.stamp.UnixMilli(), last.GetTimeUnixMs()+1))
 	block := e.broker.Begin(draft, broker.Env{
-		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes, Proposal: e.proposal,
+		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes, Proposal: c.choices,
 	})
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
@@ -71,21 +81,22 @@ func (e executor) execute(draft *store.Draft, blockTime, cut time.Time, txs [][]
 	}
 	out := block.End()
 
-	// With the digest in the app hash, a node whose state differs stops at the next block. A block
-	// that wrote nothing says nothing, for CometBFT goes idle only when the app hash stays the same.
-	if digest := draft.Digest(); digest != unwritten {
-		digest = e.proposal.Seed.Conceal(digest)
-		claim := route.Claim{Topic: route.StateTopic, Network: e.cfg.Network, Ledger: e.cfg.Ledger, Height: height, Value: digest[:]}
-		out.Statements = append(out.Statements, claim.Statement())
+	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
+	record := host.Record(height, blockTime, c.stamp, out)
+	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger, commitmentOf(last), record, draft.Digest(), c.choices.Seed))
+	return &executed{manifest: c.id, draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
+}
+
+// commitmentOf is zero before the first block.
+func commitmentOf(record *ledgerv1.Block) route.Hash {
+	if record == nil {
+		return route.Hash{}
 	}
-	return &executed{
-		record: host.Record(height, blockTime, cut, out), segments: out.Segments, commitment: route.Commit(out.Statements).Root(),
-		rotation: out.Rotation, due: out.Due, backlog: out.Stats.Backlog, skipped: skipped,
-	}, nil
+	return route.Commit(record.GetStatements()).Root()
 }
 
 // writeGenesis takes the genesis from the block and not from the network file, which may have
-// changed by the time that a node replays it.
+// changed by the time that a slow node executes it.
 func (e executor) writeGenesis(draft *store.Draft, txs [][]byte) error {
 	if len(txs) != 1 {
 		return errors.New("it holds no genesis")
@@ -95,13 +106,4 @@ func (e executor) writeGenesis(draft *store.Draft, txs [][]byte) error {
 		return err
 	}
 	return e.broker.Genesis(draft, *genesis)
-}
-
-// proposalIn reads what follows the time in a block's stamp.
-func proposalIn(txs [][]byte) (proposal broker.Proposal) {
-	if len(txs) > 0 && len(txs[0]) == stampBytes+64 {
-		copy(proposal.Seed[:], txs[0][stampBytes:])
-		copy(proposal.Key[:], txs[0][stampBytes+32:])
-	}
-	return proposal
 }

@@ -1,14 +1,11 @@
 package comet
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
@@ -21,14 +18,11 @@ const maxSkew = 7 * 24 * time.Hour
 // with Config.AllowFaults. A halt needs no help from inside: pause a third of the validators.
 type faults struct {
 	simv1connect.UnimplementedControlServiceHandler
-	host *host.Host
+	host  *host.Host
+	clock *clock
 
 	mu      sync.Mutex
 	inForce host.Faults
-	skew    time.Duration
-	// proposal and proposalTime are the hash and time of the last block that was proposed to this node.
-	proposal     []byte
-	proposalTime time.Time
 }
 
 // set makes a change for the admin alone.
@@ -61,39 +55,10 @@ func (f *faults) SkewClock(ctx context.Context, request *simv1.SkewClockRequest)
 	if limit := maxSkew.Milliseconds(); offset < -limit || offset > limit {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms", maxSkew, offset)
 	}
-	return &simv1.SkewClockResponse{}, f.set(ctx, 0, func() { f.skew = time.Duration(offset) * time.Millisecond })
+	return &simv1.SkewClockResponse{}, f.set(ctx, 0, func() { f.clock.setSkew(time.Duration(offset) * time.Millisecond) })
 }
 
 // Reorg finds nothing to replace: a block is decided or it does not exist.
 func (f *faults) Reorg(ctx context.Context, request *simv1.ReorgRequest) (*simv1.ReorgResponse, error) {
 	return &simv1.ReorgResponse{}, f.set(ctx, request.GetDrop(), func() {})
-}
-
-// clock is what this node's votes would say at that moment.
-func (f *faults) clock(t time.Time) time.Time {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return t.Add(f.skew)
-}
-
-func (f *faults) proposed(hash []byte, blockTime time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.proposal, f.proposalTime = hash, blockTime
-}
-
-// skewedSigner moves the time in votes, whose median is the next block's time.
-type skewedSigner struct {
-	types.PrivValidator
-	faults *faults
-}
-
-func (s skewedSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
-	s.faults.mu.Lock()
-	if f := s.faults; f.skew != 0 && f.proposal != nil && bytes.Equal(vote.BlockID.Hash, f.proposal) {
-		// A vote must be later than its block, or block time would run backwards and the ledger stop.
-		vote.Timestamp = f.proposalTime.Add(max(time.Since(f.proposalTime)+f.skew, time.Millisecond))
-	}
-	s.faults.mu.Unlock()
-	return s.PrivValidator.SignVote(chainID, vote)
 }

@@ -2,162 +2,199 @@ package comet
 
 import (
 	"context"
+	"crypto/sha256"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/p2p"
-	gogotypes "github.com/cosmos/gogoproto/types"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
 )
 
+// These are the first bytes of the messages on the lane for transactions.
 const (
-	forwardChannel = 0x71
-	// maxQueuedBytes bounds what waits for one peer. Past it, the peer is owed the whole mempool instead.
-	maxQueuedBytes = 32 << 20
-	// maxCarrierBytes holds a relay's name with its length.
-	maxCarrierBytes = 128
+	// forwardMessage has a position, the name of the relay that brought a transaction if one did, and the transaction.
+	forwardMessage = iota + 1
+	// receivedMessage has the position of the last forwarded transaction that has arrived.
+	receivedMessage
+	// missedMessage asks for the whole mempool, and has the hashes of the transactions that need not be sent.
+	missedMessage
+	// againMessage has one of those hashes, in the transaction's place.
+	againMessage
+	// fetchMessage has a height, a manifest's hash and places in it. bodyMessage answers with one transaction.
+	fetchMessage
+	bodyMessage
 )
 
-// forwarded is a transaction with the name of the relay that brought it, if one did.
-type forwarded struct {
-	carrier string
-	raw     []byte
-}
+const (
+	// A node says what it has received every receiptBytes. A proposer may be unreceivedBytes ahead of a quorum.
+	receiptBytes    = 128 << 10
+	unreceivedBytes = 4 * receiptBytes
+	// askGap is the least time between two requests for one peer's mempool.
+	askGap = 100 * time.Millisecond
+	// maxListed bounds the hashes in such a request.
+	maxListed = 16 << 10
+)
 
-// forwarder sends each transaction that a client gives this node straight to every other node,
-// so that whoever proposes next has it.
+// forwarder sends each transaction that a client gives this node straight to every other node, so that
+// whoever proposes next has it, and so that a block need carry only its hash.
 //
 // Mempools admit only in order, so a node that missed one transaction would refuse the rest of its
-// session or route for as long as they kept coming. It therefore asks the sender, with an empty
-// message, for its whole mempool.
+// session or route for as long as they kept coming. It therefore asks the sender for its whole mempool.
 type forwarder struct {
-	p2p.BaseReactor
-	host *host.Host
-	// interval is the least time between two requests to one peer, and between two answers.
-	interval time.Duration
-	maxBytes int
+	host   *host.Host
+	bodies *bodies
+	recent *recent
 	// open is false while this node's state is too old to judge transactions.
-	open     atomic.Bool
-	sessions sessions[*outbox]
+	open atomic.Bool
+
+	mu sync.Mutex
+	// position counts the bytes forwarded.
+	position uint64
+	feeds    map[int]*feed
 }
 
-// outbox is what one peer is owed.
-type outbox struct {
-	peer p2p.Peer
-	wake signal
-
-	mu          sync.Mutex
-	queue       []forwarded
-	bytes       int
-	ask, resend bool
-}
-
-func (o *outbox) change(edit func()) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	edit()
-	o.wake.raise()
-}
-
-func (f *forwarder) GetChannels() []*p2p.ChannelDescriptor {
-	return []*p2p.ChannelDescriptor{{
-		ID: forwardChannel, Priority: 5, SendQueueCapacity: 4,
-		RecvMessageCapacity: f.maxBytes + maxCarrierBytes, MessageType: &gogotypes.BytesValue{},
-	}}
-}
-
-// InitPeer, unlike AddPeer, comes before the peer's first message.
-func (f *forwarder) InitPeer(peer p2p.Peer) p2p.Peer {
-	peer.Set(outboxKey, &outbox{peer: peer, wake: newSignal(), resend: true})
-	return peer
-}
-
-const outboxKey = "ferry.outbox"
-
-func (f *forwarder) AddPeer(peer p2p.Peer) {
-	box := peer.Get(outboxKey).(*outbox)
-	f.sessions.start(peer, box, func(ctx context.Context) { f.drain(ctx, box) })
+// feed is one peer's link. Its fields are guarded by the forwarder's lock.
+type feed struct {
+	*mesh.Link
+	received uint64
+	// asked is the time of the last request for its mempool, which may be in the future.
+	asked time.Time
 }
 
 // forward never blocks.
 func (f *forwarder) forward(raw []byte, carrier string) {
-	tx := forwarded{carrier, raw}
-	f.sessions.each(func(box *outbox) {
-		box.change(func() {
-			if box.bytes += len(tx.raw); box.bytes > maxQueuedBytes {
-				box.queue, box.bytes, box.resend = nil, 0, true
-			} else {
-				box.queue = append(box.queue, tx)
-			}
-		})
-	})
+	f.mu.Lock()
+	f.position += uint64(len(raw))
+	position := f.position
+	head := forwardHead(position, carrier)
+	for _, to := range f.feeds {
+		to.Send(head, raw)
+	}
+	f.mu.Unlock()
+	f.bodies.add(raw, position)
+}
+
+func forwardHead(position uint64, carrier string) []byte {
+	return codec.AppendBytes(codec.AppendUints([]byte{forwardMessage}, position), carrier)
+}
+
+// spread returns the position up to which forwarded transactions have reached a quorum, or soon will.
+// A block that waited for more could be voted down for being slow.
+func (f *forwarder) spread(nodes int) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	received := []uint64{f.position}
+	for _, from := range f.feeds {
+		received = append(received, from.received)
+	}
+	slices.Sort(received)
+	return received[max(0, len(received)-quorum.Threshold(nodes))] + unreceivedBytes
 }
 
 // setOpen says whether to take peers' transactions. On opening it asks for those that it let pass.
 func (f *forwarder) setOpen(open bool) {
 	if was := f.open.Swap(open); open && !was {
-		f.sessions.each(func(box *outbox) { box.change(func() { box.ask = true }) })
+		for _, from := range f.connected() {
+			f.ask(from)
+		}
 	}
 }
 
-func (f *forwarder) Receive(envelope p2p.Envelope) {
-	box, message := envelope.Src.Get(outboxKey).(*outbox), envelope.Message.(*gogotypes.BytesValue).Value
-	if len(message) == 0 {
-		box.change(func() { box.resend = true })
-		return
+func (f *forwarder) connected() (feeds []*feed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, from := range f.feeds {
+		feeds = append(feeds, from)
 	}
-	if !f.open.Load() {
-		return
-	}
-	r := codec.NewReader(message)
-	carrier := string(r.Bytes())
-	if admission, _ := f.host.Offer(r.Rest(), carrier); admission == ledgerv1.Admission_ADMISSION_GAP {
-		box.change(func() { box.ask = true })
+	return feeds
+}
+
+func (f *forwarder) ask(from *feed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if since := time.Since(from.asked); since >= 0 {
+		wait := max(askGap-since, 0)
+		from.asked = time.Now().Add(wait)
+		time.AfterFunc(wait, func() { from.Send([]byte{missedMessage}, f.bodies.list(maxListed)) })
 	}
 }
 
-func (f *forwarder) drain(ctx context.Context, box *outbox) {
-	// rested is nil, or fires when a request or an answer is next allowed.
-	var rested <-chan time.Time
-	for {
-		var ask, resend bool
-		box.mu.Lock()
-		queue := box.queue
-		box.queue, box.bytes = nil, 0
-		if rested == nil {
-			ask, resend, box.ask, box.resend = box.ask, box.resend, false, false
-		}
-		box.mu.Unlock()
+func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
+	from := &feed{Link: link}
+	f.mu.Lock()
+	f.feeds[link.Peer], from.received = from, f.position
+	f.mu.Unlock()
+	defer func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.feeds, link.Peer)
+	}()
+	if f.open.Load() {
+		f.ask(from)
+	}
 
-		if ask || resend {
-			rested = time.After(f.interval)
+	for told := uint64(0); ; {
+		message, err := link.Receive()
+		if err != nil {
+			return err
 		}
-		if resend {
-			queue = nil // the mempool has whatever of it still matters
-			for _, tx := range f.host.Pending() {
-				queue = append(queue, forwarded{raw: tx.Raw})
+		switch r := codec.NewReader(message[1:]); message[0] {
+		case forwardMessage:
+			position, carrier, raw := r.Uint(), string(r.Bytes()), r.Rest()
+			if position >= told+receiptBytes {
+				told = position
+				link.Send(codec.AppendUints([]byte{receivedMessage}, position), nil)
 			}
-		}
-		// A send fails only after ten seconds, by when the pings have ended the connection.
-		if ask {
-			box.peer.Send(p2p.Envelope{ChannelID: forwardChannel, Message: &gogotypes.BytesValue{}})
-		}
-		for _, tx := range queue {
-			message := append(codec.AppendBytes(make([]byte, 0, maxCarrierBytes+len(tx.raw)), tx.carrier), tx.raw...)
-			if !box.peer.Send(p2p.Envelope{ChannelID: forwardChannel, Message: &gogotypes.BytesValue{Value: message}}) {
-				break
+			f.bodies.add(raw, 0)
+			f.offer(from, raw, carrier)
+		case receivedMessage:
+			f.mu.Lock()
+			from.received = r.UpTo(f.position)
+			f.mu.Unlock()
+		case missedMessage:
+			f.resend(link, r.Rest())
+		case againMessage:
+			f.offer(from, f.bodies.get(r.Hash()).raw, "")
+		case fetchMessage:
+			c := f.recent.content(r.Int(), r.Hash())
+			for c != nil && r.Len() > 0 {
+				if place := r.UpTo(math.MaxInt32); r.Err() != nil || place >= uint64(len(c.bodies)) {
+					c = nil
+				} else {
+					link.Send([]byte{bodyMessage}, c.bodies[place])
+				}
 			}
+		case bodyMessage:
+			f.bodies.add(r.Rest(), 0)
 		}
-		select {
-		case <-box.wake:
-		case <-rested:
-			rested = nil
-		case <-ctx.Done():
-			return
+	}
+}
+
+func (f *forwarder) offer(from *feed, raw []byte, carrier string) {
+	if len(raw) == 0 || !f.open.Load() {
+		return
+	}
+	if admission, _ := f.host.Offer(raw, carrier); admission == ledgerv1.Admission_ADMISSION_GAP {
+		f.ask(from)
+	}
+}
+
+func (f *forwarder) resend(link *mesh.Link, listed []byte) {
+	has := map[hash]bool{}
+	for r := codec.NewReader(listed); r.Len() >= sha256.Size; {
+		has[r.Hash()] = true
+	}
+	for _, tx := range f.host.Pending() {
+		if id := sha256.Sum256(tx.Raw); has[id] {
+			link.Send([]byte{againMessage}, id[:])
+		} else {
+			link.Send(forwardHead(0, ""), tx.Raw)
 		}
 	}
 }

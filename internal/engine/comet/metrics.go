@@ -7,9 +7,10 @@ import (
 
 // metrics say whether a node is taking part, and which stage of a block is slow.
 type metrics struct {
-	height, answering, peers    prometheus.Gauge
-	decided, published, execute prometheus.Histogram
-	skipped                     prometheus.Counter
+	height, voted, answering, peers   prometheus.Gauge
+	validators, signers               prometheus.Gauge
+	decided, published, execute       prometheus.Histogram
+	skipped, lostRounds, doubleSigned prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -17,18 +18,40 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	gauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
 	seconds := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 14)})
 	}
 	return &metrics{
-		height:    gauge("ferry_comet_height", "The last block that this node executed."),
-		answering: gauge("ferry_comet_answering", "1 while this node answers clients; 0 while it catches up or is cut off."),
-		peers:     gauge("ferry_comet_peers", "Other nodes of the ledger that are connected."),
-		decided:   seconds("ferry_comet_decide_seconds", "From a block's cut until it was decided and stored, while this node answers."),
-		published: seconds("ferry_comet_publish_seconds", "From a decision until the block that it attests was published."),
-		execute:   seconds("ferry_comet_execute_seconds", "Time to execute a block."),
-		skipped: factory.NewCounter(prometheus.CounterOpts{
-			Name: "ferry_comet_skipped_transactions_total", Help: "Transactions in decided blocks that were invalid, out of turn or without room.",
-		}),
+		height:       gauge("ferry_comet_height", "The last block that this node has with its attestation."),
+		voted:        gauge("ferry_comet_voted_height", "The last height at which this process signed a vote, or 0."),
+		answering:    gauge("ferry_comet_answering", "1 while this node answers clients; 0 while it catches up or is cut off."),
+		peers:        gauge("ferry_comet_peers", "Other nodes of the ledger that are connected."),
+		validators:   gauge("ferry_comet_validators", "Validators in the present set."),
+		signers:      gauge("ferry_comet_signing_validators", "Those of them that are signing, as far as this node can see."),
+		decided:      seconds("ferry_comet_decide_seconds", "From a block's cut until it was decided, while this node answers."),
+		published:    seconds("ferry_comet_publish_seconds", "From storing a block until it was attested and published."),
+		execute:      seconds("ferry_comet_execute_seconds", "Time to execute a block."),
+		skipped:      counter("ferry_comet_skipped_transactions_total", "Transactions in decided blocks that were invalid, out of turn or without room."),
+		lostRounds:   counter("ferry_comet_lost_rounds_total", "Rounds that decided nothing, as when their proposer was absent."),
+		doubleSigned: counter("ferry_comet_double_signatures_total", "Pairs of conflicting votes by one validator that this node has seen."),
 	}
+}
+
+func (m *metrics) observe(n *node) {
+	connected := 0
+	for _, p := range n.peers {
+		if p.link != nil {
+			connected++
+		}
+	}
+	signers := n.standing.count(func(p *heard) bool { return p.connected && p.Signing })
+	if n.signing {
+		signers++
+	}
+	m.peers.Set(float64(connected))
+	m.validators.Set(float64(len(n.standing.validators)))
+	m.signers.Set(float64(signers))
 }

@@ -4,174 +4,172 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/internal/catchup"
+	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/rpc"
 )
 
 // node is the running process.
 type node struct {
-	*app
-	machine   *machine
-	network   *network
-	reporter  *reporter
+	ctx       context.Context
+	cfg       *Config
+	log       logger
+	metrics   *metrics
+	disk      *disk
+	host      *host.Host
+	catchup   *catchup.Node
+	clock     *clock
 	forwarder *forwarder
-	// changed wakes supervise.
-	changed signal
+	// events are run by the driver. workers are the goroutines that it has started, apart from a ballot's.
+	events  chan func() error
+	workers sync.WaitGroup
+
+	// The rest belongs to the driver.
+	wakeAt   time.Time
+	chain    *chain
+	pacer    *pacer
+	standing *standing
+	// ballot is nil while the node copies its peers' state.
+	ballot *ballot
+
+	// signer is nil unless the node has a key of the epoch seatedIn.
+	keys     *validatorKeys
+	signer   *signer
+	seatedIn *epoch
+	// machine runs while the node is signing. It was last at that position, and may want a block.
+	signing bool
+	machine *machine
+	at      position
+	wanted  *wanted
+	misses  map[address]misses
+
+	peers      []*peer
+	earlyIsDue bool
+	reported   report
+	reportedAt time.Time
+	askedFor   lack
+	askedAt    time.Time
+
+	// whole says that the history has no gap.
+	whole, answering, tidied bool
+	stopBackfill             func()
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	n := &node{changed: newSignal(), app: &app{
-		cfg: cfg, log: newLogger(ctx, cfg.Logger), executor: newExecutor(cfg), metrics: newMetrics(cfg.Metrics), work: newSignal(), stopping: ctx,
-		pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase, settings: consensusSettings(cfg)}, fresh: freshness{interval: cfg.Interval},
-	}}
+	n := &node{
+		ctx: ctx, cfg: cfg, log: newLogger(ctx, cfg.Logger), metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
+		events: make(chan func() error, 256), pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase},
+		keys: newValidatorKeys(cfg.ValidatorKeys), misses: map[address]misses{},
+	}
+	for _, other := range cfg.others() {
+		n.peers = append(n.peers, &peer{name: other.Name})
+	}
+	if err := n.keys.refresh(); err != nil {
+		return fmt.Errorf("read the validator keys: %w", err)
+	}
 	if n.disk, err = openDisk(cfg); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.disk.close()) }()
+	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
+	n.standing = newStanding(int64(n.disk.watermark.Mark().Height), max(2, int64(time.Second/cfg.Interval)))
 
-	if err := n.openHost(ctx); err != nil {
+	if err := n.openHost(); err != nil {
 		return err
 	}
 	defer n.host.Close()
-
-	if err := n.recover(ctx); err != nil {
+	if err := n.openCatchup(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.machine.close()) }()
+	defer n.catchup.Close()
 
-	n.reporter = &reporter{signer: n.signer, replayed: n.machine.running, withVotes: n.machine.withVotes}
-	n.reporter.BaseReactor, n.reporter.sessions.ctx = *p2p.NewBaseReactor("reporter", n.reporter), ctx
-	n.machine.reactors["REPORTER"], n.machine.reactors["FORWARDER"] = n.reporter, n.forwarder
-	n.network = newNetwork(cfg, n.log, n.machine.reactors)
-	if err := n.network.start(); err != nil {
-		return err
-	}
 	defer func() {
-		// Block sync stops first, or it might start consensus after that was told to stop.
-		err = errors.Join(err, n.machine.reactors["BLOCKSYNC"].Stop(), n.network.stop())
-		n.reporter.sessions.wait()
-		n.forwarder.sessions.wait()
+		cancel()
+		n.workers.Wait()
 	}()
-
+	if err := n.start(); err != nil {
+		return err
+	}
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
-	n.spawn(ctx, group)
+	group.Go(n.serveClients)
+	group.Go(n.servePeers)
+	group.Go(n.drive)
 	return group.Wait()
 }
 
-func (n *node) openHost(ctx context.Context) (err error) {
-	cfg := n.cfg
-	n.forwarder = &forwarder{interval: cfg.Interval, maxBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes)}
-	n.forwarder.BaseReactor, n.forwarder.sessions.ctx = *p2p.NewBaseReactor("forwarder", n.forwarder), ctx
+func (n *node) start() (err error) {
+	defer kv.Catch(&err)
+	if err := n.resume(); err != nil || len(n.chain.unattested) > 0 {
+		return err
+	}
+	return n.ballot.unrunnable
+}
+
+func (n *node) openHost() (err error) {
+	cfg, executor := n.cfg, newExecutor(n.cfg)
+	n.forwarder = &forwarder{bodies: newBodies(cfg.waitingBytes()), recent: n.disk.recent, feeds: map[int]*feed{}}
 	n.host, err = host.New(host.Config{
-		Keyring: cfg.Keyring,
-		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: n.executor.broker, Verifiers: cfg.Verifiers,
-		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval,
-		Blocks: n.disk.store, Cuts: n.pacer.cuts, Gossip: n.forwarder.forward, Logger: cfg.Logger, Metrics: cfg.Metrics,
+		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
+		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
+		Blocks: n.disk.store, Gossip: n.forwarder.forward, Logger: cfg.Logger, Metrics: cfg.Metrics,
+		Cuts: func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 	})
 	if err != nil {
 		return err
 	}
 	n.host.SetServing(false)
-	n.forwarder.host, n.faults.host, n.executor.parse = n.host, n.host, n.host.Parse
+	n.forwarder.host, executor.parse = n.host, n.host.Parse
+	n.chain = &chain{cfg: cfg, disk: n.disk, host: n.host, executor: executor, metrics: n.metrics}
 	return nil
 }
 
-// recover brings the app to the last block on this node's own disk.
-func (n *node) recover(ctx context.Context) (err error) {
-	defer catchFailure(&err)
-	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
-	standing := newStanding(int64(n.disk.watermark.Mark().Height), max(2, int64(time.Second/n.cfg.Interval)))
-	if n.signer, err = newSigner(n.cfg.chainID(), filepath.Join(filepath.Dir(n.cfg.Watermark), "last-signed.json"), standing, n.changed.raise); err != nil {
-		return err
+func (n *node) openCatchup() (err error) {
+	cfg := n.cfg
+	config := catchup.Config{
+		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers, GenesisRoot: cfg.Genesis.Root,
+		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
+		Logger:     cfg.Logger,
 	}
-	if err := n.open(); err != nil {
-		return err
+	for _, other := range cfg.others() {
+		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})
 	}
-	n.machine, err = newMachine(ctx, n.cfg, n.disk, n.app)
+	n.catchup, err = catchup.New(config)
 	return err
 }
 
-func (n *node) spawn(ctx context.Context, group *errgroup.Group) {
+func (n *node) serveClients() error {
 	services := connect.NewServer()
 	n.host.Register(services)
+	n.catchup.Register(services)
 	if n.cfg.AllowFaults {
-		simv1connect.RegisterControlServiceHandler(services, &n.faults)
+		simv1connect.RegisterControlServiceHandler(services, &faults{host: n.host, clock: n.clock})
 	}
-	group.Go(func() error {
-		return rpc.Serve(ctx, n.cfg.Listener, services, rpc.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
-	})
-	group.Go(func() error { return n.supervise(ctx) })
-	for _, peer := range n.network.dialled {
-		group.Go(func() error {
-			n.network.keepConnected(ctx, peer)
-			return nil
-		})
-	}
+	return rpc.Serve(n.ctx, n.cfg.Listener, services, rpc.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
 }
 
-// supervise acts on the node's standing: it opens and closes the ledger interface, casts withheld
-// votes, and stops the node if CometBFT or the disk has failed.
-func (n *node) supervise(ctx context.Context) error {
-	// patience outlasts a block that needs a second round.
-	patience := n.cfg.Interval + 2*n.pacer.settings.TimeoutPropose
-	stalled := time.NewTimer(patience)
-	defer stalled.Stop()
-	var last status
-	for {
-		now := n.signer.status()
-		if now.height != last.height || now.cleared != last.cleared {
-			stalled.Reset(patience)
-			n.reporter.announce()
-		}
-		if now.answers != last.answers {
-			n.setAnswering(now)
-		}
-		last = now
-		n.metrics.height.Set(float64(now.height))
-		n.metrics.peers.Set(float64(now.peers))
-		for _, vote := range n.signer.release() {
-			_, _ = n.machine.state.AddVote(vote, "") // only queues it
-		}
-
-		select {
-		case <-n.changed:
-		case <-n.host.Arrived():
-			n.work.raise()
-		case <-stalled.C:
-			n.signer.stall(last.height)
-		case <-n.machine.stopped:
-			return fmt.Errorf("CometBFT failed after block %d, and its log line says why", last.height)
-		case <-n.disk.store.Failed():
-			return n.disk.store.Err()
-		case <-ctx.Done():
-			return nil
-		}
+func (n *node) servePeers() error {
+	cfg := n.cfg
+	config := mesh.Config{Key: cfg.Key, Settings: cfg.settings(), Listener: cfg.ConsensusListener, Logger: cfg.Logger, Lanes: []mesh.Lane{
+		{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
+		{MaxMessageBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes) + 1024, MaxQueuedBytes: cfg.waitingBytes(), Serve: n.forwarder.serve},
+	}}
+	for _, other := range cfg.others() {
+		config.Peers = append(config.Peers, mesh.Peer{Name: other.Name, Address: other.ConsensusAddress, Key: other.Key})
 	}
-}
-
-func (n *node) setAnswering(now status) {
-	n.host.SetServing(now.answers)
-	n.forwarder.setOpen(now.answers)
-	if n.cfg.Answering != nil {
-		n.cfg.Answering(now.answers)
-	}
-	if now.answers {
-		n.metrics.answering.Set(1)
-		n.cfg.Logger.Info("caught up, and answering", "height", now.height)
-	} else {
-		n.metrics.answering.Set(0)
-		n.cfg.Logger.Warn("behind or cut off, and not answering", "height", now.height, "peers", now.peers)
-	}
+	return mesh.Run(n.ctx, config)
 }

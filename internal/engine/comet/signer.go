@@ -1,264 +1,165 @@
 package comet
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/libs/protoio"
-	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/watermark"
 )
 
-// errWithheld refuses a signature that might contradict one made before this process started.
-var errWithheld = errors.New("this validator may have signed here before it started")
+// errWithheld refuses a signature that might contradict an earlier one.
+var errWithheld = errors.New("this validator has signed here before")
 
-// maxRecalled bounds the votes of its own that a node takes back from its peers.
-const maxRecalled = 4096
-
-// slot is a place for one vote of a validator.
-type slot struct {
+// step is a place for one signature of a validator.
+type step struct {
 	height int64
 	round  int32
 	kind   cmtproto.SignedMsgType
 }
 
-// signer is the validator's key as CometBFT sees it. CometBFT's own file signer guards against
-// contradictions with a record that is kept beside the keys; signer adds what the peers remember.
-type signer struct {
-	chainID string
-	// changed is called, without blocking, when status or release may have a new answer.
-	changed func()
+// stepKinds are in the order in which a round signs them.
+var stepKinds = [4]cmtproto.SignedMsgType{cmtproto.ProposalType, cmtproto.PrevoteType, cmtproto.PrecommitType}
+
+// A step's number has the height above 22 bits of round and two of kind, so numbers rise as consensus goes on.
+const roundBits = 22
+
+func (s step) number() uint64 {
+	number := (uint64(s.height)<<roundBits | uint64(s.round)) << 2
+	for stepKinds[number%4] != s.kind {
+		number++
+	}
+	return number
+}
+
+func stepNumbered(number uint64) step {
+	return step{int64(number >> (roundBits + 2)), int32(number >> 2 % (1 << roundBits)), stepKinds[number%4]}
+}
+
+// lastSigned guards a node's validator keys against contradicting themselves. It has two memories: a file
+// beside the keys with the last signature, and the signatures of its own that peers have shown it.
+type lastSigned struct {
+	// recorded says that the file had a signature when this process started.
+	recorded bool
 
 	mu       sync.Mutex
-	standing *standing
-	keys     map[address]crypto.PrivKey
-	file     *privval.FilePV
-	stalled  bool
-	// recorded says that the file signer had its record at the start.
-	recorded bool
-	// recalled holds this node's earlier votes, and proposed the rounds of each height that are used up.
-	recalled map[slot]*types.Vote
-	proposed map[int64]int32
-	// withheld holds the last votes refused. CometBFT asks for each vote once, so a ledger that
-	// needs one of them would wait for ever unless it is cast later, through the outbox.
-	withheld []cmtproto.Vote
-	outbox   []*types.Vote
+	file     *watermark.File
+	recalled map[step]bool
 }
 
-// newSigner starts with a key that is in no validator set, as a node without a seat does.
-func newSigner(chainID, statePath string, standing *standing, changed func()) (*signer, error) {
-	file := privval.NewFilePV(cmted25519.GenPrivKey(), "", statePath)
-	text, err := os.ReadFile(statePath)
-	if err == nil {
-		var last privval.FilePVLastSignState
-		err = cmtjson.Unmarshal(text, &last)
-		state := &file.LastSignState // holds the file's path, which a whole assignment would lose
-		state.Height, state.Round, state.Step = last.Height, last.Round, last.Step
-		state.Signature, state.SignBytes = last.Signature, last.SignBytes
+func openLastSigned(path string) (*lastSigned, error) {
+	file, err := watermark.Open(vfs.Default, path, true)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", statePath, err)
-	}
-	return &signer{
-		chainID: chainID, changed: changed, standing: standing, file: file, recorded: err == nil,
-		recalled: map[slot]*types.Vote{}, proposed: map[int64]int32{},
-	}, nil
+	return &lastSigned{recorded: file.Mark().Height > 0, file: file, recalled: map[step]bool{}}, nil
 }
 
-// advance moves to the height after the given one, and reports whether keys has one of its validators.
-func (s *signer) advance(height int64, validators []address, keys map[address]crypto.PrivKey) (seated bool) {
-	defer s.changed()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	own := make([]address, 0, len(keys))
-	for a := range keys {
-		own = append(own, a)
-	}
-	if i := slices.IndexFunc(validators, func(a address) bool { return keys[a] != nil }); i >= 0 {
-		key := keys[validators[i]]
-		s.file.Key.PrivKey, s.file.Key.PubKey, s.file.Key.Address = key, key.PubKey(), key.PubKey().Address()
-		seated = true
-	}
-	s.keys, s.stalled, s.withheld = keys, false, nil
-	s.standing.advance(height, validators, own)
-	return seated
-}
-
-// hear takes a peer's report. A vote counts only if this node's key signed it.
-func (s *signer) hear(peer string, r report) {
-	defer s.changed()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.standing.hear(peer, r)
-	if s.standing.cleared && r.Height >= s.standing.doubtful {
-		return
-	}
-	if r.Proposed > s.proposed[r.Height+1] && len(s.proposed) < maxRecalled {
-		s.proposed[r.Height+1] = r.Proposed
-	}
-	for _, raw := range r.Votes {
-		var encoded cmtproto.Vote
-		if encoded.Unmarshal(raw) != nil || len(s.recalled) == maxRecalled {
-			continue
-		}
-		key := s.keys[address(encoded.ValidatorAddress)]
-		vote, err := types.VoteFromProto(&encoded)
-		if key != nil && err == nil && vote.ValidateBasic() == nil && vote.Verify(s.chainID, key.PubKey()) == nil {
-			s.recalled[slot{vote.Height, vote.Round, vote.Type}] = vote
+// recall notes a signature that this node made, and forgets those of earlier heights.
+func (l *lastSigned) recall(signed step) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for old := range l.recalled {
+		if old.height < signed.height {
+			delete(l.recalled, old)
 		}
 	}
+	l.recalled[signed] = true
 }
 
-func (s *signer) lose(peer string) {
-	defer s.changed()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.standing.lose(peer)
-}
-
-// stall records that no block has followed the given one for a long time. A node that started without
-// its record does not help even then: it might contradict a vote that only an absent validator saw.
-func (s *signer) stall(height int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stalled = s.stalled || s.recorded && height == s.standing.height
-}
-
-// holders returns how many of a set's validators are this node or a connected one.
-func (s *signer) holders(set []address) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	under := *s.standing
-	under.validators = set
-	return under.reachable()
-}
-
-// status is a snapshot of a node's standing.
-type status struct {
-	height  int64
-	cleared bool
-	answers bool
-	peers   int
-}
-
-func (s *signer) status() status {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return status{s.standing.height, s.standing.cleared, s.standing.mayAnswer(), s.standing.connected()}
-}
-
-// report describes this node, without its votes.
-func (s *signer) report() report {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	r := report{Height: s.standing.height}
-	r.Witness = s.standing.cleared || r.Height > 0 && !s.standing.forgetful()
-	for _, a := range s.standing.own {
-		r.Keys = append(r.Keys, []byte(a))
+// record returns once the signature that is about to be made is on the disk. It allows the last one again.
+func (l *lastSigned) record(at step, digest, detail []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	mark := watermark.Mark{Height: at.number()}
+	copy(mark.Digest[:], digest)
+	copy(mark.Detail[:], detail)
+	if last := l.file.Mark(); mark != last && (l.recalled[at] || mark.Height <= last.Height || at.round >= 1<<roundBits) {
+		return errWithheld
 	}
-	return r
+	return l.file.Advance(mark)
 }
 
-// release returns the votes that were withheld and may now be cast.
-func (s *signer) release() []*types.Vote {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.signWithheld()
-	votes := s.outbox
-	s.outbox = nil
-	return votes
+// signer is one validator key, for one epoch.
+type signer struct {
+	last  *lastSigned
+	epoch *epoch
+	key   crypto.PrivKey
 }
 
-func (s *signer) signWithheld() {
-	if len(s.withheld) == 0 || !s.standing.maySign(s.withheld[0].Height, s.stalled) {
-		return
+func (s *signer) address() address { return address(s.key.PubKey().Address()) }
+
+func (s *signer) signVote(vote *cmtproto.Vote) (_ *types.Vote, err error) {
+	if err := s.last.record(step{vote.Height, vote.Round, vote.Type}, vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash); err != nil {
+		return nil, err
 	}
-	for _, encoded := range s.withheld {
-		if s.sign(&encoded) != nil {
-			continue
-		}
-		encoded.ExtensionSignature = nil // extensions are off, and CometBFT strips this from the votes that it asks for
-		if vote, err := types.VoteFromProto(&encoded); err == nil {
-			s.post(vote)
-		}
+	vote.Timestamp = voteTime(vote.Height)
+	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(s.epoch.chainID, vote)); err != nil {
+		return nil, err
 	}
-	s.withheld = nil
+	return types.VoteFromProto(vote)
 }
 
-// sign signs a vote, unless its slot holds an earlier one, which it casts again instead.
-func (s *signer) sign(vote *cmtproto.Vote) error {
-	earlier := s.recalled[slot{vote.Height, vote.Round, vote.Type}]
-	if earlier == nil {
-		err := s.file.SignVote(s.chainID, vote)
-		if err == nil {
-			return nil
-		}
-		if earlier = s.lastSigned(vote.Height); earlier == nil {
-			return err
-		}
-	}
-	again := earlier.Copy()
-	again.ValidatorAddress, again.ValidatorIndex = vote.ValidatorAddress, vote.ValidatorIndex // neither is signed
-	s.post(again)
-	return errWithheld
-}
-
-// lastSigned returns the file signer's last signature, if that is a vote at this height. It may have
-// reached nobody: CometBFT cannot replay its log for the first height after a block sync.
-func (s *signer) lastSigned(height int64) *types.Vote {
-	last := s.file.LastSignState
-	var signed cmtproto.CanonicalVote
-	if last.Height != height || protoio.UnmarshalDelimited(last.SignBytes, &signed) != nil || !types.IsVoteTypeValid(signed.Type) {
+// lastVote makes the last signature again, if that was a vote at this height. It may have reached nobody,
+// and nothing else can be signed in its place.
+func (s *signer) lastVote(height int64) *types.Vote {
+	s.last.mu.Lock()
+	mark := s.last.file.Mark()
+	s.last.mu.Unlock()
+	at := stepNumbered(mark.Height)
+	if at.height != height || at.kind == cmtproto.ProposalType {
 		return nil
 	}
-	vote := &types.Vote{Type: signed.Type, Height: last.Height, Round: last.Round, Timestamp: signed.Timestamp, Signature: last.Signature}
-	if id := signed.BlockID; id != nil {
-		vote.BlockID = types.BlockID{Hash: id.Hash, PartSetHeader: types.PartSetHeader{Total: id.PartSetHeader.Total, Hash: id.PartSetHeader.Hash}}
+	vote := &cmtproto.Vote{Type: at.kind, Height: height, Round: at.round, ValidatorAddress: []byte(s.address())}
+	vote.ValidatorIndex, _ = s.epoch.set.GetByAddress(vote.ValidatorAddress)
+	if mark.Digest != (hash{}) {
+		vote.BlockID = cmtproto.BlockID{Hash: mark.Digest[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: mark.Detail[:]}}
 	}
-	return vote
+	signed, _ := s.signVote(vote) // the last signature is always allowed
+	return signed
 }
 
-func (s *signer) post(vote *types.Vote) {
-	s.outbox = append(s.outbox, vote)
-	s.changed()
+// voter is the signer as CometBFT sees it. A vote goes to the driver as soon as it is signed.
+type voter struct {
+	*signer
+	machine *machine
 }
 
-// GetPubKey implements types.PrivValidator. CometBFT asks again after every block.
-func (s *signer) GetPubKey() (crypto.PubKey, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.file.GetPubKey()
-}
+func (v voter) GetPubKey() (crypto.PubKey, error) { return v.key.PubKey(), nil }
 
-// SignVote implements types.PrivValidator.
-func (s *signer) SignVote(_ string, vote *cmtproto.Vote) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.standing.maySign(vote.Height, s.stalled) {
-		// Older votes are not needed: a quorum moved past them without this node.
-		s.withheld = append(s.withheld[max(0, len(s.withheld)-1):], *vote)
+func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {
+	if v.machine.ctx.Err() != nil {
 		return errWithheld
 	}
-	s.signWithheld()
-	return s.sign(vote)
+	signed, err := v.signVote(vote)
+	if err == nil {
+		v.machine.tell(signed)
+	}
+	return v.report(err)
 }
 
-// SignProposal implements types.PrivValidator. A withheld proposal costs one round.
-func (s *signer) SignProposal(_ string, proposal *cmtproto.Proposal) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	used := proposal.Height <= s.standing.doubtful && proposal.Round < s.proposed[proposal.Height]
-	if used || !s.standing.maySign(proposal.Height, s.stalled) {
+func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) (err error) {
+	if v.machine.ctx.Err() != nil {
 		return errWithheld
 	}
-	s.signWithheld()
-	return s.file.SignProposal(s.chainID, proposal)
+	signed := types.ProposalSignBytes(chainID, proposal)
+	digest := sha256.Sum256(signed)
+	if err = v.last.record(step{proposal.Height, proposal.Round, cmtproto.ProposalType}, digest[:], nil); err == nil {
+		proposal.Signature, err = v.key.Sign(signed)
+	}
+	return v.report(err)
+}
+
+// report ends the node on a failed write, which CometBFT would only log.
+func (v voter) report(err error) error {
+	if err != nil && !errors.Is(err, errWithheld) {
+		v.machine.tell(fmt.Errorf("record a signature: %w", err))
+	}
+	return err
 }

@@ -2,29 +2,26 @@ package comet
 
 import "slices"
 
-// address is CometBFT's name for a validator key, as a string so that it can be compared.
-type address string
-
-// report is what a node tells its peers when it connects and after each block.
+// report is what a node tells its peers when it connects, and whenever it changes.
 type report struct {
-	// Height is the last block in its store.
+	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
 	Height int64 `json:"height"`
-	// Witness is false while the node knows that it has forgotten blocks.
+	Oldest int64 `json:"oldest"`
+	// Witness is false while the node knows that it may lack blocks that were shown to someone.
 	Witness bool `json:"witness"`
+	// Signing says that it takes part in deciding the next block.
+	Signing bool `json:"signing"`
 	// Keys are the addresses of the validator keys that it holds.
 	Keys [][]byte `json:"keys"`
-	// Votes are all that it holds for the next height. Only a connection's first report has them.
-	Votes [][]byte `json:"votes,omitempty"`
-	// Proposed is the number of rounds of the next height for which it may have seen a proposal.
-	Proposed int32 `json:"proposed,omitempty"`
+	// ClockUs is its machine's clock.
+	ClockUs int64 `json:"clock_us"`
 }
 
 // heard is what one peer has reported since this process started.
 type heard struct {
-	keys      []address
+	report
 	connected bool
 	first     int64
-	latest    int64
 	// witnessed is the height in its first report as a witness, or -1.
 	witnessed int64
 }
@@ -33,21 +30,24 @@ type heard struct {
 //
 // A node cannot tell an intact disk from an old copy, so every start is treated as a loss of memory.
 // Whatever it signed before was signed at a height h whose parent a quorum had precommitted, and
-// that quorum had stored h-2. Peers that make a quorum with this node include one of them. So once
+// that quorum had h-2 attested. Peers that make a quorum with this node include one of them. So once
 // it has every block that they had, all its forgotten signatures lie in the next two heights.
 //
 // A peer that claims too much only fails to count, like a silent one, so no claim needs a proof.
 type standing struct {
-	// attested is the height kept beside the keys: this node has published that block.
-	attested int64
+	// marked is the height kept beside the keys: this node has signed or published that block.
+	marked int64
 	// maxLag is how many blocks it may fall behind and still answer.
 	maxLag int64
+	// awaited is how many peers must report while the last block is from rules version 1, and otherwise zero.
+	// Such a block was shown as soon as one node had it, so no quorum can vouch for the ledger's height.
+	awaited int
 
 	peers map[string]*heard
 	own   []address
-	// height is the last block executed, and validators sign the next.
+	// height is the last attested block, and validators sign the next.
 	height     int64
-	validators []address
+	validators map[address]bool
 
 	// cleared is set once it has caught up. It may have signed heights up to doubtful before it started.
 	cleared  bool
@@ -55,15 +55,19 @@ type standing struct {
 	// informed is set once every other validator has said which of those signatures it holds.
 	informed bool
 	lagging  bool
+	reached  int
 }
 
-func newStanding(attested, maxLag int64) *standing {
-	return &standing{attested: attested, maxLag: maxLag, peers: map[string]*heard{}}
+func newStanding(marked, maxLag int64) *standing {
+	return &standing{marked: marked, maxLag: maxLag, peers: map[string]*heard{}}
 }
 
 // advance records a block, the validators of the next one and this node's keys.
 func (s *standing) advance(height int64, validators, own []address) {
-	s.height, s.validators, s.own = height, validators, own
+	s.height, s.own, s.validators = height, own, map[address]bool{}
+	for _, validator := range validators {
+		s.validators[validator] = true
+	}
 	s.judge()
 }
 
@@ -76,10 +80,7 @@ func (s *standing) hear(peer string, r report) {
 	if r.Witness && p.witnessed < 0 {
 		p.witnessed = r.Height
 	}
-	p.connected, p.latest, p.keys = true, r.Height, p.keys[:0]
-	for _, key := range r.Keys {
-		p.keys = append(p.keys, address(key))
-	}
+	p.connected, p.report = true, r
 	s.judge()
 }
 
@@ -92,10 +93,17 @@ func (s *standing) lose(peer string) {
 
 func (s *standing) judge() {
 	size, self := len(s.validators), s.self()
+	s.reached = self + s.count(func(p *heard) bool { return p.connected })
 	if size == 0 || s.forgetful() {
 		return
 	}
-	everyone := self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
+	level := 0
+	for _, p := range s.peers {
+		if p.first <= s.height {
+			level++
+		}
+	}
+	everyone := level >= s.awaited && self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
 	witnesses := s.count(func(p *heard) bool { return p.witnessed >= 0 && p.witnessed <= s.height })
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
@@ -107,39 +115,44 @@ func (s *standing) judge() {
 	s.informed = s.informed || everyone
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
-	ahead := s.count(func(p *heard) bool { return p.connected && p.latest > s.height+lag })
-	s.lagging = 3*ahead > size || ahead > 0 && self+ahead == s.reachable()
+	ahead := s.count(func(p *heard) bool { return p.connected && p.Height > s.height+lag })
+	s.lagging = 3*ahead > size || ahead > 0 && self+ahead == s.reached
 }
 
-// forgetful reports whether this node lacks a block that it once published.
-func (s *standing) forgetful() bool { return s.height < s.attested }
+// forgetful reports whether this node lacks a block that it once signed or published.
+func (s *standing) forgetful() bool { return s.height < s.marked }
+
+// witness reports whether others may rely on this node's height.
+func (s *standing) witness() bool {
+	return s.cleared || s.height > 0 && !s.forgetful() && s.awaited == 0
+}
 
 func (s *standing) self() int {
-	if slices.ContainsFunc(s.own, func(a address) bool { return slices.Contains(s.validators, a) }) {
+	if slices.ContainsFunc(s.own, func(a address) bool { return s.validators[a] }) {
 		return 1
 	}
 	return 0
 }
 
-// count returns how many other validators are peers that pass the test. A peer stands for one at most.
-func (s *standing) count(test func(*heard) bool) int {
-	counted := map[*heard]bool{}
-	for _, validator := range s.validators {
-		if slices.Contains(s.own, validator) {
-			continue
-		}
-		for _, p := range s.peers {
-			if !counted[p] && test(p) && slices.Contains(p.keys, validator) {
-				counted[p] = true
-				break
-			}
+// others returns the other validators whose peers pass the test. A peer stands for one at most.
+func (s *standing) others(test func(*heard) bool) map[address]bool {
+	passed := map[address]bool{}
+	for _, p := range s.peers {
+		at := slices.IndexFunc(p.Keys, func(key []byte) bool { return s.validators[address(key)] && !slices.Contains(s.own, address(key)) })
+		if at >= 0 && test(p) {
+			passed[address(p.Keys[at])] = true
 		}
 	}
-	return len(counted)
+	return passed
 }
 
-func (s *standing) reachable() int {
-	return s.self() + s.count(func(p *heard) bool { return p.connected })
+func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)) }
+
+// holders returns how many of a set's validators are this node or a connected one.
+func (s *standing) holders(set []address) int {
+	under := *s
+	under.advance(s.height, set, s.own)
+	return under.reached
 }
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
@@ -149,19 +162,23 @@ func (s *standing) maySign(height int64, stalled bool) bool {
 }
 
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.
+// Nothing is published before block 1, which holds the registry.
 func (s *standing) mayAnswer() bool {
 	size := len(s.validators)
-	unreachable := size - s.reachable()
-	// What it has published is one block behind what it has executed, and never goes back.
-	// Nothing is published before block 1, which holds the registry.
-	return s.cleared && !s.lagging && 3*unreachable <= 2*size && s.height > max(s.attested, 1)
+	return s.cleared && !s.lagging && 3*(size-s.reached) <= 2*size && s.height > 0
 }
 
-func (s *standing) connected() (peers int) {
+// tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
+// its peers' state. Over a third of the validators must say so, unless the node has no work to lose by it.
+func (s *standing) tooFarBehind() bool {
+	gone, offered := 0, false
+	isGone := func(p *heard) bool { return p.connected && p.Height > s.height && p.Oldest > s.height+1 }
 	for _, p := range s.peers {
-		if p.connected {
-			peers++
+		if isGone(p) {
+			gone++
+		} else if p.connected && p.Height > s.height {
+			offered = true
 		}
 	}
-	return peers
+	return gone > 0 && (3*s.count(isGone) > len(s.validators) || !offered && (!s.cleared || s.lagging))
 }

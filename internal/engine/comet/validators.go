@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 
 	attest "tidewater.example/ferry/internal/attest/comet"
@@ -23,10 +21,13 @@ import (
 
 // validatorKeys is the validator keys that a node has found in its directory since it started.
 type validatorKeys struct {
-	dir string
-	// keys is replaced and never edited, because the signer shares it.
-	keys map[address]crypto.PrivKey
+	dir  string
+	keys map[address]cmted25519.PrivKey
 	read map[string]bool
+}
+
+func newValidatorKeys(dir string) *validatorKeys {
+	return &validatorKeys{dir: dir, keys: map[address]cmted25519.PrivKey{}, read: map[string]bool{}}
 }
 
 // refresh reads the files that are new. With an error it still keeps those that it could read.
@@ -42,12 +43,16 @@ func (k *validatorKeys) refresh() error {
 			continue
 		}
 		private := cmted25519.PrivKey(key)
-		keys := map[address]crypto.PrivKey{address(private.PubKey().Address()): private}
-		maps.Copy(keys, k.keys)
-		k.keys, k.read[entry.Name()] = keys, true
+		k.keys[address(private.PubKey().Address())], k.read[entry.Name()] = private, true
 	}
 	return err
 }
+
+func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {
+	return k.keys[address(cmted25519.PubKey(public).Address())]
+}
+
+func (k *validatorKeys) addresses() []address { return slices.Sorted(maps.Keys(k.keys)) }
 
 func addresses(root route.TrustRoot) []address {
 	var all []address
@@ -57,23 +62,31 @@ func addresses(root route.TrustRoot) []address {
 	return all
 }
 
-// seat tells the signer who signs the block after this height, and which keys this node now has.
-func (a *app) seat(height int64, signers route.TrustRoot) {
-	if err := a.keyring.refresh(); err != nil {
-		a.log.Error("cannot read every validator key", "error", err)
+// seat looks for new keys, and finds the one with which this node signs the next block.
+func (n *node) seat() {
+	if err := n.keys.refresh(); err != nil {
+		n.log.Error("cannot read every validator key", "error", err)
 	}
-	validators := addresses(signers)
-	seated := a.signer.advance(height, validators, a.keyring.keys)
-	if seated != a.seated || !signers.Equal(a.signers) {
-		a.cfg.Logger.Info("validator set", "from_height", height+1, "validators", len(validators), "member", seated)
+	e := n.chain.epoch
+	n.standing.advance(n.chain.attested(), e.turns, n.keys.addresses())
+	at := slices.IndexFunc(e.turns, func(a address) bool { return n.keys.keys[a] != nil })
+	if n.seatedIn == e && (at >= 0) == (n.signer != nil) {
+		return
 	}
-	a.signers, a.seated = signers, seated
+	n.seatedIn, n.signer = e, nil
+	if at >= 0 {
+		n.signer = &signer{last: n.disk.lastSigned, epoch: e, key: n.keys.keys[e.turns[at]]}
+	}
+	n.cfg.Logger.Info("validator set", "from_height", n.chain.height()+1, "validators", len(e.turns), "member", at >= 0)
+	if at < 0 && len(n.cfg.Nodes) <= len(e.turns) {
+		n.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its present key in " + n.keys.dir)
+	}
 }
 
 // checkRotations refuses a batch that would hand the ledger to validators who could not make its
 // next block, since nothing could then undo that. It goes by what peers have reported, so it is a
 // proposer's choice and no part of execution. What the broker will refuse, it lets through.
-func (a *app) checkRotations(tx *txn.Tx) error {
+func (n *node) checkRotations(tx *txn.Tx) error {
 	if tx.Batch == nil {
 		return nil
 	}
@@ -83,28 +96,12 @@ func (a *app) checkRotations(tx *txn.Tx) error {
 			continue
 		}
 		change, _, err := registry.DecodeChange(op.Body)
-		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind && a.cfg.Verifiers.CheckRoot(*root) == nil {
+		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind && n.cfg.Verifiers.CheckRoot(*root) == nil {
 			set := addresses(*root)
-			if held, needed := a.signer.holders(set), quorum.Threshold(len(set)); held < needed {
+			if held, needed := n.standing.holders(set), quorum.Threshold(len(set)); held < needed {
 				return fmt.Errorf("running nodes hold %d of its %d keys, and a block needs %d", held, len(set), needed)
 			}
 		}
 	}
 	return nil
-}
-
-// validatorUpdates is the difference between two sets.
-func validatorUpdates(from, to route.TrustRoot) []abci.ValidatorUpdate {
-	var updates []abci.ValidatorUpdate
-	onlyIn := func(set, other route.TrustRoot, power int64) {
-		others := quorum.Validators(other.Data)
-		for _, key := range quorum.Validators(set.Data) {
-			if !slices.ContainsFunc(others, func(k ed25519.PublicKey) bool { return key.Equal(k) }) {
-				updates = append(updates, abci.Ed25519ValidatorUpdate(key, power))
-			}
-		}
-	}
-	onlyIn(from, to, 0)
-	onlyIn(to, from, attest.Power)
-	return updates
 }

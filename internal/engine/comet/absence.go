@@ -1,0 +1,57 @@
+package comet
+
+import "time"
+
+// outlook is what a machine needs to know to set its timeouts.
+type outlook struct {
+	slot     time.Time
+	patience time.Duration
+	// absent has the validators whose proposals are not worth waiting for.
+	absent map[address]bool
+}
+
+// misses is a validator's run of turns that were waited for and made no block.
+type misses struct {
+	count int
+	// until is the height up to which it is passed over.
+	until int64
+}
+
+// outlook finds the validators who will not propose, from half an interval before the slot. Their rounds are
+// then spent before the slot, and cost no time. A wrong guess costs one vote for nothing, or one quick round.
+//
+// A validator is present if its node is connected, signing, and has the last block. It may be a little late with that.
+func (n *node) outlook() *outlook {
+	b, view := n.ballot, &outlook{slot: n.ballot.slot, patience: n.pacer.patience()}
+	ready := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height >= b.height-1 })
+	nearly := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height == b.height-2 })
+	for _, validator := range n.chain.epoch.turns {
+		present := ready[validator] || n.keys.keys[validator] != nil
+		if present && n.misses[validator].until < b.height || !n.due(b.slot.Add(-n.cfg.Interval/2)) ||
+			nearly[validator] && !n.due(b.opened.Add(view.patience/2)) {
+			continue
+		}
+		if view.absent == nil {
+			view.absent = map[address]bool{}
+		}
+		view.absent[validator], b.skipped[validator] = true, true
+	}
+	return view
+}
+
+// judgeProposers notes the turns that were wasted before the round that decided the ballot. After two in a
+// row a validator that seems present is passed over for 16 turns, and twice as many after each further miss.
+func (n *node) judgeProposers(decided int32) {
+	b, e := n.ballot, n.chain.epoch
+	n.metrics.lostRounds.Add(float64(decided))
+	for round := range min(decided, int32(len(e.turns))) {
+		if proposer := e.proposer(b.height, round); b.joined && !b.skipped[proposer] {
+			missed := n.misses[proposer]
+			if missed.count++; missed.count >= 2 {
+				missed.until = b.height + int64(len(e.turns))*16<<min(missed.count-2, 6)
+			}
+			n.misses[proposer] = missed
+		}
+	}
+	delete(n.misses, e.proposer(b.height, decided))
+}

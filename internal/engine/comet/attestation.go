@@ -1,0 +1,96 @@
+package comet
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	attest "tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/route"
+)
+
+// errDiverged means that this node's state cannot be trusted.
+var errDiverged = errors.New("this node executed it differently from the other validators: " +
+	"give it the same program as they have, delete its data, and start it")
+
+// unattested is a stored block that is gathering validators' signatures.
+type unattested struct {
+	record   *ledgerv1.Block
+	segments []broker.Sealed
+	root     route.TrustRoot
+	header   quorum.Header
+	since    time.Time
+
+	// agreeing and dissenting are by position in the root.
+	agreeing    map[int][]byte
+	dissenting  map[int]bool
+	attestation []byte
+	// own is this node's signature as a message, once it is made.
+	own []byte
+}
+
+func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
+	return &unattested{
+		record: record, root: root, since: time.Now(), agreeing: map[int][]byte{}, dissenting: map[int]bool{},
+		header: quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)},
+	}
+}
+
+func (u *unattested) height() int64 { return int64(u.header.Height) }
+
+// sign adds this node's signature if it has a key of the root. The block must be in the store and the watermark.
+func (u *unattested) sign(keys *validatorKeys) {
+	for position, public := range quorum.Validators(u.root.Data) {
+		if key := keys.find(public); key != nil && u.own == nil {
+			signature := u.header.Sign(u.root, ed25519.PrivateKey(key))
+			u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
+			u.own = append(append(u.own, u.header.Commitment[:]...), signature...)
+			u.agree(position, signature)
+		}
+	}
+}
+
+// takeSignature ignores one that is not valid. It fails once an honest validator must have signed another block.
+func (u *unattested) takeSignature(message []byte) error {
+	r := codec.NewReader(message)
+	position := int(r.UpTo(math.MaxInt32))
+	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
+	signature := r.Take(ed25519.SignatureSize)
+	if r.Done() != nil || u.attestation != nil || u.agreeing[position] != nil || !header.Signed(u.root, position, signature) {
+		return nil
+	}
+	if header == u.header {
+		u.agree(position, signature)
+	} else if u.dissenting[position] = true; 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
+		return fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
+	}
+	return nil
+}
+
+func (u *unattested) agree(position int, signature []byte) {
+	if u.agreeing[position] = signature; u.attestation == nil {
+		u.attestation = attest.Attest(u.root, u.header, u.agreeing)
+	}
+}
+
+// takeAttestation ignores one that is not valid. It fails if a quorum has attested another block.
+func (u *unattested) takeAttestation(attestation []byte) error {
+	if u.attestation != nil {
+		return nil
+	}
+	attested, invalid := attest.Verifier{}.Verify(u.root.Data, attestation)
+	if valid := invalid == nil && attested.Height == u.header.Height; !valid {
+		return nil
+	}
+	if attested.Commitment != u.header.Commitment {
+		return fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
+	}
+	u.attestation = attestation
+	return nil
+}

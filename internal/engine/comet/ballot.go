@@ -1,0 +1,204 @@
+package comet
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+// machineHeights is how often CometBFT is started afresh, which keeps its log short.
+const machineHeights = 256
+
+// ballot is all that a node knows about the height after its last stored block.
+type ballot struct {
+	height int64
+	last   *ledgerv1.Block
+	// unrunnable says what this program lacks for the height, if anything.
+	unrunnable error
+
+	// These are on the monotonic clock. The ballot is opened once the last block is attested, and is busy
+	// from the first sign that a block is needed.
+	slot, opened, busy time.Time
+
+	votes      *tally
+	proposals  map[int32]*offer
+	gatherings map[hash]*gathering
+	// drafted says that a proposer has sent its manifest ahead. own is this node's, for the round in hand.
+	drafted bool
+	own     *manifest
+	// joined says that the machine has had the votes so far, and begun that its wait in round 0 was ended.
+	joined, begun bool
+	// skipped has the proposers that were not waited for.
+	skipped map[address]bool
+
+	decision *decision
+	// decidedBy is the peer that sent the decision, or -1. heardDecided is when a peer first said that there is one.
+	decidedBy    int
+	heardDecided time.Time
+
+	// ahead is the block that was executed before any decision. It may be read once the jobs have ended.
+	runningAhead atomic.Bool
+	ahead        *executed
+	ctx          context.Context
+	cancel       context.CancelFunc
+	jobs         sync.WaitGroup
+}
+
+// offer is a proposal as this node received it.
+type offer struct {
+	*proposal
+	source        int
+	timely, given bool
+}
+
+func (n *node) newBallot() {
+	b := &ballot{
+		height: n.chain.height() + 1, last: n.chain.last, unrunnable: n.chain.mayRunNext(), slot: time.Now(),
+		votes: newTally(n.chain.epoch), proposals: map[int32]*offer{}, gatherings: map[hash]*gathering{}, skipped: map[address]bool{},
+	}
+	if !n.pacer.next.IsZero() {
+		b.slot = n.clock.local(n.pacer.next)
+	}
+	b.ctx, b.cancel = context.WithCancel(n.ctx)
+	// A crash may have come between storing a decision and storing its block.
+	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
+	n.ballot, n.earlyIsDue = b, true
+}
+
+// close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
+func (b *ballot) close(decided hash) *executed {
+	b.cancel()
+	b.jobs.Wait()
+	ahead := b.ahead
+	if b.ahead = nil; ahead != nil && ahead.manifest != decided {
+		ahead.draft.Abandon()
+		return nil
+	}
+	return ahead
+}
+
+// takeVote takes a vote from a peer, or from this node's own disk.
+func (n *node) takeVote(encoded *cmtproto.Vote) {
+	b := n.ballot
+	vote, err := types.VoteFromProto(encoded)
+	if err != nil || vote.Height != b.height || b.decision != nil || vote.ValidateBasic() != nil ||
+		!b.votes.wants(vote) || n.chain.epoch.checkVote(vote) != nil {
+		return
+	}
+	if n.keys.keys[address(vote.ValidatorAddress)] != nil {
+		n.disk.lastSigned.recall(seatOf(vote).step)
+	}
+	cast := b.votes.add(vote)
+	if len(cast) > 1 {
+		n.metrics.doubleSigned.Inc()
+		n.cfg.Logger.Error("a validator signed two conflicting votes: find out which machines hold its key, and rotate it out",
+			"validator", fmt.Sprintf("%x", n.chain.epoch.set.Validators[vote.ValidatorIndex].PubKey.Bytes()), "height", vote.Height,
+			"chain", n.chain.epoch.chainID, "first", fmt.Sprintf("%x", marshal(cast[0].ToProto())), "second", fmt.Sprintf("%x", marshal(encoded)))
+	}
+	for i := range cast {
+		if b.joined {
+			n.machine.giveVote(cast[i], len(cast) > 1)
+		}
+	}
+}
+
+// takeProposal keeps the first valid proposal of each round that is not far off.
+func (n *node) takeProposal(m message) {
+	b, e := n.ballot, n.chain.epoch
+	p, err := decodeProposal(m.height, m.body)
+	if err != nil || b.proposals[p.signed.Round] != nil || int(p.signed.Round) > int(n.round())+2*len(e.turns) || e.checkProposal(p.signed) != nil {
+		return
+	}
+	round := p.signed.Round
+	if n.keys.keys[e.proposer(b.height, round)] != nil {
+		n.disk.lastSigned.recall(step{b.height, round, cmtproto.ProposalType})
+	}
+	arrived := n.clock.now().Add(-time.Since(m.arrived))
+	b.proposals[round] = &offer{proposal: p, source: m.peer, timely: n.pacer.timely(p.stamp, arrived, round)}
+}
+
+// takeDraft starts on a manifest that the round's proposer has sent before signing it.
+func (n *node) takeDraft(m message) {
+	b := n.ballot
+	sender := n.standing.peers[n.peers[m.peer].name]
+	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.proposer(b.height, n.round())]
+	if draft, err := decodeManifest(m.height, m.body); err == nil && proposing && !b.drafted {
+		b.drafted = true
+		n.gather(draft, m.peer, nil)
+	}
+}
+
+// takeDecision takes a decision for this height, or for the last if the node lacks its precommits.
+func (n *node) takeDecision(m message) error {
+	b := n.ballot
+	forParent := m.height == b.height-1 && n.lacksParent()
+	if !forParent && (m.height != b.height || b.decision != nil) {
+		return nil
+	}
+	d, invalid := decodeDecision(m.height, m.body)
+	if valid := invalid == nil && n.chain.epoch.checkCommit(d.commit) == nil; !valid {
+		return nil
+	}
+	if forParent {
+		return n.disk.recent.decide(d)
+	}
+	b.decision, b.decidedBy = d, m.peer
+	return nil
+}
+
+// lacksParent reports whether the node cannot take part for want of the last block's precommits.
+func (n *node) lacksParent() bool {
+	return n.disk.recent.decision(n.chain.height()) == nil && !n.chain.beginsEpoch()
+}
+
+// commit stores and signs the decided block, if all that it needs is here, and moves to the next height.
+func (n *node) commit() (done bool, err error) {
+	b, d := n.ballot, n.ballot.decision
+	if b.opened.IsZero() || d == nil {
+		return false, nil
+	}
+	g := n.gather(d.manifest, b.decidedBy, nil)
+	if g.content == nil {
+		return false, nil
+	}
+	cut := n.clock.local(d.stamp)
+	if n.answering {
+		n.metrics.decided.Observe(time.Since(cut).Seconds())
+	}
+	if err := n.disk.recent.decide(d); err != nil {
+		return false, err
+	}
+	block := b.close(d.id)
+	if block == nil {
+		if block, err = n.chain.executor.execute(n.disk.store.Begin(), b.last, g.content); err != nil {
+			return false, err
+		}
+	}
+	block.record.CutUnixUs = cut.UnixMicro()
+	n.judgeProposers(d.commit.Round)
+	stored, err := n.chain.commit(block)
+	if err != nil {
+		return false, err
+	}
+	if stored.sign(n.keys); stored.own != nil {
+		n.broadcast(signatureMessage, b.height, stored.own)
+	}
+
+	if n.chain.started {
+		n.host.Executed(n.disk.store.Tip())
+	}
+	n.forwarder.bodies.advance(b.height, d.txs)
+	if b.decidedBy >= 0 || n.chain.beginsEpoch() || b.height%machineHeights == 0 || !b.joined {
+		n.stopMachine()
+	}
+	n.pacer.decided(d.stamp, n.clock.now())
+	n.newBallot()
+	return true, nil
+}

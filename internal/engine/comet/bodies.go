@@ -1,0 +1,131 @@
+package comet
+
+import (
+	"crypto/sha256"
+	"sync"
+)
+
+// keptHeights outlasts a transaction's stay in the mempool.
+const keptHeights = 16
+
+// bodies is the transactions that this node has seen and no block has yet held, by hash. It has those
+// that the mempool refused as well, since a proposer's mempool may have taken them.
+type bodies struct {
+	maxBytes int
+
+	mu     sync.Mutex
+	held   map[hash]body
+	bytes  int
+	height int64
+	wants  map[*want]bool
+}
+
+type body struct {
+	raw []byte
+	// height is the last block when it arrived.
+	height int64
+	// position is where it ends in all that this node has forwarded, or zero if a peer sent it.
+	position uint64
+}
+
+// want is a content whose transactions are still arriving.
+type want struct {
+	content *content
+	// missing has the places in the manifest of each transaction that is not yet here.
+	missing map[hash][]int
+	bytes   int
+	arrived signal
+}
+
+func newBodies(maxBytes int) *bodies {
+	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, wants: map[*want]bool{}}
+}
+
+func (b *bodies) add(raw []byte, position uint64) {
+	id := sha256.Sum256(raw)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for w := range b.wants {
+		w.take(id, raw)
+	}
+	if _, known := b.held[id]; !known && b.bytes+len(raw) <= b.maxBytes {
+		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
+	}
+}
+
+func (w *want) take(id hash, raw []byte) {
+	for _, place := range w.missing[id] {
+		w.content.bodies[place], w.bytes = raw, w.bytes+len(raw)
+		w.arrived.raise()
+	}
+	delete(w.missing, id)
+}
+
+func (b *bodies) get(id hash) body {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held[id]
+}
+
+// list returns the hashes of at most so many transactions, end to end.
+func (b *bodies) list(most int) (ids []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id := range b.held {
+		if most--; most >= 0 {
+			ids = append(ids, id[:]...)
+		}
+	}
+	return ids
+}
+
+// want starts to fill in a manifest. The caller owes a forget.
+func (b *bodies) want(m *manifest) *want {
+	w := &want{content: &content{m, make([][]byte, len(m.txs))}, missing: map[hash][]int{}, arrived: newSignal()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for place, id := range m.txs {
+		if held, known := b.held[id]; known {
+			w.content.bodies[place], w.bytes = held.raw, w.bytes+len(held.raw)
+		} else {
+			w.missing[id] = append(w.missing[id], place)
+		}
+	}
+	b.wants[w] = true
+	return w
+}
+
+// progress returns a place of each transaction that is still missing, and the bytes of those that are not.
+func (b *bodies) progress(w *want) (places []uint64, size int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, all := range w.missing {
+		places = append(places, uint64(all[0]))
+	}
+	return places, w.bytes
+}
+
+func (b *bodies) forget(w *want) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.wants, w)
+}
+
+// advance drops the transactions of a block, and those that have waited too long.
+func (b *bodies) advance(height int64, included []hash) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	drop := func(id hash) {
+		b.bytes -= len(b.held[id].raw)
+		delete(b.held, id)
+	}
+	for _, id := range included {
+		drop(id)
+	}
+	for id, held := range b.held {
+		if held.height < height-keptHeights {
+			drop(id)
+		}
+	}
+	b.height = height
+}

@@ -1,0 +1,183 @@
+package comet
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	attest "tidewater.example/ferry/internal/attest/comet"
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/watermark"
+)
+
+// chain is the blocks in the store. It stores each decided block, and publishes it once it is attested.
+type chain struct {
+	cfg      *Config
+	disk     *disk
+	host     *host.Host
+	executor executor
+	metrics  *metrics
+
+	// last is the last stored block, or nil. epoch decides the next.
+	last  *ledgerv1.Block
+	epoch *epoch
+	// unattested is the last block or none, unless a crash has lost the attestations of more.
+	unattested []*unattested
+	// due and backlog are the queued work that the last block left.
+	due     bool
+	backlog uint64
+	// started says that the host has a state.
+	started bool
+}
+
+func (c *chain) height() int64   { return int64(c.last.GetHeight()) }
+func (c *chain) attested() int64 { return c.height() - int64(len(c.unattested)) }
+
+// firstFormat reports whether the last block was made under rules version 1.
+func (c *chain) firstFormat() bool {
+	return c.last != nil && attest.IsHeader(c.last.GetAttestation()) && !isNote(c.last.GetAttestation())
+}
+
+// beginsEpoch reports whether the next block is the first of a CometBFT chain.
+func (c *chain) beginsEpoch() bool { return c.last == nil || c.firstFormat() || rotates(c.last) }
+
+func rotates(record *ledgerv1.Block) bool {
+	return slices.ContainsFunc(record.GetStatements(), func(statement []byte) bool {
+		_, err := route.DecodeClaim(route.RotationTopic, statement)
+		return err == nil
+	})
+}
+
+// A note stands in for a stored block's attestation. It has the root that is to attest the block, and the
+// attestation of the block before. So a crash can lose only the last attestation, which is made again.
+const noteTag = 1
+
+func isNote(attestation []byte) bool { return len(attestation) > 0 && attestation[0] == noteTag }
+
+// load resumes from whatever the store holds.
+func (c *chain) load() (err error) {
+	store, root := c.disk.store, c.cfg.Genesis.Root
+	c.last, c.unattested, c.due, c.backlog = nil, nil, true, 0
+	if store.Height() == 0 {
+		c.epoch = newEpoch(c.cfg.settings(), root)
+		// A genesis that the broker refuses must not get as far as being decided.
+		return c.executor.broker.Genesis(kv.Memory{}, c.cfg.Genesis)
+	}
+	state := store.Final()
+	defer state.Release()
+	c.epoch = newEpoch(c.cfg.settings(), c.executor.broker.View(state).Registry().Root)
+	if store.Attested() == store.Height() {
+		if c.last, err = store.Block(store.Height()); err != nil {
+			return err
+		}
+	}
+	for height := store.Attested() + 1; height <= store.Height(); height++ {
+		if c.last, err = store.Logged(height); err != nil {
+			return err
+		}
+		if err := c.restore(c.last, height == store.Height()); err != nil {
+			return fmt.Errorf("block %d: %w", height, err)
+		}
+	}
+	return c.publish()
+}
+
+// restore queues a stored block that is not in the history.
+func (c *chain) restore(record *ledgerv1.Block, last bool) error {
+	block := newUnattested(record, c.epoch.root)
+	if !isNote(record.GetAttestation()) {
+		block.attestation = record.GetAttestation()
+	} else {
+		note := codec.NewReader(record.GetAttestation()[1:])
+		root, err := route.DecodeTrustRoot(note.Bytes())
+		if err != nil {
+			return err
+		}
+		if !last || rotates(record) {
+			block.root = root
+		}
+		if before := c.waiting(block.height() - 1); before != nil {
+			if err := before.takeAttestation(note.Rest()); err != nil {
+				return err
+			}
+		}
+	}
+	c.unattested = append(c.unattested, block)
+	return nil
+}
+
+// waiting returns a stored block that lacks its attestation, or nil.
+func (c *chain) waiting(height int64) *unattested {
+	if at := slices.IndexFunc(c.unattested, func(u *unattested) bool { return u.height() == height }); at >= 0 {
+		return c.unattested[at]
+	}
+	return nil
+}
+
+// commit stores a decided block. It returns once this node may sign it (R11).
+func (c *chain) commit(block *executed) (*unattested, error) {
+	block.draft.Seal()
+	c.host.Took(block.record, block.took)
+	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.root.Encode()), c.last.GetAttestation()...)
+	if err := c.disk.store.Commit(block.record); err != nil {
+		return nil, err
+	}
+	stored := newUnattested(block.record, c.epoch.root)
+	stored.segments = block.out.Segments
+	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due, block.out.Stats.Backlog
+	if block.out.Rotation != nil {
+		c.epoch = newEpoch(c.cfg.settings(), *block.out.Rotation)
+	}
+	c.metrics.execute.Observe(block.took.Seconds())
+	c.metrics.skipped.Add(float64(block.skipped))
+	return stored, c.mark(stored)
+}
+
+// mark records a block beside the keys, before it is signed or shown. It refuses a second block at that height.
+func (c *chain) mark(block *unattested) error {
+	if block.header.Height < c.disk.watermark.Mark().Height {
+		return nil
+	}
+	return c.disk.watermark.Advance(watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment})
+}
+
+// publish moves the blocks that are now attested to the history, and shows them.
+func (c *chain) publish() error {
+	for len(c.unattested) > 0 && c.unattested[0].attestation != nil {
+		block := c.unattested[0]
+		c.unattested, block.record.Attestation = c.unattested[1:], block.attestation
+		if err := c.mark(block); err != nil {
+			return err
+		}
+		if err := c.disk.store.Attest(block.record); err != nil {
+			return err
+		}
+		if c.started {
+			publication, err := c.host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: c.disk.store.Final()})
+			if err != nil {
+				return err
+			}
+			c.host.Publish(publication)
+			c.metrics.published.Observe(time.Since(block.since).Seconds())
+		}
+	}
+	if !c.started && c.last != nil && len(c.unattested) == 0 {
+		c.host.Start(host.Final{Block: c.last, State: c.disk.store.Final()}, c.disk.store.Tip())
+		c.started = true
+	}
+	return nil
+}
+
+// mayRunNext fails if the next block needs rules or a contract that this program lacks.
+func (c *chain) mayRunNext() error {
+	if c.last == nil {
+		return nil
+	}
+	state := c.disk.store.Final()
+	defer state.Release()
+	return c.executor.broker.MayRun(state, c.last.GetHeight()+1)
+}

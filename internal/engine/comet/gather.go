@@ -1,0 +1,119 @@
+package comet
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// quiet is how long the links must carry nothing before a missing transaction is taken not to be on its way.
+const quiet = 20 * time.Millisecond
+
+// gathering is a manifest whose transactions are being collected and synced.
+type gathering struct {
+	// content is set when they are on the disk. refusal is then why this node must not vote for them, if so.
+	content *content
+	refusal error
+}
+
+// gather starts to collect a manifest's transactions, first of all from one peer, unless it has already.
+// The height's first content is executed at once, while it is synced and voted on.
+func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
+	b := n.ballot
+	if g := b.gatherings[m.id]; g != nil {
+		return g
+	}
+	g, wait := new(gathering), n.pacer.patience()/2
+	if b.gatherings[m.id] = g; b.decision != nil {
+		wait = 0
+	}
+	b.jobs.Go(func() {
+		c := n.disk.recent.content(m.height, m.id)
+		kept := c != nil
+		if !kept && len(bodies) == len(m.txs) {
+			c = &content{m, bodies}
+		} else if !kept {
+			if c = n.collect(b.ctx, m, source, wait); c == nil {
+				return
+			}
+		}
+		if b.unrunnable == nil && !b.runningAhead.Swap(true) {
+			// An error matters only if this block is decided, and then it comes again.
+			b.jobs.Go(func() { b.ahead, _ = n.chain.executor.execute(n.disk.store.Begin(), b.last, c) })
+		}
+		var err error
+		if !kept {
+			err = n.disk.recent.keep(c)
+		}
+		refusal := n.objection(c)
+		n.post(b.ctx, func() error {
+			g.content, g.refusal = c, refusal
+			return err
+		})
+	})
+	return g
+}
+
+// collect waits for a manifest's transactions. Those that do not come by themselves within the wait, or sooner
+// if the links fall quiet, it fetches. It returns nil if they are too large, or the context ends.
+func (n *node) collect(ctx context.Context, m *manifest, source int, wait time.Duration) *content {
+	w := n.forwarder.bodies.want(m)
+	defer n.forwarder.bodies.forget(w)
+	fetchAt, poll := time.Now().Add(wait), time.NewTicker(quiet)
+	defer poll.Stop()
+	for polled, tries := false, 0; ; {
+		places, size := n.forwarder.bodies.progress(w)
+		if size > n.cfg.BlockBytes && m.height > 1 {
+			return nil
+		} else if len(places) == 0 {
+			return w.content
+		}
+		feeds := n.forwarder.connected()
+		idle := !slices.ContainsFunc(feeds, func(f *feed) bool { return time.Since(f.Heard()) < quiet })
+		if len(feeds) > 0 && (!time.Now().Before(fetchAt) || polled && idle && tries == 0) {
+			slices.SortFunc(feeds, func(a, b *feed) int { return a.Peer - b.Peer })
+			first := max(0, slices.IndexFunc(feeds, func(f *feed) bool { return f.Peer == source }))
+			head := append(codec.AppendUints([]byte{fetchMessage}, uint64(m.height)), m.id[:]...)
+			feeds[(first+tries)%len(feeds)].Send(head, codec.AppendUints(nil, places...))
+			tries++
+			fetchAt = time.Now().Add(n.pacer.patience() / 4 * time.Duration(min(tries, 16)))
+		}
+		select {
+		case <-w.arrived:
+			if tries > 0 {
+				fetchAt = time.Now().Add(n.pacer.patience()) // the answer is coming, however slowly
+			}
+		case <-poll.C:
+			polled = true
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// objection says why this node must not vote for a content. Anything else is safe to decide, because a
+// transaction that does not apply changes nothing.
+func (n *node) objection(c *content) error {
+	if c.height == 1 {
+		if !slices.Equal(c.txs, []hash{sha256.Sum256(n.cfg.Genesis.Encode())}) {
+			return errors.New("its proposer has another genesis: give every node the same network file")
+		}
+		return nil
+	}
+	for _, raw := range c.bodies {
+		if len(raw) == 0 || raw[0] != txn.BatchTag {
+			continue
+		}
+		if tx, invalid := n.chain.executor.parse(raw); invalid == nil {
+			if err := n.chain.executor.broker.MayAccept(tx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package mesh
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An idle link sends an empty message after pingAfter, and one that hears nothing for maxSilence ends.
+	pingAfter   = 1500 * time.Millisecond
+	maxSilence  = 4 * time.Second
+	bufferBytes = 16 << 10
+)
+
+// Link is one open connection. Each message is its length as a varint, and then its bytes.
+type Link struct {
+	// Peer is the other end's index in Config.Peers.
+	Peer int
+
+	conn   *tls.Conn
+	lane   Lane
+	reader *bufio.Reader
+	// heard is when bytes last arrived, in Unix nanoseconds.
+	heard atomic.Int64
+
+	mu     sync.Mutex
+	queue  []outgoing
+	queued int
+	wake   chan struct{}
+	closed chan struct{}
+	writer sync.WaitGroup
+}
+
+type outgoing struct{ head, body []byte }
+
+func newLink(conn *tls.Conn, peer int, lane Lane) *Link {
+	l := &Link{Peer: peer, conn: conn, lane: lane, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	l.reader = bufio.NewReaderSize(patientReader{l}, 512)
+	l.writer.Go(l.write)
+	return l
+}
+
+// Send queues one message, which is the head followed by the body. It never blocks, and copies neither.
+func (l *Link) Send(head, body []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queued += len(head) + len(body); l.queued > l.lane.MaxQueuedBytes {
+		l.Drop()
+		return
+	}
+	l.queue = append(l.queue, outgoing{head, body})
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Receive waits for the next message.
+func (l *Link) Receive() ([]byte, error) {
+	for {
+		size, err := binary.ReadUvarint(l.reader)
+		switch {
+		case err != nil:
+			return nil, err
+		case size > uint64(l.lane.MaxMessageBytes):
+			return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, l.lane.MaxMessageBytes)
+		case size > 0:
+			message := make([]byte, size)
+			_, err := io.ReadFull(l.reader, message)
+			return message, err
+		}
+	}
+}
+
+// Heard returns when bytes last arrived, even if they were part of a message.
+func (l *Link) Heard() time.Time { return time.Unix(0, l.heard.Load()) }
+
+// Drop ends the link.
+func (l *Link) Drop() { _ = l.conn.NetConn().Close() }
+
+func (l *Link) close() {
+	l.Drop()
+	close(l.closed)
+	l.writer.Wait()
+}
+
+// patientReader fails only on silence, however long a message takes.
+type patientReader struct{ link *Link }
+
+func (r patientReader) Read(into []byte) (int, error) {
+	if err := r.link.conn.SetReadDeadline(time.Now().Add(maxSilence)); err != nil {
+		return 0, err
+	}
+	n, err := r.link.conn.Read(into)
+	r.link.heard.Store(time.Now().UnixNano())
+	return n, err
+}
+
+func (l *Link) write() {
+	defer l.Drop()
+	out := bufio.NewWriterSize(l.conn, bufferBytes)
+	idle := time.NewTimer(pingAfter)
+	defer idle.Stop()
+	for {
+		select {
+		case <-l.wake:
+		case <-idle.C:
+			l.Send(nil, nil)
+		case <-l.closed:
+			return
+		}
+		l.mu.Lock()
+		queue := l.queue
+		l.queue = nil
+		l.mu.Unlock()
+
+		// The buffer keeps its first error for Flush.
+		written := 0
+		for _, message := range queue {
+			size := len(message.head) + len(message.body)
+			_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(size)), message.head...))
+			_, _ = out.Write(message.body)
+			written += size
+		}
+		if out.Flush() != nil {
+			return
+		}
+		l.mu.Lock()
+		l.queued -= written
+		l.mu.Unlock()
+		idle.Reset(pingAfter)
+	}
+}

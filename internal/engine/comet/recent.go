@@ -1,0 +1,235 @@
+package comet
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/codec"
+)
+
+const (
+	// recentFiles are written in turn, one for each height.
+	recentFiles = 4
+	// Memory holds this many heights and bytes for peers that fall behind, but never under recentFiles heights.
+	recentHeights = 16
+	recentBytes   = 64 << 20
+)
+
+// A record is its height, kind and length, then its bytes, then a checksum of both.
+const (
+	contentRecord  = 1
+	decisionRecord = 2
+	headerBytes    = 8 + 1 + 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// recent keeps the contents and decisions of the last few heights. A content is synced before CometBFT
+// sees its block, so a block that a quorum voted for can be executed after any crash. A decision is synced
+// before its block is stored, since the next block must carry its precommits.
+//
+// Each file is overwritten in place, so that a sync seldom has to record a new size.
+type recent struct {
+	// writing is held through a sync, and mu only briefly.
+	writing sync.Mutex
+	files   [recentFiles]recentFile
+
+	mu      sync.Mutex
+	heights map[int64]*kept
+}
+
+type recentFile struct {
+	vfs.File
+	// height is that of its records, which end at end.
+	height, end int64
+}
+
+type kept struct {
+	contents map[hash]*content
+	decision *decision
+}
+
+func openRecent(dir string) (_ *recent, err error) {
+	r := &recent{heights: map[int64]*kept{}}
+	defer func() {
+		if err != nil {
+			err = errors.Join(fmt.Errorf("open the recent blocks in %s: %w", dir, err), r.close())
+		}
+	}()
+	for i := range r.files {
+		path := filepath.Join(dir, fmt.Sprint("recent-", i))
+		if r.files[i].File, err = vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+			return nil, err
+		}
+		// A killed process may have left records in the page cache alone.
+		written, err := os.ReadFile(path)
+		if err := errors.Join(err, r.files[i].SyncData()); err != nil {
+			return nil, err
+		}
+		if err := r.load(&r.files[i], written); err != nil {
+			return nil, err
+		}
+	}
+	return r, syncDir(dir)
+}
+
+// load takes a file's records, up to the first that is torn or left from an earlier height.
+func (r *recent) load(file *recentFile, written []byte) error {
+	for len(written) >= headerBytes {
+		height, kind := int64(binary.BigEndian.Uint64(written)), written[8]
+		end := headerBytes + int(binary.BigEndian.Uint32(written[9:]))
+		if end+4 > len(written) || file.end > 0 && height != file.height ||
+			crc32.Checksum(written[:end], castagnoli) != binary.BigEndian.Uint32(written[end:]) {
+			break
+		}
+		var err error
+		if record := written[headerBytes:end]; kind == decisionRecord {
+			r.at(height).decision, err = decodeDecision(height, record)
+		} else {
+			parts, c := codec.NewReader(record), new(content)
+			c.manifest, err = decodeManifest(height, parts.Bytes())
+			for range c.txs {
+				c.bodies = append(c.bodies, parts.Bytes())
+			}
+			r.at(height).contents[c.id], err = c, errors.Join(err, parts.Done())
+		}
+		if err != nil {
+			return err
+		}
+		file.height, file.end, written = height, file.end+int64(end+4), written[end+4:]
+	}
+	return nil
+}
+
+func (r *recent) at(height int64) *kept {
+	if r.heights[height] == nil {
+		r.heights[height] = &kept{contents: map[hash]*content{}}
+	}
+	return r.heights[height]
+}
+
+// write appends a record to its height's file, and syncs it.
+func (r *recent) write(height int64, kind byte, parts ...[]byte) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	file := &r.files[height%recentFiles]
+	if file.height != height {
+		file.height, file.end = height, 0
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	sum, out := crc32.New(castagnoli), bufio.NewWriterSize(io.NewOffsetWriter(file, file.end), min(size+64, 256<<10))
+	both := io.MultiWriter(sum, out)
+	// The buffer keeps its first error for Flush.
+	_, _ = both.Write(binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, uint64(height)), kind), uint32(size)))
+	for _, part := range parts {
+		_, _ = both.Write(part)
+	}
+	_, _ = out.Write(sum.Sum(nil))
+	if err := errors.Join(out.Flush(), file.SyncData()); err != nil {
+		return fmt.Errorf("write block %d: %w", height, err)
+	}
+	file.end += int64(headerBytes + size + 4)
+	return nil
+}
+
+// keep returns once the content is on the disk.
+func (r *recent) keep(c *content) error {
+	parts := [][]byte{codec.AppendBytes(nil, c.encoded)}
+	for _, body := range c.bodies {
+		parts = append(parts, codec.AppendUints(nil, uint64(len(body))), body)
+	}
+	if err := r.write(c.height, contentRecord, parts...); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.at(c.height).contents[c.id] = c
+	return nil
+}
+
+// decide returns once the decision is on the disk. It forgets the contents that lost, and the oldest heights.
+func (r *recent) decide(d *decision) error {
+	if err := r.write(d.height, decisionRecord, d.encode()); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	decided := r.at(d.height)
+	decided.decision = d
+	for id := range decided.contents {
+		if id != d.id {
+			delete(decided.contents, id)
+		}
+	}
+	oldest, size := d.height, 0
+	for ; r.heights[oldest-1] != nil && d.height-oldest+1 < recentHeights; oldest-- {
+		for _, c := range r.heights[oldest].contents {
+			size += c.bytes()
+		}
+		if size > recentBytes && d.height-oldest+1 >= recentFiles {
+			break
+		}
+	}
+	for height := range r.heights {
+		if height < oldest {
+			delete(r.heights, height)
+		}
+	}
+	return nil
+}
+
+// content returns nil unless the content is on the disk, or was.
+func (r *recent) content(height int64, id hash) *content {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k := r.heights[height]; k != nil {
+		return k.contents[id]
+	}
+	return nil
+}
+
+func (r *recent) decision(height int64) *decision {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k := r.heights[height]; k != nil {
+		return k.decision
+	}
+	return nil
+}
+
+// oldest returns the first of the unbroken run of whole blocks that ends at a height.
+func (r *recent) oldest(last int64) int64 {
+	for d := r.decision(last); d != nil && r.content(last, d.id) != nil; d = r.decision(last) {
+		last--
+	}
+	return last + 1
+}
+
+func (r *recent) close() (err error) {
+	for _, file := range r.files {
+		if file.File != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,125 @@
+package comet
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// lack is something that a node waits for from its peers.
+type lack struct {
+	height int64
+	kind   byte
+}
+
+// repair asks the peers for what is overdue. Each message is sent once, straight from its author, so this is
+// what makes up for a lost link, a restart, and a validator that tells its peers different things.
+func (n *node) repair() {
+	b, patience := n.ballot, n.pacer.patience()
+	var lacking lack
+	var overdue time.Time
+	switch {
+	case len(n.chain.unattested) > 0:
+		waiting := n.chain.unattested[0]
+		if lacking = (lack{waiting.height(), attestationMessage}); n.chain.started {
+			overdue = waiting.since.Add(patience / 4)
+		}
+	case b.decision != nil:
+		return
+	case slices.ContainsFunc(n.peers, func(p *peer) bool { return p.decided >= b.height }):
+		if b.heardDecided.IsZero() {
+			b.heardDecided = time.Now()
+		}
+		// The machine is usually a moment from deciding by itself.
+		if lacking = (lack{b.height, decisionMessage}); n.machine != nil && len(b.proposals) > 0 {
+			overdue = b.heardDecided.Add(patience / 4)
+		}
+	case n.lacksParent():
+		lacking = lack{b.height - 1, decisionMessage}
+	case !b.busy.IsZero():
+		lacking, overdue = lack{b.height, voteMessage}, b.expected().Add(patience/2)
+	default:
+		return
+	}
+	if lacking == n.askedFor {
+		overdue = later(overdue, n.askedAt.Add(patience/4))
+	}
+	if !n.due(overdue) {
+		return
+	}
+	n.askedFor, n.askedAt = lacking, time.Now()
+	n.due(n.askedAt.Add(patience / 4))
+	n.broadcast(askMessage, lacking.height, nil)
+	if lacking.kind == voteMessage {
+		n.seat() // the ledger may be waiting for a key that has just been put in place
+		if b.joined {
+			n.giveVotes()
+		}
+	}
+}
+
+// answer sends a peer all that this node has of a height.
+func (n *node) answer(p *peer, height int64) {
+	if d := n.disk.recent.decision(height); d != nil {
+		p.send(decisionMessage, height, d.encode())
+	}
+	if waiting := n.chain.waiting(height); waiting != nil && waiting.own != nil {
+		p.send(signatureMessage, height, waiting.own)
+	} else if height >= 1 && height <= n.chain.attested() {
+		// A node that is still copying its history lacks the block, and another peer answers.
+		if record, err := n.disk.store.Block(uint64(height)); err == nil {
+			p.send(attestationMessage, height, record.GetAttestation())
+		}
+	}
+	if b := n.ballot; height == b.height {
+		for _, offered := range b.proposals {
+			p.send(proposalMessage, height, offered.encode())
+		}
+		for _, vote := range b.votes.all() {
+			p.send(voteMessage, height, marshal(vote.ToProto()))
+		}
+	}
+}
+
+// level copies the peers' state, for a node whose next block is no longer to be had. Until that is done
+// the node has no ballot, and its host no state.
+func (n *node) level() {
+	n.cfg.Logger.Info("too far behind to follow, so copying from the other nodes", "height", n.chain.height())
+	n.stopMachine()
+	n.ballot.close(hash{})
+	n.stopBackfill()
+	n.ballot, n.signing, n.whole, n.chain.started = nil, false, false, false
+	n.setAnswering()
+	n.host.Unload()
+	atLeast := uint64(n.chain.height() + 1)
+	n.workers.Go(func() {
+		err := n.catchup.Level(n.ctx, atLeast)
+		n.post(n.ctx, func() error {
+			if err != nil {
+				return err
+			}
+			return n.resume()
+		})
+	})
+}
+
+// backfill copies the history that a copy of the state has skipped. The node votes meanwhile, but does not answer.
+func (n *node) backfill() {
+	ctx, cancel := context.WithCancel(n.ctx)
+	done := make(chan struct{})
+	n.stopBackfill = func() {
+		cancel()
+		<-done
+	}
+	n.workers.Go(func() {
+		defer close(done)
+		err := n.catchup.Backfill(ctx)
+		n.post(ctx, func() error {
+			if ctx.Err() != nil {
+				return nil
+			}
+			n.whole = true
+			return err
+		})
+	})
+}

@@ -1,0 +1,221 @@
+package comet
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// round is the one that this node's machine has reached, or 0.
+func (n *node) round() int32 {
+	if n.at.height != n.ballot.height {
+		return 0
+	}
+	return n.at.round
+}
+
+// steer does this node's part in deciding the open ballot. A node that may not sign runs no machine, and
+// takes each decision from a peer.
+func (n *node) steer() error {
+	b := n.ballot
+	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 || n.host.Backlogged()) {
+		b.busy = time.Now()
+	}
+	if n.signing = n.signer != nil && n.maySign() && !n.lacksParent(); !n.signing {
+		n.stopMachine()
+		return nil
+	}
+	view := n.outlook()
+	if n.machine == nil {
+		if err := n.startMachine(view); err != nil {
+			return err
+		}
+	}
+	n.machine.outlook.Store(view)
+	n.propose()
+	if n.at.height != b.height {
+		return nil
+	}
+	if !b.joined {
+		b.joined = true
+		n.giveVotes()
+	}
+	n.giveProposal()
+	if !b.begun && !b.busy.IsZero() && n.due(n.beginning(view)) {
+		b.begun = true
+		n.at.begin.raise()
+	}
+	return nil
+}
+
+// maySign lets a node help a ledger that has stalled without it. A node that started without its last
+// signature does not help even then: it might contradict a vote that only an absent validator saw.
+func (n *node) maySign() bool {
+	b := n.ballot
+	return n.standing.maySign(b.height, false) ||
+		n.standing.maySign(b.height, n.disk.lastSigned.recorded) && n.due(b.opened.Add(n.cfg.Interval+2*n.pacer.patience()))
+}
+
+func (n *node) startMachine(view *outlook) (err error) {
+	b := n.ballot
+	var parent *types.Commit
+	if !n.chain.beginsEpoch() {
+		parent = n.disk.recent.decision(b.height - 1).commit
+	}
+	if vote := n.signer.lastVote(b.height); vote != nil {
+		n.cast(vote)
+	}
+	n.machine, err = startMachine(n.log, n.disk.log, n.chain.epoch, n.signer, b.height, parent, view)
+	return err
+}
+
+func (n *node) stopMachine() {
+	if n.machine == nil {
+		return
+	}
+	n.machine.stop()
+	n.machine, n.at, n.wanted = nil, position{}, nil
+	b := n.ballot
+	b.joined, b.begun, b.own = false, false, nil
+	for _, p := range b.proposals {
+		p.given = false
+	}
+}
+
+// hearMachine takes one of the machine's outputs.
+func (n *node) hearMachine(output any) error {
+	b := n.ballot
+	switch output := output.(type) {
+	case error:
+		return output
+	case position:
+		n.at = output
+	case wanted:
+		n.wanted = &output
+	case *types.Vote:
+		n.metrics.voted.Set(float64(output.Height))
+		n.cast(output)
+	case agreed:
+		// The content is lacking only if the node's files were tampered with. A peer then supplies the decision.
+		c := n.disk.recent.content(b.height, output.manifest)
+		if c == nil {
+			return nil
+		}
+		if signed := output.proposal; signed != nil {
+			p := &proposal{candidate{c.manifest, signed.BlockID, output.part}, signed}
+			b.proposals[signed.Round] = &offer{proposal: p, timely: true, given: true}
+			n.broadcast(proposalMessage, b.height, p.encode())
+		} else {
+			b.decision, b.decidedBy = &decision{candidate{c.manifest, output.commit.BlockID, output.part}, output.commit}, -1
+		}
+	}
+	return nil
+}
+
+// cast sends out one of this node's own votes.
+func (n *node) cast(vote *types.Vote) {
+	if b := n.ballot; vote.Height == b.height && b.votes.wants(vote) {
+		b.votes.add(vote)
+	}
+	n.broadcast(voteMessage, vote.Height, marshal(vote.ToProto()))
+}
+
+func (n *node) giveVotes() {
+	for _, vote := range n.ballot.votes.all() {
+		n.machine.giveVote(vote, n.ballot.votes.contested(vote))
+	}
+}
+
+// giveProposal shows the machine its round's proposal, once this node has it whole and would vote for it.
+// A stamp that has grown old is no objection to a block that a quorum has backed, for they found it timely.
+// An early proposal is kept waiting, with a quarter of the interval allowed for clocks that differ.
+func (n *node) giveProposal() {
+	b := n.ballot
+	p := b.proposals[n.at.round]
+	if p == nil || p.given || !p.timely && !b.votes.backed(p.blockID) {
+		return
+	}
+	g := n.gather(p.manifest, p.source, nil)
+	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) {
+		return
+	}
+	if p.given = true; g.refusal != nil {
+		n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", g.refusal)
+		return
+	}
+	n.machine.giveProposal(p.proposal)
+}
+
+// beginning is when to end the machine's wait in round 0.
+func (n *node) beginning(view *outlook) time.Time {
+	b := n.ballot
+	switch proposer := n.chain.epoch.proposer(b.height, 0); {
+	case proposer == n.machine.self:
+		return b.slot
+	case view.absent[proposer]:
+		return time.Time{}
+	case len(b.gatherings) > 0:
+		return b.expected().Add(3 * view.patience) // its transactions are on their way
+	}
+	return b.expected().Add(view.patience)
+}
+
+// expected is when a busy ballot's block should be cut.
+func (b *ballot) expected() time.Time { return later(b.slot, b.busy) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// propose cuts a block at its slot if the machine wants one. The manifest goes to the peers at once, so
+// that they collect, sync and execute it while this node does.
+func (n *node) propose() {
+	b := n.ballot
+	if n.wanted == nil || n.wanted.height != b.height || !n.due(b.slot) {
+		return
+	}
+	var bodies [][]byte
+	if b.own == nil {
+		b.own, bodies = n.cut()
+		n.broadcast(draftMessage, b.height, b.own.encoded)
+	}
+	if n.gather(b.own, -1, bodies).content != nil {
+		n.wanted.answer <- b.own.id
+		n.wanted, b.own = nil, nil
+	}
+}
+
+// cut takes a block from the mempool, which keeps the transactions until a decided block has run them.
+func (n *node) cut() (_ *manifest, bodies [][]byte) {
+	var ids []hash
+	if n.ballot.height == 1 {
+		genesis := n.cfg.Genesis.Encode()
+		bodies, ids = [][]byte{genesis}, []hash{sha256.Sum256(genesis)}
+	}
+	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
+	room := n.cfg.BlockSteps - int(min(n.chain.backlog, uint64(n.cfg.BlockSteps/2)))
+	stamp, spread := n.clock.now(), n.forwarder.spread(len(n.cfg.Nodes))
+	n.host.Fill(func(tx *txn.Tx) host.Fate {
+		if tx.Steps() > room || len(ids) == maxBlockTransactions {
+			return host.NoRoom
+		}
+		id := sha256.Sum256(tx.Raw)
+		if n.forwarder.bodies.get(id).position > spread {
+			return host.NoRoom
+		}
+		if err := n.checkRotations(tx); err != nil {
+			n.cfg.Logger.Warn("leaving a rotation out of this block", "reason", err)
+			return host.Failed
+		}
+		bodies, ids, room = append(bodies, tx.Raw), append(ids, id), room-tx.Steps()
+		return host.Taken
+	})
+	return newManifest(n.ballot.height, stamp, n.host.Proposal(), nil, ids), bodies
+}
