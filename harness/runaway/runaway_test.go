@@ -23,7 +23,7 @@ import (
 // With this variable set, a process is the build in which the contract has been corrected.
 const corrected = "FERRY_TEST_CORRECTED"
 
-var engines = []string{"sim"}
+var engines = []string{"sim", "comet"}
 
 func TestMain(m *testing.M) {
 	clitest.MainWith(m, map[string]contract.Contract{"unruly": {Execute: execute}})

@@ -41,6 +41,6 @@ func runComet(ctx context.Context, p *process, allowFaults bool, listen string) 
 		Keyring:     keyringOf(p),
 		AllowFaults: allowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
-		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready,
+		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,
 	})
 }

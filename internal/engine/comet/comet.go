@@ -89,6 +89,8 @@ type Config struct {
 	Listening func()
 	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
 	Answering func(bool)
+	// Stuck is as in host.Config.
+	Stuck func(run string)
 }
 
 func (c *Config) self() Node {

@@ -64,7 +64,8 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	}
 	blockTime := time.UnixMilli(max(c.stamp.UnixMilli(), last.GetTimeUnixMs()+1))
 	block := e.broker.Begin(draft, broker.Env{
-		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes, Proposal: c.choices,
+		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
+		Proposal: c.choices, Limits: c.limits,
 	})
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).

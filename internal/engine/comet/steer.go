@@ -217,5 +217,5 @@ func (n *node) cut() (_ *manifest, bodies [][]byte) {
 		bodies, ids, room = append(bodies, tx.Raw), append(ids, id), room-tx.Steps()
 		return host.Taken
 	})
-	return newManifest(n.ballot.height, stamp, n.host.Proposal(), nil, ids), bodies
+	return newManifest(n.ballot.height, stamp, n.host.Proposal(), n.host.Limits(), ids), bodies
 }
