@@ -312,7 +312,7 @@ func (n *network) expectOutcome(from, key, result string, undecided bool) {
 func (n *network) thaw() {
 	n.Eventually("doctor", "frozen route: port -> bank", "over the size in the terms")
 	n.Expect("call bank/echo port/echo", 1, "frozen")
-	n.Expect("admin evidence bank port", 0, "delivery")
+	n.Expect("admin evidence bank port --disclose", 0, "delivery")
 	n.Expect("admin peer raise bank port --accept payload_bytes=262144", 0)
 	n.Expect("admin thaw bank port", 0)
 	n.expectOutcome("port/echo", "oversized", string(make([]byte, 262144)), true)

@@ -56,6 +56,7 @@ func (a *app) adminCommand() *cobra.Command {
 		a.upgradeCommand(),
 		a.rotateCommand(),
 		a.rekeyCommand(),
+		a.reencryptCommand(),
 		a.evidenceCommand(),
 		a.thawCommand(),
 		a.waiveCommand(),

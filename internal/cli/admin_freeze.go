@@ -13,14 +13,18 @@ func (a *app) evidenceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "evidence LEDGER PEER",
 		Short: "Export what a peer was last frozen for",
-		Long: `Export the delivery for which a peer was last frozen, for its operators to check with "ferry verify".
+		Long: `Export the proof that a peer was frozen, for anyone to check with "ferry verify".
 
-The file holds that delivery's calls and results in the clear. They are the peer's own.`,
+The file shows nothing of any call, unless --disclose adds the delivery and the reason. Give that one only to the peer.`,
 		Args: Arguments(2, 2),
 	}
 	out := cmd.Flags().String("out", "", "write the evidence to this `file` (default standard output)")
+	disclose := cmd.Flags().Bool("disclose", false, "include the delivery's calls and results in the clear, and the reason")
 	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, args []string) error {
 		evidence, _, err := client.LastFreeze(ctx, args[1])
+		if err == nil && !*disclose {
+			err = evidence.Redact()
+		}
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,12 @@
 package cli_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewater.example/ferry/internal/cli/clitest"
@@ -19,11 +22,12 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	o.Expect("call port/echo customs/echo", 0, "executed")
 	o.Freeze("k")
 	path := filepath.Join(o.TempDir(), "evidence")
-	o.Expect("admin evidence customs port --out "+path, 0, "ferry verify")
+	o.Expect("admin evidence customs port --disclose --out "+path, 0, "ferry verify")
 	o.Stop("relay-0")
 	o.Expect("admin thaw customs port", 0)
-	var evidence proof.Evidence
-	o.Decode(o.OK("admin", "evidence", "customs", "port"), &evidence)
+	var evidence, redacted proof.Evidence
+	o.Decode(o.OK("admin", "evidence", "customs", "port", "--disclose"), &evidence)
+	o.Decode(o.OK("admin", "evidence", "customs", "port"), &redacted)
 	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
 
 	o.Expect("verify "+path, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
@@ -54,4 +58,18 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 		o.Expect("verify "+path, wantCode)
 		evidence.Delivery[len(evidence.Delivery)-1] ^= 1
 	}
+
+	// R18: by default the file is fit for a third party.
+	if redacted.Delivery != nil || redacted.Accusation.Reason != "" || bytes.Contains(slices.Concat(redacted.Seal, redacted.Freeze), []byte("echo")) {
+		t.Errorf("the evidence discloses calls: %+v", redacted)
+	}
+	verifyRedacted := func(wantCode int, want ...string) {
+		encoded, err := json.Marshal(redacted)
+		o.Must(err)
+		o.Must(os.WriteFile(path, encoded, 0o600))
+		o.Expect("verify "+path, wantCode, want...)
+	}
+	verifyRedacted(0, "customs froze port", fmt.Sprint(shown.Head["link"]), fmt.Sprint(shown.Taken["link"]))
+	redacted.Seal[len(redacted.Seal)/4] ^= 1
+	verifyRedacted(1, "NOT proven")
 }

@@ -23,14 +23,14 @@ type verifiedEvidence struct {
 	Validators []identity.PublicKey `json:"validators"`
 	Height     uint64               `json:"height"`
 	Time       time.Time            `json:"time"`
-	Start      linked               `json:"start"`
+	Start      *linked              `json:"start,omitempty"`
 	Head       linked               `json:"head"`
 	Ack        linked               `json:"ack"`
 	// FrozenHeight is the block of To that froze From, when To had Taken that segment.
 	FrozenHeight uint64 `json:"frozen_height"`
 	Taken        linked `json:"taken"`
 	Unproven     struct {
-		Reason string `json:"reason"`
+		Reason string `json:"reason,omitempty"`
 	} `json:"unproven"`
 }
 
@@ -53,18 +53,21 @@ func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfil
 	var failure error
 	for _, validators := range sets {
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
-		delivery, block, err := proof.VerifyDelivery(attest.NewVerifiers(), trusted, &untrusted)
+		sealed, err := proof.VerifySeal(attest.NewVerifiers(), trusted, &untrusted)
 		if failure = err; err != nil {
 			continue
 		}
-		seal := &delivery.Seal
+		seal, block := &sealed.Seal, sealed.Block
 		freeze, height, err := verifyFreeze(cmd, network, seal, &untrusted)
 		if err != nil {
 			return err
 		}
 		result := verifiedEvidence{
 			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height, Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
-			Start: linkedAt(delivery.Start), Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: height, Taken: linkedAt(freeze.Taken),
+			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: height, Taken: linkedAt(freeze.Taken),
+		}
+		if sealed.Start != nil {
+			result.Start = new(linkedAt(*sealed.Start))
 		}
 		result.Unproven.Reason = untrusted.Accusation.Reason
 		return Print(cmd, result, result.write)
@@ -95,11 +98,17 @@ func verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal
 const lastPrintableMs = 253402300799999
 
 func (v verifiedEvidence) write(w io.Writer) {
-	fmt.Fprintf(w, "proven\tthe validators of %s attested this for %q\nblock\t%d, at %s\nfollows\t%s\nseals\t%s\nacks\t%s\n",
-		v.From, v.To, v.Height, v.Time.Format(time.RFC3339Nano), v.Start, v.Head, v.Ack)
+	fmt.Fprintf(w, "proven\tthe validators of %s attested this for %q\nblock\t%d, at %s\n", v.From, v.To, v.Height, v.Time.Format(time.RFC3339Nano))
+	if v.Start != nil {
+		fmt.Fprintf(w, "follows\t%s\n", v.Start)
+	}
+	fmt.Fprintf(w, "seals\t%s\nacks\t%s\n", v.Head, v.Ack)
 	for _, key := range v.Validators {
 		fmt.Fprintf(w, "validator\t%s\n", key)
 	}
 	fmt.Fprintf(w, "\nproven\t%s froze %s for it\nblock\t%d\nit took\t%s\n", v.To, v.From, v.FrozenHeight, v.Taken)
-	fmt.Fprintf(w, "\nnot proven\tthat %s was right to\nreason\t%q\n", v.To, v.Unproven.Reason)
+	fmt.Fprintf(w, "\nnot proven\tthat %s was right to\n", v.To)
+	if v.Unproven.Reason != "" {
+		fmt.Fprintf(w, "reason\t%q\n", v.Unproven.Reason)
+	}
 }

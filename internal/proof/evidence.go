@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/route"
 )
 
@@ -18,9 +19,11 @@ var ErrNoFreeze = errors.New("the file holds no proof that a ledger froze its pe
 // Evidence is the content of an evidence file: why one ledger froze another (R15).
 type Evidence struct {
 	Format string `json:"format"`
-	// Ledger is the frozen one, whose trust root checks the Delivery.
-	Ledger   string `json:"ledger"`
-	Delivery []byte `json:"delivery"`
+	// Ledger is the frozen one, whose trust root checks the seal.
+	Ledger string `json:"ledger"`
+	// A file has one of these: the route.Proof of the delivery's seal, or the whole Delivery in the clear.
+	Seal     []byte `json:"seal,omitempty"`
+	Delivery []byte `json:"delivery,omitempty"`
 	// Freeze is the route.Proof of the destination's route.Freeze, and Rotations are those of the
 	// destination before it. A freeze from before rules version 2 has neither.
 	Freeze    []byte   `json:"freeze,omitempty"`
@@ -34,7 +37,8 @@ type Accusation struct {
 	// Height and TimeMs are those of the block that froze the peer.
 	Height uint64 `json:"height"`
 	TimeMs int64  `json:"time_unix_ms"`
-	Reason string `json:"reason"`
+	// Reason may name services.
+	Reason string `json:"reason,omitempty"`
 }
 
 // ProveFreeze adds the destination's own statement of the freeze, if its block made one.
@@ -58,27 +62,61 @@ func (e *Evidence) ProveFreeze(ctx context.Context, destination Ledger) error {
 	return err
 }
 
-// VerifyDelivery returns the evidence's delivery and its block only if the frozen ledger's trusted root
-// attests every byte of its segments. Any honest delivery passes, so this alone shows no freeze.
-func VerifyDelivery(verifiers *route.Verifiers, trusted Trust, untrusted *Evidence) (*route.Delivery, route.Attested, error) {
-	if untrusted.Format != EvidenceFormat {
-		return nil, route.Attested{}, fmt.Errorf("the format is %.40q, not %s", untrusted.Format, EvidenceFormat)
-	}
-	delivery, err := route.DecodeDelivery(untrusted.Delivery)
-	if err != nil {
-		return nil, route.Attested{}, err
-	}
-	if seal := &delivery.Seal; seal.Network != trusted.Network || seal.Source != trusted.Ledger {
-		return nil, route.Attested{}, fmt.Errorf("it is of ledger %.64q in network %.64q", seal.Source, seal.Network)
-	}
-	attested, err := verifiers.Check(trusted.Root, delivery.Proof)
+// Redact leaves only the delivery's seal, which proves the freeze and shows nothing of any call (R18).
+func (e *Evidence) Redact() error {
+	delivery, err := route.DecodeDelivery(e.Delivery)
 	if err == nil {
-		err = delivery.CheckChain()
+		e.Seal, e.Delivery, e.Accusation.Reason = delivery.Proof.Append(nil), nil, ""
 	}
+	return err
+}
+
+// Sealed is what the frozen ledger's validators attested.
+type Sealed struct {
+	route.Seal
+	Block route.Attested
+	// Start is the place before the delivery's segments, if the file has those.
+	Start *route.Cursor
+}
+
+// VerifySeal succeeds only if the frozen ledger's trusted root attests the evidence's seal, and every byte
+// of any segments that it has. Any honest seal passes, so this alone shows no freeze.
+func VerifySeal(verifiers *route.Verifiers, trusted Trust, untrusted *Evidence) (*Sealed, error) {
+	if untrusted.Format != EvidenceFormat {
+		return nil, fmt.Errorf("the format is %.40q, not %s", untrusted.Format, EvidenceFormat)
+	}
+	proof, start, err := untrusted.sealProof()
 	if err != nil {
-		return nil, route.Attested{}, err
+		return nil, err
 	}
-	return delivery, attested, nil
+	seal, err := route.DecodeSeal(proof.Statement)
+	if err != nil {
+		return nil, err
+	}
+	if seal.Network != trusted.Network || seal.Source != trusted.Ledger {
+		return nil, fmt.Errorf("it is of ledger %.64q in network %.64q", seal.Source, seal.Network)
+	}
+	attested, err := verifiers.Check(trusted.Root, proof)
+	if err != nil {
+		return nil, err
+	}
+	return &Sealed{seal, attested, start}, nil
+}
+
+func (e *Evidence) sealProof() (proof route.Proof, start *route.Cursor, err error) {
+	if len(e.Delivery) == 0 {
+		r := codec.NewReader(e.Seal)
+		proof = route.ReadProof(&r)
+		return proof, nil, r.Done()
+	}
+	if len(e.Seal) > 0 {
+		return proof, nil, errors.New("the file has both a seal and a delivery")
+	}
+	delivery, err := route.DecodeDelivery(e.Delivery)
+	if err != nil {
+		return proof, nil, err
+	}
+	return delivery.Proof, &delivery.Start, delivery.CheckChain()
 }
 
 // VerifyFreeze returns the freeze and its height only if the proof leads from the destination's

@@ -108,7 +108,7 @@ func TestEvidenceProvesOnlyTheDeliveryThatFrozeItsSource(t *testing.T) {
 		return proof.Trust{Network: brokertest.Network, Ledger: l.Name, Root: l.View().Registry().Root}
 	}
 	verify := func() (route.Freeze, error) {
-		delivery, _, err := proof.VerifyDelivery(brokertest.Verifiers(), trust(bank), &evidence)
+		delivery, err := proof.VerifySeal(brokertest.Verifiers(), trust(bank), &evidence)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -140,26 +140,40 @@ func (f *freeze) thaw(ctx context.Context, l *ledger) error {
 	return err
 }
 
-// replayEvidence exports the evidence, verifies it offline, and has the rogue offer it again.
-func (f *freeze) replayEvidence(ctx context.Context, l *ledger) error {
+// evidence exports the last freeze, verifies it and forgeries of a field offline, and returns any delivery in it.
+func (f *freeze) evidence(ctx context.Context, l *ledger, field string, flags ...string) (delivery []byte, err error) {
 	var text []byte
 	if err := insist(ctx, func() (err error) {
-		text, err = l.network.Command(ctx, "admin", "evidence", l.Name, f.Name).Output()
+		text, err = l.network.Command(ctx, append([]string{"admin", "evidence", l.Name, f.Name}, flags...)...).Output()
 		return err
 	}); err != nil {
-		return fmt.Errorf("exporting the evidence of %s: %w", l.Name, err)
+		return nil, fmt.Errorf("exporting the evidence of %s: %w", l.Name, err)
 	}
 	var file struct{ Delivery []byte }
 	var fields map[string]any
 	if err := errors.Join(json.Unmarshal(text, &file), json.Unmarshal(text, &fields)); err != nil {
-		return err
+		return nil, err
 	}
 	verified, verifyErr := l.verify(ctx, text)
-	forgeries, forgeErr := l.forge(ctx, fields, "delivery")
+	forgeries, forgeErr := l.forge(ctx, fields, field)
 	if err := errors.Join(verifyErr, forgeErr); err != nil {
-		return err
+		return nil, err
 	}
 	l.found("R15", "its evidence verifies, and these forgeries of it", "true []", fmt.Sprint(verified, forgeries))
+	return file.Delivery, nil
+}
+
+// replayEvidence checks both forms of the evidence, and has the rogue offer its delivery again.
+func (f *freeze) replayEvidence(ctx context.Context, l *ledger) error {
+	leaked, err := f.evidence(ctx, l, "seal")
+	if err != nil {
+		return err
+	}
+	l.found("R18", "the bytes of calls in evidence that is not disclosed", "0", fmt.Sprint(len(leaked)))
+	delivery, err := f.evidence(ctx, l, "delivery", "--disclose")
+	if err != nil {
+		return err
+	}
 	return insist(ctx, func() error {
 		n := l.anyNode()
 		route, err := l.route(ctx, n, f.Name)
@@ -173,7 +187,7 @@ func (f *freeze) replayEvidence(ctx context.Context, l *ledger) error {
 		if err != nil {
 			return err
 		}
-		return l.tell(ctx, n, f.Name, whole("pardoned evidence", wire.Envelope(key, file.Delivery)))
+		return l.tell(ctx, n, f.Name, whole("pardoned evidence", wire.Envelope(key, delivery)))
 	})
 }
 
