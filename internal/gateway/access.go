@@ -37,8 +37,10 @@ type grant struct {
 	only string
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
-	life              context.Context
-	close             context.CancelCauseFunc
+	// held is its part of the queue, whose mutex guards it.
+	held  usage
+	life  context.Context
+	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
 }

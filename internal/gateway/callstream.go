@@ -32,7 +32,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	if err := stream.Send(&ferryv1.CallStreamResponse{}); err != nil {
 		return err
 	}
-	s := &callStream{gateway: g, stream: stream, box: newMailbox(), drained: make(chan struct{}, 1)}
+	s := &callStream{gateway: g, stream: stream, box: newMailbox(&grantOf(ctx).held), drained: make(chan struct{}, 1)}
 	s.total.Store(-1)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.receive(running) })

@@ -57,7 +57,7 @@ func (g *gateway) enqueue(box *mailbox, first uint64, entries []entry) {
 
 // submit returns a reply for each entry, in order.
 func (g *gateway) submit(ctx context.Context, entries ...entry) []reply {
-	box, count := newMailbox(), len(entries)
+	box, count := newMailbox(&grantOf(ctx).held), len(entries)
 	// The request may have been long in arriving.
 	if grantOf(ctx).ended() != nil {
 		for i := range entries {

@@ -6,8 +6,9 @@
 //   - "Saved" and "refused" come from a finalized block, or the refusal comes before anything is
 //     submitted. Every other end is "unknown".
 //   - A batch is signed once, with the next sequence of a random session, and only those bytes are ever
-//     resubmitted. So it runs at most once, and after all that the gateway accepted before it.
+//     resubmitted. So it runs at most once, and after all that the gateway signed before it.
 //   - What it holds is bounded in calls and bytes, and no service may hold more than is still free.
+//   - Tokens and services take turns for the ledger's room. One service's operations stay in order.
 //   - The goroutine that follows the ledger never waits for an app.
 package gateway
 
@@ -78,7 +79,10 @@ type gateway struct {
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
-	client, err := ledger.Dial(ledger.Config{Network: cfg.Network, Name: cfg.Ledger, Nodes: cfg.Nodes, Key: cfg.Key, Ping: ledgerPing, Logger: log})
+	client, err := ledger.Dial(ledger.Config{
+		Network: cfg.Network, Name: cfg.Ledger, Nodes: cfg.Nodes, Key: cfg.Key,
+		Ping: ledgerPing, Patience: readPatience, OnDemand: true, Logger: log,
+	})
 	if err != nil {
 		return err
 	}
@@ -118,6 +122,8 @@ func Run(ctx context.Context, cfg Config) error {
 		g.ready(true)
 		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.height())
 		group.Go(func() error { g.submitter.run(running); return nil })
+		group.Go(func() error { g.submitter.confirm(running, client.Forwarding()); return nil })
+		group.Go(func() error { client.KeepUp(running, g.submitter.prompt); return nil })
 		quiet := time.NewTimer(g.quietWait())
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })

@@ -5,15 +5,20 @@ import "time"
 // Limits bounds the operations that a gateway holds between accepting them and their finalized block.
 type Limits struct {
 	Calls, Bytes int
+	// BlockSteps and BlockBytes are a block's capacity.
+	BlockSteps, BlockBytes int
 	// RetryAfter is what a refusal for want of room advises.
 	RetryAfter time.Duration
 	// Interval and Finality are the ledger's, for the throttle. Without an interval there is none.
 	Interval, Finality time.Duration
 }
 
+// stepBytes is one step's part of a block's bytes.
+func (l Limits) stepBytes() int { return max(1, l.BlockBytes/max(1, l.BlockSteps)) }
+
 // LimitsFor sizes a gateway for a ledger's block capacity, block interval and finality delay. It holds
 // what the blocks that await finality can take, and a few blocks more. A longer queue would not be
-// served faster: it would only make every service wait behind the one that floods.
+// served faster: it would only keep a flood's calls waiting for longer.
 func LimitsFor(blockSteps, blockBytes int, interval, finality time.Duration) Limits {
 	interval = max(interval, time.Millisecond)
 	// Fast blocks are small ones, so the margin is also counted in time.
@@ -21,6 +26,8 @@ func LimitsFor(blockSteps, blockBytes int, interval, finality time.Duration) Lim
 	return Limits{
 		Calls:      min(blockSteps*blocks, maxHeldCalls),
 		Bytes:      min(max(blockBytes*blocks, 2*maxRequestBytes), maxHeldBytes),
+		BlockSteps: blockSteps,
+		BlockBytes: blockBytes,
 		RetryAfter: interval,
 		Interval:   interval,
 		Finality:   finality,
@@ -33,6 +40,14 @@ const (
 	// One service may hold half: 3 s of calls at 170,000 a second, or its pair's whole window of bytes.
 	maxHeldCalls = 1 << 20
 	maxHeldBytes = 256 << 20
+	// A token, however many services it has, leaves free one part in so many.
+	tokenParts = 8
+	// mempoolBlocks is how many blocks of a gateway's batches a ledger keeps waiting.
+	mempoolBlocks = 2
+	// turnSteps is how many small operations a service or token has in one turn of the backlog.
+	turnSteps = 8
+	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
+	pollsPerBlock = 10
 
 	// maxRequestBytes bounds a message from an app. It holds 30 of the largest payloads.
 	maxRequestBytes = 8 << 20
@@ -71,6 +86,8 @@ const (
 	// late wake-up. linger is the hold when the next cut is not known.
 	guard  = 5 * time.Millisecond
 	linger = 2 * time.Millisecond
+	// leadGap spaces the batches within a long lead, most of which miss the cut in any case.
+	leadGap = 4 * time.Millisecond
 
 	// answerWait is how long a unary request waits for its block before it says "unknown".
 	answerWait = 30 * time.Second
@@ -83,6 +100,11 @@ const (
 	// stallWait is how long batches may go unanswered before another node of the ledger is tried.
 	stallWait  = 10 * time.Second
 	ledgerPing = 3 * time.Second
+	// A node has readPatience to answer a read before another is asked too. For a submission, and for passing
+	// it on, it has nodePatience, more if that has lately been slow, and time for the bytes at nodeBytesPerSecond.
+	readPatience       = 300 * time.Millisecond
+	nodePatience       = 50 * time.Millisecond
+	nodeBytesPerSecond = 4 << 20
 
 	// Pauses after a failure double between these bounds.
 	firstRetry = 2 * time.Millisecond

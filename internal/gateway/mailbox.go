@@ -44,12 +44,14 @@ func (r *reply) fate() ferryv1.Fate {
 // mailbox collects the replies for one request or stream. Putting never waits for the reader: what
 // can pile up is bounded by what the reader has submitted.
 type mailbox struct {
+	// token is what the reader's token holds in the queue.
+	token   *usage
 	wake    chan struct{}
 	mu      sync.Mutex
 	replies []reply
 }
 
-func newMailbox() *mailbox { return &mailbox{wake: make(chan struct{}, 1)} }
+func newMailbox(token *usage) *mailbox { return &mailbox{token: token, wake: make(chan struct{}, 1)} }
 
 func (m *mailbox) put(replies []reply) {
 	m.mu.Lock()
@@ -58,9 +60,11 @@ func (m *mailbox) put(replies []reply) {
 }
 
 // signal is apart from put so that a block wakes each reader once.
-func (m *mailbox) signal() {
+func (m *mailbox) signal() { signal(m.wake) }
+
+func signal(c chan struct{}) {
 	select {
-	case m.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

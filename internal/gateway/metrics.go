@@ -27,6 +27,8 @@ func newMetrics(q *queue, f *feed, registerer prometheus.Registerer) *metrics {
 	gauge("held_bytes", "Bytes of the held operations.", func() int { held, _ := q.state(); return held.bytes })
 	gauge("held_calls_limit", "The most operations that may be held.", func() int { return q.limits.Calls })
 	gauge("throttle_calls", "The lower limit on calls while the ledger is overloaded, or else 0.", q.throttled)
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lead_seconds", Help: "How much earlier than planned batches must leave, as learnt from those that were late."},
+		func() float64 { return q.lead().Seconds() })
 	gauge("held_bytes_limit", "The most bytes that may be held.", func() int { return q.limits.Bytes })
 	gauge("ledger_unreachable", "1 while calls are refused because the ledger cannot be reached.", func() int {
 		if _, outage := q.state(); outage {

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/txn"
@@ -60,4 +61,36 @@ func TestOneTokensStalledHistoryReadersAreBounded(t *testing.T) {
 	}
 	wantFailure(t, firstOutcome(n.Token("port")), connect.CodeResourceExhausted, ferryv1.Cause_CAUSE_GATEWAY_FULL, ferryv1.Retry_RETRY_SAME_KEY)
 	n.Check(firstOutcome("other"))
+}
+
+func TestAQuietServicePassesAFloodThatWaitsR9(t *testing.T) {
+	t.Parallel()
+	const steps = 400
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = steps, 200 })
+	control := n.Control("port")
+	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
+	n.Check(err)
+	calls := append(echoes("k", 6*steps), &ferryv1.Call{From: "desk", To: "bank/echo", Key: "quiet"})
+	stream, err := port.CallStream(n.Ctx)
+	n.Check(err)
+	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+	n.Until("the gateway holds every call", func() bool { return int(metric(n, "port.gateway0", "ferry_gateway_held_calls")) == len(calls) })
+	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
+	n.Check(err)
+
+	passed := 0
+	for flood := uint64(0); flood < 6*steps; {
+		res, err := stream.Receive()
+		n.Check(err)
+		for _, a := range res.Answers {
+			if a.Position == 6*steps {
+				passed = 6*steps - int(flood)
+			} else if flood++; a.Index != flood || a.Position+1 != flood {
+				t.Fatalf("the flood's answer %d is %v", flood, a)
+			}
+		}
+	}
+	if passed < 4*steps {
+		t.Errorf("the quiet call passed %d of the flood's %d, in blocks of %d", passed, 6*steps, steps)
+	}
 }

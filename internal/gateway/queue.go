@@ -21,7 +21,8 @@ type ticket struct {
 	box      *mailbox
 	position uint64
 	share    *usage
-	size     int
+	// size is its most bytes in a batch, and weight what it counts for in the window.
+	size, weight int
 }
 
 // queue admits operations within the limits, and holds them until the submitter signs them.
@@ -37,6 +38,8 @@ type queue struct {
 	bytes   int
 	due     time.Time
 	plan    pace.Plan
+	// polling is when the submitter wants to be woken in any case, or zero.
+	polling time.Time
 	// held counts operations from admission until their block, and shares does so for each service.
 	held   usage
 	shares map[string]*usage
@@ -84,6 +87,7 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 		q.tickets = slices.Grow(q.tickets, len(entries))
 	}
 	var full, behind *ferryv1.Failure
+	stepBytes := q.limits.stepBytes()
 	for i := range entries {
 		e, position := &entries[i], first+uint64(i)
 		size, share := e.op.MaxSize(), q.shares[e.op.Service]
@@ -98,7 +102,7 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 			failure = q.outage
 		case size > q.batchBytes:
 			failure = invalid("%d bytes is more than a transaction of this ledger holds", size)
-		case !q.room(own, size):
+		case !q.room(own, *box.token, size):
 			if full == nil {
 				full = q.full()
 			}
@@ -118,14 +122,15 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 			share = new(usage)
 			q.shares[strings.Clone(e.op.Service)] = share
 		}
-		q.charge(share, 1, size)
-		q.ops, q.tickets, q.bytes = append(q.ops, e.op), append(q.tickets, ticket{box, position, share, size}), q.bytes+size
+		t := ticket{box, position, share, size, max(size, stepBytes)}
+		q.charge(t, 1)
+		q.ops, q.tickets, q.bytes = append(q.ops, e.op), append(q.tickets, t), q.bytes+size
 	}
 	if len(q.ops) >= q.batchOps || q.bytes >= q.batchBytes {
 		q.due = time.Now()
 		q.alarm.Reset(0)
 	} else if waiting == 0 && len(q.ops) > 0 {
-		q.alarm.Reset(time.Until(q.due))
+		q.setAlarm()
 	}
 	q.mu.Unlock()
 	if len(refusals) > 0 {
@@ -137,9 +142,23 @@ func (q *queue) add(box *mailbox, first uint64, entries []entry) (refused int) {
 
 func (q *queue) hold(now time.Time) time.Duration {
 	if hold, known := q.plan.Hold(now, guard); known {
-		return hold
+		return max(hold, min(q.plan.Lead/8, leadGap))
 	}
 	return linger
+}
+
+// aimNow returns the aim of a batch that is signed now.
+func (q *queue) aimNow() aim {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	return aim{now, q.plan.Next(now)}
+}
+
+func (q *queue) lead() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.plan.Lead
 }
 
 func (q *queue) tell() *ferryv1.Plan {
@@ -150,8 +169,10 @@ func (q *queue) tell() *ferryv1.Plan {
 
 // room lets a service hold no more than is free. One that floods gets half, two get a third each, and
 // there is always room for a service that holds little.
-func (q *queue) room(own usage, size int) bool {
-	return own.calls+1 <= q.limits.Calls-q.held.calls && own.bytes+size <= q.limits.Bytes-q.held.bytes
+// A token of many services meets a bound of its own first, so that other tokens have room too.
+func (q *queue) room(own, token usage, size int) bool {
+	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
+	return own.calls+1 <= left(q.limits.Calls-q.held.calls, token.calls) && own.bytes+size <= left(q.limits.Bytes-q.held.bytes, token.bytes)
 }
 
 func (q *queue) full() *ferryv1.Failure {
@@ -164,10 +185,12 @@ func (q *queue) behind() *ferryv1.Failure {
 		"the ledger is overloaded: the limit is %d calls until their block", q.throttle.calls))
 }
 
-func (q *queue) charge(share *usage, calls, bytes int) {
-	q.holders += min(share.calls+calls, 1) - min(share.calls, 1)
-	share.calls, share.bytes = share.calls+calls, share.bytes+bytes
-	q.held.calls, q.held.bytes = q.held.calls+calls, q.held.bytes+bytes
+// charge counts an operation in, or with a sign of -1 out.
+func (q *queue) charge(t ticket, sign int) {
+	q.holders += min(t.share.calls+sign, 1) - min(t.share.calls, 1)
+	for _, u := range [...]*usage{t.share, t.box.token, &q.held} {
+		u.calls, u.bytes = u.calls+sign, u.bytes+sign*t.size
+	}
 }
 
 // release frees the room of answered operations.
@@ -175,7 +198,7 @@ func (q *queue) release(tickets []ticket) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range tickets {
-		q.charge(t.share, -1, -t.size)
+		q.charge(t, -1)
 	}
 	// Idle shares are kept, to spare an allocation for most calls, until there are too many.
 	if len(q.shares) > q.held.calls+maxIdleShares {
@@ -183,11 +206,12 @@ func (q *queue) release(tickets []ticket) {
 	}
 }
 
-// finalized shows the throttle a block.
+// finalized shows a block to the throttle and the lead.
 func (q *queue) finalized(p pulse) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.throttle.observe(p)
+	q.plan.Lead = nextLead(q.plan.Lead, p.first, p.last, q.limits.Interval)
 }
 
 // throttled returns the throttle's limit, or zero while it is open.
@@ -197,12 +221,12 @@ func (q *queue) throttled() int {
 	return q.throttle.calls
 }
 
-// take returns the waiting operations if they are due. The queue reuses spare for the next ones.
-func (q *queue) take(spare []txn.Op) ([]txn.Op, []ticket) {
+// take returns the waiting operations if they are due, or early is set. The queue reuses spare for the next ones.
+func (q *queue) take(spare []txn.Op, early bool) ([]txn.Op, []ticket) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	if len(q.ops) == 0 || now.Before(q.due) {
+	if len(q.ops) == 0 || now.Before(q.due) && !early {
 		return spare, nil
 	}
 	// The hold counts from this batch and not from the next call, so calls that come seldom, or that
@@ -213,15 +237,23 @@ func (q *queue) take(spare []txn.Op) ([]txn.Op, []ticket) {
 	return ops, tickets
 }
 
-// arm sets the alarm for the waiting operations, or else for idle if that is positive.
-func (q *queue) arm(idle time.Duration) {
+// arm sets the alarm for the waiting operations, or for poll if that is positive and sooner.
+func (q *queue) arm(poll time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.polling = time.Time{}
+	if poll > 0 {
+		q.polling = time.Now().Add(poll)
+	}
+	q.setAlarm()
+}
+
+func (q *queue) setAlarm() {
 	switch {
-	case len(q.ops) > 0:
+	case len(q.ops) > 0 && (q.polling.IsZero() || q.due.Before(q.polling)):
 		q.alarm.Reset(time.Until(q.due))
-	case idle > 0:
-		q.alarm.Reset(idle)
+	case !q.polling.IsZero():
+		q.alarm.Reset(time.Until(q.polling))
 	default:
 		q.alarm.Stop()
 	}

@@ -31,9 +31,9 @@ func testQueue(limits Limits) *queue {
 func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
 	size := sends("a", 1, 1000)[0].op.MaxSize()
 	for name, limits := range map[string]Limits{"calls": {Calls: 64, Bytes: 1 << 30}, "bytes": {Calls: 1 << 20, Bytes: 64 * size}} {
-		q, box := testQueue(limits), newMailbox()
+		q, box := testQueue(limits), newMailbox(new(usage))
 		for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 0} {
-			if got := 100 - q.add(box, 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
+			if got := 100 - q.add(newMailbox(new(usage)), 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
 				t.Errorf("%s: service %d got %d, want %d", name, i, got, want)
 			}
 		}
@@ -56,7 +56,7 @@ type plannedLedger struct {
 
 func (l *plannedLedger) Move() {}
 
-func (l *plannedLedger) Submit(_ context.Context, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+func (l *plannedLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
 	time.Sleep(l.delay)
 	defer time.Sleep(l.delay)
 	now := time.Since(l.start)
@@ -94,7 +94,7 @@ func TestHoldingCostsNoCallItsBlock(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const blocks, gap = 5, 1200 * time.Microsecond
 			l := &plannedLedger{delay: delay}
-			q, box := runSubmitter(t, l), newMailbox()
+			q, box := runSubmitter(t, l), newMailbox(new(usage))
 			var sent []time.Duration
 			for ; time.Since(l.start) < blocks*time.Second; time.Sleep(gap) {
 				sent = append(sent, time.Since(l.start))
@@ -123,7 +123,7 @@ func TestRejectedSessionLeavesItsCallsUnknown(t *testing.T) {
 		l := &plannedLedger{reject: true}
 		q := runSubmitter(t, l)
 		for range 2 {
-			box := newMailbox()
+			box := newMailbox(new(usage))
 			q.add(box, 0, sends("a", 1, 100))
 			if r := box.collect(t.Context(), 1)[0]; r.fate() != ferryv1.Fate_FATE_UNKNOWN {
 				t.Errorf("reply %+v", r)

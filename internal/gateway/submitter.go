@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -18,7 +19,7 @@ import (
 
 // mempool is what the submitter needs of a ledger.
 type mempool interface {
-	Submit(context.Context, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error)
+	SubmitWithin(context.Context, time.Duration, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error)
 	Move()
 }
 
@@ -26,7 +27,7 @@ type mempool interface {
 type batch struct {
 	raw     []byte
 	tickets []ticket
-	signed  time.Time
+	aim
 }
 
 // submitter signs what the queue holds, and offers it to the ledger until a finalized block has it.
@@ -42,8 +43,19 @@ type submitter struct {
 	log     *slog.Logger
 
 	// Only run uses these. next is the sequence that the ledger last expected.
-	next  uint64
-	spare []txn.Op
+	next    uint64
+	spare   []txn.Op
+	window  window
+	backlog backlog
+	// roundTrip is the longest of the recent submissions'.
+	roundTrip time.Duration
+
+	// busy is how long the ledger worked on its last block, and backlogSince when the backlog began, or nil.
+	busy         atomic.Int64
+	backlogSince atomic.Pointer[time.Time]
+	// prompted has a value when the ledger's node has changed, and taken when batches await confirm.
+	prompted chan struct{}
+	taken    chan handover
 
 	mu      sync.Mutex
 	session txn.Session
@@ -55,12 +67,13 @@ type submitter struct {
 }
 
 func newSubmitter(ledger mempool, q *queue, target txn.Target, key ed25519.PrivateKey, m *metrics, log *slog.Logger) *submitter {
-	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log}
+	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log, prompted: make(chan struct{}, 1), taken: make(chan handover, 1)}
 	s.newSession()
 	return s
 }
 
 func (s *submitter) newSession() {
+	s.window = newWindow(s.queue.limits)
 	s.session = txn.Session{Signer: identity.Public(s.key)}
 	rand.Read(s.session.ID[:])
 	s.open, s.first, s.next = nil, 1, 1
@@ -73,22 +86,64 @@ func (s *submitter) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.queue.alarm.C:
+		case <-s.prompted:
 		}
 		if s.sign() {
 			probe = firstProbe
 		}
 		s.flush(ctx)
 		s.mu.Lock()
-		idle := time.Duration(min(len(s.open), 1)) * probe
+		poll := time.Duration(min(len(s.open), 1)) * probe
 		s.mu.Unlock()
-		s.queue.arm(idle)
+		if s.backlog.weight > 0 {
+			poll = max(s.queue.limits.Interval/pollsPerBlock, linger)
+		}
+		s.queue.arm(poll)
 		probe = min(2*probe, lastProbe)
 	}
 }
 
-// sign turns the operations that are due into batches, and reports whether there were any.
+// prompt makes the submitter find out at once which batches the ledger lacks.
+func (s *submitter) prompt() { signal(s.prompted) }
+
+// ran tells the window of the batches before a sequence.
+func (s *submitter) ran(sequence uint64) {
+	s.window.ran(sequence, time.Now(), s.backlog.weight > 0, time.Duration(s.busy.Load()))
+}
+
+// choose returns the operations to sign now: all that are due if the ledger has room, and else a fair part.
+func (s *submitter) choose(now aim) ([]txn.Op, []ticket) {
+	s.mu.Lock()
+	s.ran(s.first)
+	s.mu.Unlock()
+	behind := s.backlog.weight > 0
+	ops, tickets := s.queue.take(s.spare, behind)
+	room := s.window.room(now, behind, time.Duration(s.busy.Load()))
+	if !behind && weigh(tickets) <= room {
+		return ops, tickets
+	}
+	s.backlog.push(ops, tickets)
+	clear(ops)
+	ops, tickets = s.backlog.pull(ops[:0], room, turnSteps*s.queue.limits.stepBytes())
+	if s.backlog.weight == 0 {
+		s.backlogSince.Store(nil)
+	} else if !behind {
+		s.backlogSince.Store(&now.signed)
+	}
+	return ops, tickets
+}
+
+func weigh(tickets []ticket) (weight int) {
+	for i := range tickets {
+		weight += tickets[i].weight
+	}
+	return weight
+}
+
+// sign turns the operations whose turn has come into batches, and reports whether there were any.
 func (s *submitter) sign() bool {
-	all, tickets := s.queue.take(s.spare)
+	now := s.queue.aimNow()
+	all, tickets := s.choose(now)
 	for ops := all; len(ops) > 0; {
 		count, size := 0, 0
 		for count < min(len(ops), s.queue.batchOps) && size+tickets[count].size <= s.queue.batchBytes {
@@ -99,7 +154,8 @@ func (s *submitter) sign() bool {
 		s.mu.Lock()
 		unsigned := txn.Batch{Session: s.session, Sequence: s.first + uint64(len(s.open)), Ops: ops[:count]}
 		s.mu.Unlock()
-		signed := batch{raw: unsigned.Sign(s.target, s.key), tickets: tickets[:count], signed: time.Now()}
+		signed := batch{raw: unsigned.Sign(s.target, s.key), tickets: tickets[:count], aim: now}
+		s.window.add(offer{weigh(signed.tickets), len(signed.raw), now})
 		s.mu.Lock()
 		if len(s.open) == 0 {
 			s.progress = time.Now()
@@ -118,12 +174,12 @@ func (s *submitter) sign() bool {
 func (s *submitter) flush(ctx context.Context) {
 	var pause time.Duration
 	for ctx.Err() == nil {
-		req, end := s.request()
+		req, size, end := s.request()
 		if req == nil {
 			return
 		}
 		sent := time.Now()
-		res, err := s.ledger.Submit(ctx, req)
+		res, err := s.ledger.SubmitWithin(ctx, nodePatience+2*s.roundTrip+transferTime(size), req)
 		if err != nil {
 			if pause == 0 && ctx.Err() == nil {
 				s.log.Warn("cannot submit to the ledger", "error", err)
@@ -131,6 +187,8 @@ func (s *submitter) flush(ctx context.Context) {
 		} else {
 			received := time.Now()
 			s.metrics.submitSeconds.Observe(received.Sub(sent).Seconds())
+			s.roundTrip = max(received.Sub(sent), s.roundTrip-s.roundTrip/8)
+			s.ran(res.WaitingSequence)
 			s.queue.reached(sent, received, res.CutsInUs)
 			if res.Admission == ledgerv1.Admission_ADMISSION_INVALID {
 				s.abandon(res.Detail)
@@ -141,6 +199,9 @@ func (s *submitter) flush(ctx context.Context) {
 			}
 			advanced := res.NextSequence > s.next
 			if s.next = res.NextSequence; s.next >= end {
+				if advanced {
+					s.handedOver()
+				}
 				return
 			}
 			if advanced && res.Admission == ledgerv1.Admission_ADMISSION_ACCEPTED {
@@ -154,38 +215,27 @@ func (s *submitter) flush(ctx context.Context) {
 	}
 }
 
-// request returns the batches from the one that the ledger expects, and the sequence after all open
-// ones. If the ledger should have them all, it repeats the smallest, to hear whether it does.
-func (s *submitter) request() (req *ledgerv1.SubmitRequest, end uint64) {
+// request returns the batches from the one that the ledger expects, their bytes, and the sequence
+// after all open ones. If the ledger should have them all, it only asks whether it does.
+func (s *submitter) request() (req *ledgerv1.SubmitRequest, size int, end uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.open) == 0 {
-		return nil, 0
+		return nil, 0, 0
 	}
 	if time.Since(s.progress) > stallWait {
 		// The node may be taking batches that it cannot pass on.
 		s.progress = time.Now()
 		s.ledger.Move()
 	}
-	req, end = &ledgerv1.SubmitRequest{}, s.first+uint64(len(s.open))
-	if s.next >= end {
-		smallest := s.open[0].raw
-		for _, b := range s.open {
-			if len(b.raw) < len(smallest) {
-				smallest = b.raw
-			}
-		}
-		req.Transactions = [][]byte{smallest}
-		return req, end
-	}
-	size := 0
-	for _, b := range s.open[max(s.next, s.first)-s.first:] {
-		if size += len(b.raw); size > maxSubmitBytes || len(req.Transactions) == maxSubmitBatches {
+	req, end = &ledgerv1.SubmitRequest{Session: s.session.Append(nil)}, s.first+uint64(len(s.open))
+	for _, b := range s.open[min(max(s.next, s.first), end)-s.first:] {
+		if size+len(b.raw) > maxSubmitBytes || len(req.Transactions) == maxSubmitBatches {
 			break
 		}
-		req.Transactions = append(req.Transactions, b.raw)
+		req.Transactions, size = append(req.Transactions, b.raw), size+len(b.raw)
 	}
-	return req, end
+	return req, size, end
 }
 
 // abandon ends a session that the ledger will not continue. Its batches may be in blocks already, so
@@ -216,13 +266,22 @@ func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 		}
 	}()
 	var replies []reply
-	height, answered := block.Height, 0
+	height := block.Height
+	p := pulse{at: time.Now(), busy: time.Duration(block.BusyUs) * time.Microsecond, stepsPerSecond: float64(block.StepsPerS)}
+	s.busy.Store(int64(p.busy))
 	for results, err := range event.Results(section) {
 		if err != nil {
 			return fmt.Errorf("results of block %d: %w", height, err)
 		}
-		tickets := s.close(&results)
-		answered += len(tickets)
+		closed := s.close(&results)
+		tickets := closed.tickets
+		if len(tickets) == 0 {
+			continue
+		}
+		if p.operations == 0 {
+			p.first = closed.aim
+		}
+		p.operations, p.last = p.operations+len(tickets), closed.aim
 		s.queue.release(tickets)
 		replies = slices.Grow(replies, len(tickets))
 		refused := 0
@@ -239,34 +298,34 @@ func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 		s.metrics.done.Add(float64(len(tickets) - refused))
 		s.metrics.refusedByLedger.Add(float64(refused))
 	}
-	s.queue.finalized(pulse{
-		at: time.Now(), busy: time.Duration(block.BusyUs) * time.Microsecond, stepsPerSecond: float64(block.StepsPerS),
-		operations: answered, oldest: s.oldest(),
-	})
+	p.oldest = s.oldest()
+	s.queue.finalized(p)
 	return nil
 }
 
-// oldest returns how long the first unanswered batch has waited.
-func (s *submitter) oldest() time.Duration {
+// oldest returns how long the first unanswered batch has waited, or the backlog has lasted if that is longer.
+func (s *submitter) oldest() (age time.Duration) {
+	if since := s.backlogSince.Load(); since != nil {
+		age = time.Since(*since)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.open) == 0 {
-		return 0
+	if len(s.open) > 0 {
+		age = max(age, time.Since(s.open[0].signed))
 	}
-	return time.Since(s.open[0].signed)
+	return age
 }
 
-// close returns the tickets that the results answer: none unless they are this session's next.
-func (s *submitter) close(results *event.BatchResult) []ticket {
+// close returns the batch that the results answer: none unless they are this session's next.
+func (s *submitter) close(results *event.BatchResult) (closed batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if results.Session != s.session || results.Sequence != s.first || len(s.open) == 0 || len(results.Results) != len(s.open[0].tickets) {
-		return nil
+		return batch{}
 	}
-	tickets := s.open[0].tickets
-	s.open[0] = batch{}
+	closed, s.open[0] = s.open[0], batch{}
 	s.open, s.first, s.progress = s.open[1:], s.first+1, time.Now()
-	return tickets
+	return closed
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -52,6 +52,8 @@ type pulse struct {
 	// operations are those of this gateway that it answered, and oldest the age of the first that it left.
 	operations int
 	oldest     time.Duration
+	// first and last are the aims of the batches that it answered.
+	first, last aim
 }
 
 func (t *throttle) observe(p pulse) {

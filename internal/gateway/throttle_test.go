@@ -111,7 +111,7 @@ func TestLateBlocksOfAnIdleLedgerDoNotThrottle(t *testing.T) {
 }
 
 func TestTheThrottleSparesQuietServicesAndOldWorkR8(t *testing.T) {
-	q, box := testQueue(LimitsFor(200_000, 256<<20, time.Second, time.Second)), newMailbox()
+	q, box := testQueue(LimitsFor(200_000, 256<<20, time.Second, time.Second)), newMailbox(new(usage))
 	q.finalized(pulse{at: time.Now(), busy: time.Second, stepsPerSecond: ledgerSpeed})
 	limit := q.throttled()
 	if refused := q.add(box, 0, sends("busy", limit+5, 1)); refused != 5 {

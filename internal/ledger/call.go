@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 )
 
-// patience is how long a request waits for one node before it also asks the next.
+// patience is how long a request usually waits for one node before it also asks the next.
 const patience = 750 * time.Millisecond
 
 type service = ledgerv1connect.LedgerServiceClient
@@ -16,6 +17,12 @@ type service = ledgerv1connect.LedgerServiceClient
 // call asks each node at most once, starting with the one in use, and stays with the first to answer.
 // A slow node is not given up on, since a large read over a long link may be slow on all of them.
 func call[Request, Response any](ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
+	return callWithin(ctx, c, cmp.Or(c.config.Patience, patience), method, request)
+}
+
+func callWithin[Request, Response any](ctx context.Context, c *Client, patience time.Duration,
+	method func(service, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
 	if len(c.nodes) == 1 {
 		response, err := method(c.nodes[0].service, ctx, request)
 		if err != nil {
@@ -82,6 +89,11 @@ func (c *Client) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*
 // Submit offers one session's signed batches to the mempool. Acceptance is no promise of a block.
 func (c *Client) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
 	return call(ctx, c, service.Submit, request)
+}
+
+// SubmitWithin is Submit for a caller that knows how soon a sound node answers.
+func (c *Client) SubmitWithin(ctx context.Context, patience time.Duration, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+	return callWithin(ctx, c, patience, service.Submit, request)
 }
 
 // Info returns the ledger's height, limits and delivery counts.

@@ -52,6 +52,8 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Ping is as in rpc.ClientConfig.
 	Ping time.Duration
+	// Patience is how long a request waits for one node before it also asks the next. Zero means 750 ms.
+	Patience time.Duration
 	// OnDemand is for a process with many clients. The nodes are then compared only at Compare, and not all the time.
 	OnDemand bool
 	Logger   *slog.Logger

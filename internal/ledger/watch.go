@@ -47,14 +47,14 @@ func (c *Client) watch() {
 			}
 		}
 		from := c.stay.Load()
-		heights := c.probe()
+		heights := c.probe(c.life)
 		c.moveTo(from, choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
 	}
 }
 
 // probe returns each node's height, or -1 for one that does not answer in time.
-func (c *Client) probe() []int64 {
-	ctx, cancel := context.WithTimeout(c.life, patience)
+func (c *Client) probe(ctx context.Context) []int64 {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	heights := make([]int64, len(c.nodes))
 	var probes sync.WaitGroup
@@ -62,7 +62,7 @@ func (c *Client) probe() []int64 {
 		probes.Go(func() {
 			heights[i] = -1
 			if info, err := n.service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
-				heights[i] = int64(min(info.GetHeight(), 1<<62))
+				heights[i] = signed(info.GetHeight())
 			}
 		})
 	}
@@ -70,11 +70,18 @@ func (c *Client) probe() []int64 {
 	return heights
 }
 
-// choose returns the node to use. The bar is a height that over a third of the nodes report, so nodes
-// that are too few to break consensus cannot draw clients by claiming to be ahead.
-func choose(current int, heights []int64) int {
+func signed(height uint64) int64 { return int64(min(height, 1<<62)) }
+
+// believed is the height that over a third of the nodes report, so nodes that are too few to break
+// consensus cannot draw clients by claiming to be ahead.
+func believed(heights []int64) int64 {
 	sorted := slices.Sorted(slices.Values(heights))
-	bar := max(0, sorted[len(sorted)-1-(len(sorted)-1)/3]-maxLagBlocks)
+	return sorted[len(sorted)-1-(len(sorted)-1)/3]
+}
+
+// choose returns the node to use.
+func choose(current int, heights []int64) int {
+	bar := max(0, believed(heights)-maxLagBlocks)
 	for step := range heights {
 		if index := (current + step) % len(heights); heights[index] >= bar {
 			return index

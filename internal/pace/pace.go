@@ -18,7 +18,11 @@ import (
 )
 
 // Plan is a ledger's next cuts on this machine's clock. The zero value knows none.
-type Plan struct{ cuts []cut }
+type Plan struct {
+	// Lead is how much earlier than the ledger says a request must be sent.
+	Lead time.Duration
+	cuts []cut
+}
 
 // cut brackets a planned block. A request sent by early arrives in time, if it travels like the one that
 // brought the plan; by late the block has been cut.
@@ -50,7 +54,17 @@ func (p *Plan) Hold(now time.Time, guard time.Duration) (hold time.Duration, kno
 	if len(ahead) == 0 {
 		return 0, false
 	}
-	return max(ahead[0].early.Sub(now)-guard, 0) * 3 / 4, true
+	return max(ahead[0].early.Sub(now)-p.Lead-guard, 0) * 3 / 4, true
+}
+
+// Next returns the next cut that the ledger says a request can make, or zero if none is known.
+func (p *Plan) Next(now time.Time) time.Time {
+	for _, c := range p.cuts {
+		if now.Before(c.early) {
+			return c.early
+		}
+	}
+	return time.Time{}
 }
 
 // MayCut reports whether a block may be cut between two times. That is so beyond the end of a plan, and
@@ -64,7 +78,7 @@ func (p *Plan) MayCut(from, to time.Time) bool {
 func (p *Plan) Tell(now time.Time) *ferryv1.Plan {
 	told := &ferryv1.Plan{}
 	for _, c := range p.ahead(now) {
-		told.Cuts = append(told.Cuts, &ferryv1.Cut{EarlyUs: c.early.Sub(now).Microseconds(), LateUs: c.late.Sub(now).Microseconds()})
+		told.Cuts = append(told.Cuts, &ferryv1.Cut{EarlyUs: (c.early.Sub(now) - p.Lead).Microseconds(), LateUs: c.late.Sub(now).Microseconds()})
 	}
 	return told
 }

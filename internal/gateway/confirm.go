@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// handover says that a node took the session's batches before end, and how long it may take to pass them on.
+type handover struct {
+	session txn.Session
+	end     uint64
+	at      time.Time
+	wait    time.Duration
+}
+
+func transferTime(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / nodeBytesPerSecond
+}
+
+// handedOver has the latest batches confirmed, if a failure would show in time for their block.
+func (s *submitter) handedOver() {
+	now := s.queue.aimNow()
+	wait := nodePatience + 2*s.queue.lead() + s.roundTrip + transferTime(s.window.bytes)
+	if wait < now.slack() {
+		select {
+		case s.taken <- handover{s.session, s.next, now.signed, wait}:
+		default:
+		}
+	}
+}
+
+// confirm leaves a node that takes batches but is cut off from the other validators. Its blocks would
+// show that only once the batches had missed one.
+func (s *submitter) confirm(ctx context.Context, forwarding *ledger.Forwarding) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case h := <-s.taken:
+			if forwarding.Check(ctx, h.session, h.end, h.at, h.wait) {
+				s.prompt()
+			}
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// slotLedger cuts a block each second of a test's fake time, from the batches that reached its proposer.
+type slotLedger struct {
+	// capacity is the operations that a block takes. A batch needs forwarding to reach the proposer, a
+	// block runs for busy, and it is final after finality more.
+	capacity                   int
+	forwarding, busy, finality time.Duration
+	unplanned                  bool
+
+	start time.Time
+	mu    sync.Mutex
+	// pool holds the batches from sequence waiting on.
+	pool    []arrival
+	waiting uint64
+	// late has, for each service, how many blocks after its first possible one each call ran.
+	late map[string][]int
+}
+
+type arrival struct {
+	*txn.Batch
+	at time.Duration
+}
+
+func (l *slotLedger) Move() {}
+
+func (l *slotLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+	time.Sleep(200 * time.Microsecond)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Since(l.start)
+	for _, raw := range req.Transactions {
+		tx, err := txn.Parse(txn.Target{}, raw)
+		if err != nil {
+			return nil, err
+		}
+		l.pool = append(l.pool, arrival{tx.Batch, now + l.forwarding})
+	}
+	res := &ledgerv1.SubmitResponse{Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, WaitingSequence: l.waiting, NextSequence: l.waiting + uint64(len(l.pool))}
+	if cut := time.Second - now%time.Second; !l.unplanned {
+		res.CutsInUs = []int64{cut.Microseconds(), (cut + time.Second).Microseconds()}
+	}
+	return res, nil
+}
+
+// block makes one. A call's timeout is the time at which its app sent it.
+func (l *slotLedger) block(height int, s *submitter) {
+	l.mu.Lock()
+	var results []byte
+	taken, ops := 0, 0
+	for _, a := range l.pool {
+		if ops += len(a.Ops); ops > l.capacity || a.at > time.Since(l.start) {
+			break
+		}
+		for _, op := range a.Ops {
+			l.late[op.Service] = append(l.late[op.Service], height-1-int((op.Timeout+l.forwarding)/time.Second))
+		}
+		answer := event.BatchResult{Session: a.Session, Sequence: a.Sequence, Results: make([]event.Result, len(a.Ops))}
+		for i := range answer.Results {
+			answer.Results[i].Code = event.Saved
+		}
+		results, taken = answer.AppendTo(results), taken+1
+	}
+	l.mu.Unlock()
+	time.Sleep(l.busy)
+	l.mu.Lock()
+	l.pool, l.waiting = l.pool[taken:], l.waiting+uint64(taken)
+	l.mu.Unlock()
+	time.AfterFunc(l.finality, func() {
+		_ = s.settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds(), StepsPerS: 1 << 20}, results)
+	})
+}
+
+// run offers load at each millisecond. It forgets the first blocks, in which the gateway learns.
+func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick int, send func(*mailbox, string, int))) {
+	l.start, l.waiting, l.late = time.Now(), 1, map[string][]int{}
+	q := newQueue(LimitsFor(modelSteps, modelSteps<<10, time.Second, l.finality))
+	q.fit(modelSteps/20, maxBatchBytes)
+	s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil), slog.New(slog.DiscardHandler))
+	ctx, stop := context.WithCancel(t.Context())
+	go s.run(ctx)
+	go func() {
+		for tick := 0; ctx.Err() == nil; tick++ {
+			load(tick, func(box *mailbox, service string, count int) {
+				entries := sends(service, count, 1)
+				for i := range entries {
+					entries[i].op.Timeout = time.Since(l.start) + time.Millisecond
+				}
+				q.add(box, 0, entries)
+			})
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	for height := 1; height <= learning+measured; height++ {
+		time.Sleep(time.Duration(height)*time.Second - time.Since(l.start))
+		if l.block(height, s); height == learning {
+			clear(l.late)
+		}
+	}
+	stop()
+	time.Sleep(time.Minute)
+}
+
+const modelSteps = 2000
+
+func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
+	for name, l := range map[string]*slotLedger{
+		"whole blocks":    {capacity: modelSteps, busy: 50 * time.Millisecond},
+		"half blocks":     {capacity: modelSteps / 2, busy: 50 * time.Millisecond},
+		"slow finality":   {capacity: modelSteps / 2, busy: 50 * time.Millisecond, finality: 3 * time.Second},
+		"far validators":  {capacity: modelSteps / 2, busy: 300 * time.Millisecond, forwarding: 40 * time.Millisecond},
+		"a busy ledger":   {capacity: modelSteps / 2, busy: 600 * time.Millisecond},
+		"a ledger's part": {capacity: modelSteps / 5, busy: 50 * time.Millisecond},
+		"no plan":         {capacity: modelSteps / 2, busy: 50 * time.Millisecond, unplanned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const blocks = 12
+				flooder, other := newMailbox(new(usage)), newMailbox(new(usage))
+				// A flood begins by filling the window, which is a whole block until the ledger has taken less.
+				// That drains, and then what the others sent meanwhile does.
+				l.run(t, 2*modelSteps/l.capacity+2, blocks, func(tick int, send func(*mailbox, string, int)) {
+					send(flooder, string(rune('a'+tick%8)), 4)
+					if tick%50 == 0 {
+						send(flooder, "sibling", 1)
+						send(other, "quiet", 1)
+					}
+				})
+				total := 0
+				for service, calls := range l.late {
+					total += len(calls)
+					for _, late := range calls {
+						if len(service) > 1 && late > 1 {
+							t.Fatalf("a call of %s was %d blocks late", service, late)
+						}
+					}
+				}
+				if quiet := len(l.late["quiet"]); quiet < 19*blocks || total < l.capacity*blocks*9/10 {
+					t.Errorf("%d blocks of %d ran %d calls, %d of them the quiet service's", blocks, l.capacity, total, quiet)
+				}
+			})
+		})
+	}
+}
+
+func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
+	for _, forwarding := range []time.Duration{0, 15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			l, box := &slotLedger{capacity: modelSteps, forwarding: forwarding}, newMailbox(new(usage))
+			l.run(t, 10, 20, func(_ int, send func(*mailbox, string, int)) { send(box, "a", 1) })
+			missed := 0
+			for _, late := range l.late["a"] {
+				missed += max(late, 0)
+			}
+			if missed > len(l.late["a"])/200 {
+				t.Errorf("%v from the proposer, holding cost %d of %d calls their block", forwarding, missed, len(l.late["a"]))
+			}
+		})
+	}
+}
+
+func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
+	var b backlog
+	push := func(box *mailbox, service string, count, weight int) {
+		share := new(usage)
+		for i := range count {
+			b.push([]txn.Op{{Service: service, Index: uint64(i)}}, []ticket{{box: box, share: share, weight: weight}})
+		}
+	}
+	many, one := newMailbox(new(usage)), newMailbox(new(usage))
+	push(many, "small", 1000, 1)
+	push(many, "large", 1000, 10)
+	push(one, "alone", 1000, 1)
+	ops, tickets := b.pull(nil, 800, 4)
+	got, next := map[string]int{}, map[string]uint64{}
+	for i, op := range ops {
+		if op.Index != next[op.Service] {
+			t.Fatalf("%s's operation %d came in place of %d", op.Service, op.Index, next[op.Service])
+		}
+		got[op.Service], next[op.Service] = got[op.Service]+tickets[i].weight, op.Index+1
+	}
+	for service, want := range map[string]int{"small": 200, "large": 200, "alone": 400} {
+		if got[service] < want-15 || got[service] > want+15 {
+			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
+		}
+	}
+	if rest, _ := b.pull(nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 || len(b.tokens.byUsage) != 0 {
+		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
+	}
+}
+
+func TestATokenOfManyServicesLeavesRoomForOthersR8(t *testing.T) {
+	q, flooder := testQueue(Limits{Calls: 8000, Bytes: 1 << 30}), newMailbox(new(usage))
+	for i := range 8000 {
+		q.add(flooder, 0, sends(string(rune('a'+i)), 1, 1))
+	}
+	if refused := q.add(newMailbox(new(usage)), 0, sends("quiet", 400, 1)); refused > 0 {
+		t.Errorf("%d calls of another token were refused", refused)
+	}
+}
