@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -20,8 +19,8 @@ type Call struct {
 	// To is written `ledger/service`.
 	To   string
 	Lane uint8
-	// Key makes the call happen at most once. The client makes one if it is empty; an app that must
-	// survive its own crash derives it from its own records. An earlier process may have sent such a
+	// Key makes the call happen at most once. The client makes a dated one if it is empty; an app that
+	// must survive its own crash derives it from its own records. An earlier process may have sent such a
 	// key and never heard the answer, so a refusal is reported only after the key is withdrawn.
 	Key string
 	// After is the key of a call that must already be saved on the same pair. A Sender sets it.
@@ -91,8 +90,9 @@ func (c *Client) NewSender() *Sender {
 }
 
 // Send queues the call behind the sender's earlier ones and returns. It blocks, until ctx ends, only
-// while the pair has its share of the client's unanswered calls, or to withdraw the key of an invalid
-// call. A call that ctx kept out of the queue is no refusal: the sender goes on as if it had not been made.
+// while the pair has its share of the client's unanswered calls, to withdraw the key of an invalid call, or
+// for the client's first key. A call that ctx kept out of the queue is no refusal: the sender goes on as if it
+// had not been made.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s)
 }
@@ -137,11 +137,8 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 
 // newPending checks only what would break the stream that other calls share, or leave a key that cannot
 // be withdrawn. The gateway checks the rest. It returns the call beside a refusal too.
-func newPending(call Call) (*Pending, *CallError) {
-	own := call.Key != ""
-	if !own {
-		call.Key = NewKey()
-	}
+// own says that the key is the app's.
+func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
 	p := &Pending{done: make(chan struct{}), call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
@@ -154,8 +151,8 @@ func newPending(call Call) (*Pending, *CallError) {
 	unknown := own && utf8.ValidString(call.From)
 	var problem string
 	switch {
-	case len(call.Key) > txn.MaxKeyBytes || strings.HasPrefix(call.Key, txn.BrokerKeyPrefix) || !utf8.ValidString(call.Key):
-		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and does not start with %q", txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
+	case len(call.Key) > txn.MaxKeyBytes || txn.ReservedKey(call.Key) || !utf8.ValidString(call.Key):
+		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and starts with %q only if it is dated", txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
 	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size()+len(call.After) > maxRequestBytes:

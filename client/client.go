@@ -56,6 +56,7 @@ type Client struct {
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup
 	calls *pipeline
+	clock ledgerClock
 }
 
 // New returns a client. It connects when first used.
@@ -66,7 +67,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience <= 0 {
 		cfg.Patience = defaultPatience
 	}
-	c := &Client{patience: cfg.Patience}
+	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	for _, gateway := range cfg.Gateways {
 		link, err := Dial(gateway, cfg.Token)
 		if err != nil {
@@ -84,6 +85,8 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) Close() {
 	c.stop(ErrClosed)
 	c.tasks.Wait()
+	c.clock.asking <- struct{}{}
+	<-c.clock.asking
 	for _, link := range c.links {
 		link.Close()
 	}

@@ -29,9 +29,15 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return "refused: " + r.Message }
 
+// Is makes the refusal of a forgotten key match ErrUnknown.
+func (r *Refusal) Is(target error) bool {
+	return target == ErrUnknown && r.Cause == ferryv1.Cause_CAUSE_FORGOTTEN
+}
+
 // CallError is the error of a call that was not seen to be saved. Unless it matches ErrUnknown, the
 // call is not saved and never will be.
 type CallError struct {
+	// Key is empty if the client could not make one.
 	Key string
 	// Err is a *Refusal, or why the client stopped trying.
 	Err     error

@@ -89,11 +89,20 @@ func newPipeline(c *Client) *pipeline {
 }
 
 func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
-	p, invalid := newPending(call)
+	own := call.Key != ""
+	var err error
+	if !own {
+		if call.Key, err = l.client.NewKey(ctx); err != nil && ctx.Err() != nil {
+			return nil, &CallError{Err: err}
+		}
+	}
+	p, invalid := newPending(call, own)
+	if err != nil {
+		invalid = &CallError{Err: err}
+	}
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
 	}
-	var err error
 	if p.share, err = l.room.take(ctx, p.pair(), p.size()); err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
@@ -211,7 +220,8 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	case a.Fate == ferryv1.Fate_FATE_SAVED:
 		l.finish(p, Saved{Key: p.Key(), Index: a.Index, Height: a.Height, Duplicate: a.Duplicate}, nil)
 		return
-	case a.Fate == ferryv1.Fate_FATE_REFUSED:
+	case a.Fate == ferryv1.Fate_FATE_REFUSED, a.Failure.GetCause() == ferryv1.Cause_CAUSE_FORGOTTEN:
+		// This attempt is over, though under a forgotten key the ledger cannot speak for any other.
 		p.open--
 	}
 	if f.attempt != p.attempts || p.withdrawing {
@@ -228,6 +238,9 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 		l.trouble = errors.New(a.Failure.GetMessage())
 		p.chain.goBack(p, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
 		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
+	case cause == ferryv1.Cause_CAUSE_FORGOTTEN && p.open == 0:
+		// The client made the key, and has heard every attempt under it fail.
+		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: "it waited for longer than the ledger's key window"}})
 	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
 		// A used or barred key refuses every other attempt as well.
 		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(a.Failure)})

@@ -40,6 +40,7 @@ func (c *Client) Await(ctx context.Context, from string, call Saved) (status *fe
 }
 
 // Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
+// For a dated key that the ledger has forgotten, and whose call it cannot find, the error matches ErrUnknown.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
 	res, err := ask(ctx, c, &ferryv1.WithdrawRequest{Service: from, Key: key}, service.Withdraw)
 	return res.GetCall(), err

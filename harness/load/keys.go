@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"crypto/rand"
 	"sync"
 
@@ -16,6 +17,8 @@ const ownKeyLength = 32
 type keys struct {
 	mu       sync.Mutex
 	byNumber map[uint32]string
+	// maker only makes keys.
+	maker *client.Client
 }
 
 // newKey makes and keeps a call's key. Its last characters, which were random, give way to app.Key.
@@ -24,7 +27,7 @@ func (d *Driver) newKey(number uint32) string {
 	if d.Plan.Clients.Keys == scenario.KeysOwn {
 		stem = rand.Text()[:ownKeyLength-app.KeyLength]
 	} else {
-		stem = client.NewKey()
+		stem, _ = d.keys.maker.NewKey(context.Background()) // Only the first key can fail, and send has made it.
 		stem = stem[:len(stem)-app.KeyLength]
 	}
 	key := stem + app.Key(d.id(number), d.Calls.Call(number).Spec)

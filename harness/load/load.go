@@ -83,6 +83,10 @@ func New(config Config) (*Driver, error) {
 		}
 		d.links = append(d.links, link)
 	}
+	var err error
+	if d.keys.maker, err = client.New(client.Config{Gateways: config.Gateways, Token: config.Token}); err != nil {
+		return nil, err
+	}
 	for _, peer := range config.Plan.Ledgers {
 		var addresses []string
 		for _, service := range config.Plan.Services {
@@ -140,6 +144,7 @@ func (d *Driver) Run(ctx context.Context, ready func()) error {
 		link.Close()
 	}
 	workers.Wait()
+	d.keys.maker.Close()
 	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
 		return fmt.Errorf("load on %s: %w", d.Plan.Ledgers[d.Ledger].Name, err)
 	}

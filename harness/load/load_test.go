@@ -85,6 +85,10 @@ func (g *gateway) Outcomes(_ context.Context, request *ferryv1.OutcomesRequest, 
 	return stream.Send(&ferryv1.OutcomesResponse{Outcomes: g.outcomes[from:to], Cursor: &ferryv1.Cursor{Height: to}})
 }
 
+func (g *gateway) Info(context.Context, *ferryv1.InfoRequest) (*ferryv1.InfoResponse, error) {
+	return &ferryv1.InfoResponse{TimeUnixMs: time.Now().UnixMilli()}, nil
+}
+
 func (g *gateway) Withdraw(context.Context, *ferryv1.WithdrawRequest) (*ferryv1.WithdrawResponse, error) {
 	return &ferryv1.WithdrawResponse{Call: &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN}}, nil
 }

@@ -65,6 +65,9 @@ func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) err
 	if _, err := stream.Receive(); err != nil {
 		return err
 	}
+	if _, err := d.keys.maker.NewKey(ctx); err != nil {
+		return err
+	}
 	opened()
 	var inFlight flight
 	var answers sync.WaitGroup
@@ -253,10 +256,12 @@ func (f *flight) land(answers []*ferryv1.Answer, numbers []uint32) ([]uint32, er
 }
 
 func (d *Driver) answered(number uint32, answer *ferryv1.Answer) {
-	switch id := d.id(number); answer.Fate {
-	case ferryv1.Fate_FATE_SAVED:
+	switch id := d.id(number); {
+	case answer.Failure.GetCause() == ferryv1.Cause_CAUSE_FORGOTTEN:
+		d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
+	case answer.Fate == ferryv1.Fate_FATE_SAVED:
 		d.Calls.Saved(id, answer.Index)
-	case ferryv1.Fate_FATE_REFUSED:
+	case answer.Fate == ferryv1.Fate_FATE_REFUSED:
 		cause := answer.Failure.GetCause()
 		d.Calls.Refused(id, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
 		d.counts.refused(answer.Failure)

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
@@ -160,6 +161,7 @@ func (c *checker) network() {
 		within(c, path+"block_steps", group.BlockSteps, 1, 10_000_000)
 		within(c, path+"block_mib", group.BlockMiB, 1, 1024)
 		within(c, path+"gateways", group.Gateways, 1, mostGateways)
+		within(c, path+"key_window_s", group.KeyWindowS, registry.MinKeyWindowS, registry.MaxKeyWindowS)
 		group.Engine, group.Validators = cmp.Or(group.Engine, EngineSim), cmp.Or(group.Validators, 4)
 		group.BlockSteps, group.BlockMiB = cmp.Or(group.BlockSteps, 20_000), cmp.Or(group.BlockMiB, 32)
 		group.Gateways = cmp.Or(group.Gateways, c.defaultGateways())

@@ -56,6 +56,7 @@ type Group struct {
 	EmptyBlocks *bool  `toml:"empty_blocks"`
 	Assist      *bool  `toml:"assist"`
 	Gateways    int    `toml:"gateways"`
+	KeyWindowS  int    `toml:"key_window_s"`
 }
 
 // Relays is the roster at the start.

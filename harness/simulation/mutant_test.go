@@ -22,8 +22,8 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"source times out by itself", "internal/broker/settle.go",
-		"handler := handlers.Rollback",
-		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler := handlers.Rollback", "split outcome"},
+		"handler, name := handlers.Rollback",
+		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler, name := handlers.Rollback", "split outcome"},
 	{"cursor check is skipped", "internal/route/receiver.go",
 		"if err := r.Place(&untrusted.Heading); err != nil {",
 		"r.Cursor = untrusted.Start; if err := r.Place(&untrusted.Heading); err != nil {", "froze honest"},
@@ -47,8 +47,8 @@ var mutants = []mutant{
 	{"failed handler drops its outcome", "internal/broker/settle.go", "; failed != nil {", "; failed != nil && false {", ""},
 	{"failed handler keeps its writes", "internal/broker/handler.go", "\t\th.discard()", "\t\th.commit()", ""},
 	{"failed handler keeps its slots", "internal/broker/send.go", "window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", ""},
-	{"withdrawal bars nothing", "internal/broker/send.go", "case known.barred:", "case false:", ""},
-	{"conflict passes for a resend", "internal/broker/send.go", "digest != op.Digest", "digest != op.Digest && false", ""},
+	{"withdrawal bars nothing", "internal/broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},
+	{"conflict passes for a resend", "internal/broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
 	{"after key is ignored", "internal/broker/send.go", `op.After != "" &&`, "false &&", ""},
 	{"batch can run twice", "internal/broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
 	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "return ok && cursor <= l.Cursor", "return ok && cursor < 0", ""},

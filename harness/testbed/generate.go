@@ -46,7 +46,7 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile
 				Name: l.Name, Engine: l.Engine, Seed: cmp.Or(plan.Random("schedule", number).Int64N(1<<53), 1),
 				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
 				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks, Assist: l.Assist,
-				Services: services, Terms: terms,
+				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS),
 			},
 		})
 	}

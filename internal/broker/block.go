@@ -7,23 +7,24 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
 
 // Why Apply turns a transaction down, beside the errors of route.Receiver.
 var (
-	ErrUnknownSigner = errors.New("the signer is not a gateway or the admin of this ledger")
-	ErrOutOfTurn     = errors.New("the batch is not the next of its session")
-	ErrNoRoom        = errors.New("the block has no room for the transaction")
-	ErrOverRate      = fmt.Errorf("%w: the source is over the intake rate in the terms", ErrNoRoom)
-	ErrUnknownPeer   = errors.New("the source is not a registered peer")
-	ErrFrozen        = errors.New("the source is frozen")
-	ErrPardoned      = errors.New("the source contradicts itself here, but did so before it was thawed")
-	ErrTooLarge      = errors.New("the delivery is over the size in the terms")
+	ErrUnknownSigner    = errors.New("the signer is not a gateway or the admin of this ledger")
+	ErrOutOfTurn        = errors.New("the batch is not the next of its session")
+	ErrForgottenSession = errors.New("the batch's session is forgotten")
+	ErrNoRoom           = errors.New("the block has no room for the transaction")
+	ErrOverRate         = fmt.Errorf("%w: the source is over the intake rate in the terms", ErrNoRoom)
+	ErrUnknownPeer      = errors.New("the source is not a registered peer")
+	ErrFrozen           = errors.New("the source is frozen")
+	ErrPardoned         = errors.New("the source contradicts itself here, but did so before it was thawed")
+	ErrTooLarge         = errors.New("the delivery is over the size in the terms")
 )
 
 // Env is what the engine says about a block.
@@ -94,6 +95,11 @@ type Block struct {
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
 
+	ended endedKeys
+	// keyIDs are those of a run of a batch's operations, and page is where a pair's settled log grows.
+	keyIDs []keyID
+	page   []byte
+
 	handler handlerContext
 	intake  intake
 }
@@ -144,38 +150,55 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	if signer := batch.Session.Signer; signer != b.settings.Admin && !b.settings.gateways[signer] {
 		return ErrUnknownSigner
 	}
-	if next := b.nextSequence(batch.Session); batch.Sequence != next {
+	next := b.nextSequence(batch.Session)
+	if next == 0 {
+		return ErrForgottenSession
+	}
+	if batch.Sequence != next {
 		return fmt.Errorf("%w: it is %d, and the next is %d", ErrOutOfTurn, batch.Sequence, next)
 	}
 	if len(batch.Ops) > b.Room() {
 		return ErrNoRoom
 	}
-	b.set(b.keys.plain(tagSession, batch.Session.Append(nil)), codec.AppendUints(b.value[:0], batch.Sequence))
+	b.advanceSession(batch.Session, batch.Sequence)
 
 	b.results = emptied(b.results)
-	for i := range batch.Ops {
-		b.prefetchOps(batch.Ops, i)
+	for run := range slices.Chunk(batch.Ops, runSteps) {
+		b.runOps(batch.Session.Signer, run)
+	}
+	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
+	b.events.Results = answer.AppendTo(b.events.Results)
+	return nil
+}
+
+func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
+	ids := slices.Grow(b.keyIDs[:0], len(ops))[:len(ops)]
+	for i := range ops {
+		if ops[i].Key != "" {
+			ids[i] = idOf(ops[i].Service, ops[i].Key)
+		}
+	}
+	b.keyIDs = ids
+	b.prefetchOps(ops, ids)
+	for i := range ops {
 		var result event.Result
-		switch op := &batch.Ops[i]; op.Kind {
+		switch op := &ops[i]; op.Kind {
 		case txn.Send:
-			result = b.send(op)
+			result = b.send(op, &ids[i])
 		case txn.Withdraw:
-			result = b.withdraw(op)
+			result = b.withdraw(op, &ids[i])
 		case txn.Cancel:
-			result = b.cancel(op)
+			result = b.cancel(op, &ids[i])
 		case txn.Vote:
 			result = b.vote(op)
 		case txn.Admin:
-			result = b.administer(batch.Session.Signer, op.Body)
+			result = b.administer(signer, op.Body)
 		}
 		if result.Code != event.Saved {
 			b.stats.Steps++
 		}
 		b.results = append(b.results, result)
 	}
-	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
-	b.events.Results = answer.AppendTo(b.events.Results)
-	return nil
 }
 
 // End does the queued work that fits, cuts segments and writes the block's state. A block with
@@ -211,6 +234,7 @@ func (b *Block) End() Output {
 	for _, p := range b.dirtyPairs {
 		b.savePair(p)
 	}
+	b.forget()
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}

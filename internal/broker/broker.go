@@ -74,6 +74,7 @@ func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 	for _, peer := range genesis.Peers {
 		store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
 	}
+	store.Set(memoryKey, new(memory).append(nil))
 	saveRegistry(store, &genesis)
 	return nil
 }

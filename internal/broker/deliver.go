@@ -90,7 +90,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 		b.take(r, uint32(position))
 	}
 	for _, cursor := range checked.Cursors {
-		b.set(b.keys.numbered(tagLink, r.id, cursor.Segment), append(b.value[:0], cursor.Link[:]...))
+		b.keepLink(r, cursor)
 	}
 	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
 	if !checked.Next.Root.Equal(receiver.Root) {

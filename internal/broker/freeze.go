@@ -93,8 +93,6 @@ type Evidence struct {
 	// Height is the block that froze it.
 	Height   uint64
 	Delivery []byte
-	// Taken is the last segment that this ledger has taken from the peer, up to the delivery's own last.
-	Taken route.Cursor
 	// AttestedMs is the time of the delivery's block, or zero if the peer's present validators did not attest it.
 	AttestedMs int64
 }
@@ -108,7 +106,6 @@ func (v *View) Evidence(peer string) (Evidence, bool) {
 	raw := bytes.Clone(v.reader.Get(v.keys.numbered(tagEvidence, r.id, r.frozenFrom)))
 	delivery, err := route.DecodeDelivery(raw)
 	mustDecode("evidence", err)
-	receiver := v.rewound(r, delivery.Seal.Head.Segment)
-	attested, _ := v.broker.config.Verifier.Check(receiver.Root, delivery.Proof)
-	return Evidence{r.frozenFrom, raw, receiver.Cursor, attested.TimeMs}, true
+	attested, _ := v.broker.config.Verifier.Check(v.receiver(r).Root, delivery.Proof)
+	return Evidence{r.frozenFrom, raw, attested.TimeMs}, true
 }

@@ -215,7 +215,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 
 	before := h.inBroker
 	h.inBroker = true
-	call, refusal := h.reserve(&op)
+	call, refusal := h.reserve(&op, new(idOf(op.Service, op.Key)))
 	h.inBroker = before
 	if refusal.Code.Refusal() {
 		return contract.Call{}, sendError(refusal)

@@ -13,15 +13,15 @@ import (
 const (
 	tagApp      = 'a' // service, key: a contract's own state
 	tagBody     = 'b' // peer, segment: its messages, until acked
-	tagCall     = 'c' // pair, index: the source's record of a call, for good
+	tagCall     = 'c' // pair, index: the source's record of an open call
 	tagEvidence = 'e' // peer, height: the delivery that froze the peer
 	tagPardon   = 'f' // peer: what its last thaw forgave
 	tagHeld     = 'h' // peer, position: a pair whose head cannot move
 	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
-	tagKey      = 'k' // service, key: the place of its call, or that it is barred, for good
-	tagLink     = 'l' // peer, segment: the link of a segment received, for good
+	tagPlainKey = 'k' // service, key: the place of its call, or that it is barred; written by rules version 1
+	tagLink     = 'l' // peer, segment: one link in keptLinks, for good
 	tagMark     = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
-	tagSession  = 'n' // session: its last sequence
+	tagSession  = 'n' // session: its last sequence and when that ran
 	tagOutbox   = 'o' // pair, position: a message that waits to be sealed
 	tagPair     = 'p' // pair: its counters
 	tagReady    = 'q' // peer, position: a pair with work
@@ -31,9 +31,18 @@ const (
 	tagUsage    = 'u' // peer, end, service: its share of the route's window
 	tagWorker   = 'v' // service: whose votes count, if it is a worker's
 	tagUnsealed = 'w' // peer, position: a pair with an outbox
+
+	tagDatedKey   = 'D'             // date, hash of service and key: its call, or that it is barred, until it is forgotten
+	tagOwnKey     = kv.PermanentTag // hash of service and key: the same, for good
+	tagRecentLink = 'L'             // peer, slot: one of the last segments received, with its link
+	tagPairNumber = 'N'             // number: the source's pair that has it
+	tagSettled    = 'S'             // pair's number, page: the blocks in which its calls settled
+	tagEndedKeys  = 'X'             // position: dated keys that wait to be forgotten
+	tagSessions   = 'Y'             // position: a session that waits to be forgotten
 )
 
 var (
+	memoryKey       = []byte("F")
 	registryKey     = []byte("R")
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
@@ -59,6 +68,16 @@ func (k *keys) plain(tag byte, owner []byte) []byte {
 // numbered keeps one owner's records in order on disk.
 func (k *keys) numbered(tag byte, owner []byte, number uint64) []byte {
 	k.buffer = binary.BigEndian.AppendUint64(k.plain(tag, owner), number)
+	return k.buffer
+}
+
+func (k *keys) whole(key []byte) []byte {
+	k.buffer = append(k.buffer[:0], key...)
+	return k.buffer
+}
+
+func (k *keys) page(pairNumber, page uint64) []byte {
+	k.buffer = codec.AppendUints(append(k.buffer[:0], tagSettled), pairNumber, page)
 	return k.buffer
 }
 

@@ -112,7 +112,7 @@ func TestR6AFailedHandlerIsRetriedOrWaived(t *testing.T) {
 	waiver := registry.Change{Waive: &registry.Waiver{From: "app", Peer: "b", To: "app", Index: 1}}
 	f.codes(f.a.Do(txn.Op{Kind: txn.Admin, Body: waiver.Encode()}), event.Rejected)
 	f.admin(f.a, waiver)
-	f.equal(f.a.View().LookupKey("app", "k1").Waived, true)
+	f.equal(f.a.Lookup("app", "k1").Waived, true)
 	f.equal(f.a.Admin(waiver).Code, event.Rejected)
 	f.failing = false
 	f.a.Step()

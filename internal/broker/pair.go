@@ -30,9 +30,12 @@ type pair struct {
 	heldSinceMs int64
 	holdDetail  string
 	outbox      queue
+	// number names a source's pair in the records of keys. Its calls up to lastPlain were saved before it had one.
+	number, lastPlain uint64
+	settled           settledLog
 
 	// The rest lasts for one block.
-	dirty bool
+	dirty, settling bool
 	// The last messages of the inbox are not stored, but chained through the block's arrivals.
 	arrived, firstArrival, lastArrival uint32
 	caller, callee                     *share
@@ -41,7 +44,11 @@ type pair struct {
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
-	return p.voting.append(codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail))
+	out = codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail)
+	if !p.source {
+		return p.voting.append(out)
+	}
+	return append(codec.AppendUints(out, p.number, p.lastPlain, p.settled.pages), p.settled.tail...)
 }
 
 func (p *pair) read(r *codec.Reader) {
@@ -49,7 +56,12 @@ func (p *pair) read(r *codec.Reader) {
 	p.usage.read(r)
 	p.outbox.read(r)
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
-	p.voting.read(r)
+	// The record of rules version 1 ends here.
+	if !p.source {
+		p.voting.read(r)
+	} else if r.Len() > 0 {
+		p.number, p.lastPlain, p.settled = r.Uint(), r.Uint(), settledLog{r.Uint(), r.Rest()}
+	}
 }
 
 func (p *pair) held() bool { return p.hold != ferryv1.Hold_HOLD_UNSPECIFIED }
@@ -192,6 +204,9 @@ func (b *Block) savePair(p *pair) {
 		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
 	}
 	b.saveQueue(&p.outbox)
+	if p.settling {
+		b.logSettled(p)
+	}
 	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
 	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
 		b.saveWorker(w)

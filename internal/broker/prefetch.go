@@ -38,18 +38,14 @@ func (b *Block) wishPair(want wish, source bool, peer string, name route.Pair) {
 	}
 }
 
-// prefetchOps is called before each of a batch's operations, and acts once in a run.
-func (b *Block) prefetchOps(ops []txn.Op, next int) {
-	if next%runSteps != 0 {
-		return
-	}
-	ops = ops[next:min(next+runSteps, len(ops))]
+// prefetchOps takes a run of a batch's operations, with the ids of their keys.
+func (b *Block) prefetchOps(ops []txn.Op, ids []keyID) {
 	b.prefetch(func(want wish) {
 		var last *txn.Op
 		for i := range ops {
 			op := &ops[i]
 			if op.Key != "" {
-				want(b.keys.named(tagKey, op.Service, op.Key))
+				want(ids[i].bytes[:])
 			}
 			if op.Kind == txn.Send && (last == nil || op.Lane != last.Lane || op.Peer != last.Peer || op.Service != last.Service) {
 				b.wishPair(want, true, op.Peer.Ledger, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})

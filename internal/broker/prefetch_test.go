@@ -26,7 +26,7 @@ func (w wishful) Prefetch(keys iter.Seq[[]byte]) {
 
 func (w wishful) Get(key []byte) []byte {
 	// These are the tags of calls, keys, pairs and shares.
-	if strings.Contains("ckpu", string(key[:1])) {
+	if strings.Contains("cDKpu", string(key[:1])) {
 		w.read[string(key)] = true
 	}
 	return w.Memory.Get(key)

@@ -17,27 +17,32 @@ type send struct {
 	pair    *pair
 	message route.Message
 	key     string
+	id      keyID
 	digest  route.Hash
 }
 
 // send runs an app's call under its key (R7).
-func (b *Block) send(op *txn.Op) event.Result {
-	switch known := b.keyed(op.Service, op.Key); {
+func (b *Block) send(op *txn.Op, id *keyID) event.Result {
+	switch known := b.keyed(id, op.Service, op.Key); {
 	case known.barred:
 		return refuse(event.Barred, "the key was withdrawn")
-	case known.pair != nil:
-		result, digest := b.known(known)
-		if digest != op.Digest {
+	case known.saved():
+		result := b.known(&known)
+		if known.digest != shortDigest(op.Digest[:]) {
 			result.Code, result.Detail = event.Conflict, "the key belongs to a call with other content"
 		}
 		return result
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case b.postdated(id):
+		return event.Result{Code: event.Postdated}
 	}
 	service := b.settings.services[op.Service]
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
 	h := b.open(op.Service, false)
-	call, refusal := h.reserve(op)
+	call, refusal := h.reserve(op, id)
 	if refusal.Code.Refusal() {
 		return refusal
 	}
@@ -67,13 +72,14 @@ func (b *Block) unknownService(name string) event.Result {
 	return refuse(event.UnknownService, "%s has no service %s", b.broker.config.Ledger, name)
 }
 
-func (b *Block) known(k keyed) (event.Result, route.Hash) {
-	record := b.call(k.pair, k.index)
-	return event.Result{Code: event.Known, Place: k.pair.place(k.index), SavedHeight: record.savedHeight}, record.digest
+func (b *Block) known(k *keyed) event.Result {
+	return event.Result{Code: event.Known, Place: b.pairOf(k).place(k.index), SavedHeight: k.savedHeight}
 }
 
+func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+txn.MaxKeyLead.Milliseconds() }
+
 // reserve gives a call its index and slots, or refuses it (R8).
-func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
+func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Result) {
 	b, size := h.block, uint64(len(op.Body))
 	routes := b.routesWith(op.Peer.Ledger)
 	switch {
@@ -85,7 +91,7 @@ func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
 		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
 	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
-	if op.After != "" && b.keyed(op.Service, op.After).pair != p {
+	if op.After != "" && !b.savedOn(p, op.After) {
 		return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
 	}
 	if full := b.fullWindow(p, size, h.queued); full != "" {
@@ -104,8 +110,13 @@ func (h *handlerContext) reserve(op *txn.Op) (contract.Call, event.Result) {
 	}
 	deadlineMs := b.nowMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	h.sends = append(h.sends, send{p, message, op.Key, op.Digest})
+	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest})
 	return contract.Call{Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Deadline: time.UnixMilli(deadlineMs).UTC()}, event.Result{}
+}
+
+func (b *Block) savedOn(p *pair, key string) bool {
+	known := b.keyed(new(idOf(p.name.From, key)), p.name.From, key)
+	return known.on(p)
 }
 
 func (b *Block) unreserve(s *send) {
@@ -117,12 +128,13 @@ func (b *Block) unreserve(s *send) {
 
 func (b *Block) save(s *send) {
 	p, index := s.pair, s.message.Index
-	b.setCall(p, index, &callRecord{
+	b.numberPair(p, index-1)
+	record := callRecord{
 		key: s.key, digest: s.digest, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs,
-	})
-	place := p.place(index)
-	b.set(b.keys.named(tagKey, p.name.From, s.key), place.Append(b.value[:0]))
+	}
+	b.setCall(p, index, &record)
+	b.setKey(&s.id, p, index, &record)
 	b.emit(outgoing{pair: p, message: s.message})
 	if b.handler.queued {
 		b.produced += len(s.message.Body)
@@ -132,23 +144,36 @@ func (b *Block) save(s *send) {
 	b.stats.Steps++
 }
 
-func (b *Block) withdraw(op *txn.Op) event.Result {
-	if known := b.keyed(op.Service, op.Key); known.pair != nil {
-		result, _ := b.known(known)
-		return result
+func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
+	switch known := b.keyed(id, op.Service, op.Key); {
+	case known.saved():
+		return b.known(&known)
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case known.barred:
+		return event.Result{Code: event.Done}
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
-	b.store.Set(b.keys.named(tagKey, op.Service, op.Key), barredKey)
+	b.store.Set(b.keys.whole(id.bytes[:]), barredKey)
+	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.
+	if id.dated() && !b.postdated(id) {
+		b.forgetLater(id)
+	}
 	return event.Result{Code: event.Done}
 }
 
 // cancel only sends the request: the destination still decides (R4).
-func (b *Block) cancel(op *txn.Op) event.Result {
-	known := b.keyed(op.Service, op.Key)
-	p := known.pair
-	if p == nil {
+func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
+	known := b.keyed(id, op.Service, op.Key)
+	switch {
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case !known.saved():
 		return refuse(event.NotFound, "the key has no saved call")
+	case known.index <= b.pairOf(&known).done:
+		return refuse(event.TooLate, "the call is already decided")
 	}
+	p := known.pair
 	record := b.call(p, known.index)
 	if record.cancelSent {
 		return event.Result{Code: event.Done}

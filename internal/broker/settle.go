@@ -28,12 +28,11 @@ func (b *Block) settle(p *pair) bool {
 		}
 	}
 
-	record.settledHeight, record.settledMs = b.env.Height, b.nowMs
-	record.reason, record.waived, record.result = receipt.Reason, m.waived, receipt.Body
-	b.setCall(p, receipt.Index, &record)
+	b.dropCall(p, receipt.Index, &record)
 	outcome := event.Outcome{
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
 		Reason: receipt.Reason, Waived: m.waived, Result: receipt.Body,
+		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs), TimeoutMs: record.deadlineMs - record.savedMs,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
 	b.produced += len(receipt.Body)

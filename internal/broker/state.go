@@ -5,18 +5,18 @@ import (
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
 )
 
 // state decodes records on first use and remembers them. Block and View share it.
 type state struct {
-	broker   *Broker
-	reader   kv.Reader
-	settings *settings
-	decoded  *cache
-	arena    arena
-	keys     keys
-	id       []byte
+	broker     *Broker
+	reader     kv.Reader
+	settings   *settings
+	decoded    *cache
+	arena      arena
+	keys       keys
+	id         []byte
+	remembered memory
 }
 
 func (b *Broker) newState(reader kv.Reader, decoded *cache) state {
@@ -102,23 +102,6 @@ func (s *state) receiver(r *peerRoutes) route.Receiver {
 	mustDecode("trust root", err)
 	config := &s.broker.config
 	return route.Receiver{Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root}
-}
-
-// rewound returns the receiver as it stood after a segment that it has, so that an old delivery can be
-// compared with what was taken then.
-func (s *state) rewound(r *peerRoutes, segment uint64) route.Receiver {
-	receiver := s.receiver(r)
-	if segment < r.cursor.Segment {
-		receiver.Cursor = route.Cursor{Segment: segment}
-		copy(receiver.Cursor.Link[:], s.reader.Get(s.keys.numbered(tagLink, r.id, segment)))
-	}
-	return receiver
-}
-
-func (s *state) nextSequence(session txn.Session) uint64 {
-	s.id = session.Append(s.id[:0])
-	r := codec.NewReader(s.reader.Get(s.keys.plain(tagSession, s.id)))
-	return r.Uint() + 1
 }
 
 // agenda is the work that waits for the end of a block. Its size does not depend on idle pairs or routes (R9).

@@ -38,14 +38,19 @@ func (v *View) pairName(p *pair) *ferryv1.Pair {
 }
 
 // LookupKey returns the status of the call that a service sent under a key.
+//
+// A settled call's status, here and from LookupIndex, may have no verdict and little beside its place and
+// its block. Package recall completes that, and searches for the call of a forgotten key.
 func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
-	switch known := v.keyed(service, key); {
+	switch known := v.keyed(new(idOf(service, key)), service, key); {
+	case known.forgotten:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_FORGOTTEN, Key: key}
 	case known.barred:
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key}
-	case known.pair == nil:
+	case !known.saved():
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
 	default:
-		return v.callStatus(known.pair, known.index)
+		return v.callStatus(v.pairOf(&known), known.index)
 	}
 }
 
@@ -64,7 +69,11 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 }
 
 func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
-	record := v.call(p, index)
+	stored := v.reader.Get(v.keys.numbered(tagCall, p.id, index))
+	if stored == nil && index <= p.done {
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index, SettledHeight: v.settledHeight(p, index)}
+	}
+	record := decodeCall(stored)
 	status := &ferryv1.CallStatus{
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
 		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,

@@ -26,7 +26,7 @@ func (v *View) Registry() *registry.Registry { return v.settings.Registry }
 // Due is the last block's Output.Due.
 func (v *View) Due() bool { return v.reader.Get(agendaKey) != nil }
 
-// NextSequence is the batch that a session may run next.
+// NextSequence is the batch that a session may run next, or zero if the session is forgotten.
 func (v *View) NextSequence(session txn.Session) uint64 { return v.nextSequence(session) }
 
 // Receiver is the end of the route from a peer; known is false if there is no such peer.

@@ -54,6 +54,7 @@ func (a *app) adminCommand() *cobra.Command {
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
 		a.upgradeCommand(),
+		a.keyWindowCommand(),
 		a.rotateCommand(),
 		a.rekeyCommand(),
 		a.reencryptCommand(),

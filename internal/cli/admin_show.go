@@ -50,6 +50,7 @@ func writeVersions(w io.Writer, r *registry.Registry, reports []admin.Report) {
 
 func writeRegistry(w io.Writer, r *registry.Registry) {
 	fmt.Fprintf(w, "admin\t%s\n", r.Admin)
+	fmt.Fprintf(w, "key window\t%v\n", r.KeyWindow())
 	for _, key := range quorum.Validators(r.Root.Data) {
 		fmt.Fprintf(w, "validator\t%x\n", []byte(key))
 	}

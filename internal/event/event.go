@@ -81,24 +81,49 @@ type Outcome struct {
 	Reason      contract.Reason
 	// Waived means that the handler did not run.
 	Waived bool
-	Result []byte
+	// Timed says that the next three are set, as they are from rules version 2 on.
+	Timed      bool
+	CancelSent bool
+	// AgeMs is the time from saving to the outcome's block, and TimeoutMs that from saving to the deadline.
+	AgeMs, TimeoutMs int64
+	Result           []byte
+}
+
+// The bits of an outcome's flags.
+const (
+	waivedFlag = 1 << iota
+	cancelSentFlag
+	timedFlag
+)
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
 }
 
 // AppendTo adds the outcome to its section.
 func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
-		out = codec.AppendBool(append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason)), o.Waived)
+		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
+		if out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags); o.Timed {
+			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
+		}
 		return append(out, o.Result...)
 	})
 }
 
 // ReadOutcome decodes one record, without its length.
 func ReadOutcome(r *codec.Reader) Outcome {
-	return Outcome{
-		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(),
-		Reason: contract.Reason(r.Byte()), Waived: r.Bool(), Result: r.Rest(),
+	o := Outcome{Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte())}
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag)
+	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0, flags&timedFlag != 0; o.Timed {
+		o.AgeMs, o.TimeoutMs = r.Int(), r.Int()
 	}
+	o.Result = r.Rest()
+	return o
 }
 
 // Outcomes decodes a section.

@@ -42,6 +42,10 @@ const (
 	TooLate
 	// Rejected answers an operation that its signer may not make, or an admin's change that is not valid.
 	Rejected
+	// Forgotten means that a dated key is behind the horizon. It never saves a call, and may have had one.
+	Forgotten
+	// Postdated means that a key's date is too far ahead.
+	Postdated
 )
 
 // Refusal reports whether the operation was refused.

@@ -127,7 +127,7 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	t := grantOf(ctx)
 	services := slices.Sorted(maps.Keys(g.access.Load().contracts))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
-	return &ferryv1.InfoResponse{Ledger: g.name, Height: g.feed.height(), Services: services}, nil
+	return &ferryv1.InfoResponse{Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs()}, nil
 }
 
 type grantKey struct{}

@@ -78,12 +78,16 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 	e.check(0)
 	r := g.submit(ctx, e)[0]
 	// A repeated or late cancel is no error: the record tells how the call stands.
-	if r.failure != nil && r.code != event.TooLate {
+	// Nor is a forgotten key, if the history has its call.
+	if r.failure != nil && r.code != event.TooLate && r.code != event.Forgotten {
 		return nil, 0, failKey(r.failure, key)
 	}
 	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.op.Service, Key: key}, r.height)
 	if failure != nil {
 		return nil, 0, failKey(unanswered(failure.Message), key)
+	}
+	if status.Stage == ferryv1.Stage_STAGE_FORGOTTEN {
+		return nil, 0, failKey(forgotten(), key)
 	}
 	return status, height, nil
 }

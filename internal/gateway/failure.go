@@ -28,6 +28,7 @@ var codes = map[ferryv1.Cause]connect.Code{
 	ferryv1.Cause_CAUSE_NOT_FOUND:     connect.CodeNotFound,
 	ferryv1.Cause_CAUSE_FROZEN:        connect.CodeFailedPrecondition,
 	ferryv1.Cause_CAUSE_NOT_SETTLED:   connect.CodeFailedPrecondition,
+	ferryv1.Cause_CAUSE_FORGOTTEN:     connect.CodeOutOfRange,
 	ferryv1.Cause_CAUSE_UNANSWERED:    connect.CodeUnavailable,
 }
 
@@ -48,6 +49,8 @@ var refusals = map[event.Code]struct {
 	event.Declined:       {ferryv1.Cause_CAUSE_CONTRACT, ferryv1.Retry_RETRY_NEVER, "the service's contract declined the call"},
 	event.NotFound:       {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "there is no such call"},
 	event.TooLate:        {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is too late"},
+	event.Forgotten:      {ferryv1.Cause_CAUSE_FORGOTTEN, ferryv1.Retry_RETRY_NEVER, "unknown: the key is older than the ledger's key window, and may have a call; look it up"},
+	event.Postdated:      {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "the key's date is over a minute ahead of the ledger's clock"},
 	event.Rejected:       {ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it"},
 }
 
@@ -75,6 +78,11 @@ func retryable(cause ferryv1.Cause, after time.Duration, message string) *ferryv
 
 func unavailable(message string) *ferryv1.Failure {
 	return retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, 100*time.Millisecond, message)
+}
+
+// forgotten is for a key that neither the ledger's state nor its history has.
+func forgotten() *ferryv1.Failure {
+	return final(ferryv1.Cause_CAUSE_FORGOTTEN, "unknown: the key is older than the ledger's key window, and no outcome near its date has it")
 }
 
 func unanswered(why string) *ferryv1.Failure {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
@@ -16,8 +17,10 @@ type feed struct {
 	mu sync.Mutex
 	// timeMs is that of the last block.
 	timeMs int64
-	blocks []*ledgerv1.Block
-	bytes  int
+	// timeSeen is when that was the ledger's time, by this machine's clock.
+	timeSeen time.Time
+	blocks   []*ledgerv1.Block
+	bytes    int
 	// grown is closed and replaced at each block.
 	grown chan struct{}
 	// lost is closed while the ledger cannot be reached.
@@ -35,11 +38,18 @@ func (f *feed) tip() (height uint64, timeMs int64) {
 	return f.height(), f.timeMs
 }
 
-func (f *feed) start(height uint64, timeMs int64) {
+// ledgerTimeMs is about the time that a block would have now.
+func (f *feed) ledgerTimeMs() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.timeMs + time.Since(f.timeSeen).Milliseconds()
+}
+
+func (f *feed) start(height uint64, timeMs int64, age time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.last.Store(height)
-	f.timeMs = timeMs
+	f.timeMs, f.timeSeen = timeMs, time.Now().Add(-age)
 }
 
 var errLost = errors.New("the ledger cannot be reached")
@@ -87,7 +97,7 @@ func (f *feed) publish(block *ledgerv1.Block) {
 		f.blocks = f.blocks[1:]
 	}
 	f.last.Store(block.Height)
-	f.timeMs = block.TimeUnixMs
+	f.timeMs, f.timeSeen = block.TimeUnixMs, time.Now()
 	close(f.grown)
 	f.grown = make(chan struct{})
 }

@@ -44,7 +44,7 @@ func (g *gateway) start(ctx context.Context) error {
 		return err
 	}
 	g.queue.fit(info.MaxBatchOps, info.MaxTransactionBytes)
-	g.feed.start(info.Height, info.TimeUnixMs)
+	g.feed.start(info.Height, info.TimeUnixMs, time.Duration(info.AgeMs)*time.Millisecond)
 	return g.loadRegistry(ctx, info.Height)
 }
 

@@ -34,7 +34,7 @@ func (r *reply) fate() ferryv1.Fate {
 	switch {
 	case r.failure == nil:
 		return ferryv1.Fate_FATE_SAVED
-	case r.failure.Cause == ferryv1.Cause_CAUSE_UNANSWERED:
+	case r.failure.Cause == ferryv1.Cause_CAUSE_UNANSWERED, r.failure.Cause == ferryv1.Cause_CAUSE_FORGOTTEN:
 		return ferryv1.Fate_FATE_UNKNOWN
 	default:
 		return ferryv1.Fate_FATE_REFUSED

@@ -93,6 +93,8 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 		return nil, err
 	case unsettled(found.Call):
 		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter, proof.ErrNotSettled.Error()), req.Key)
+	case found.Call.Stage == ferryv1.Stage_STAGE_FORGOTTEN:
+		return nil, failKey(forgotten(), req.Key)
 	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
 		return nil, failKey(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
 	}

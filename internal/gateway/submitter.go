@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -22,6 +21,9 @@ type mempool interface {
 	SubmitWithin(context.Context, time.Duration, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error)
 	Move()
 }
+
+// idleSession is how long a session may rest, well within the time after which the ledger forgets it.
+const idleSession = txn.SessionWindow / 24
 
 // batch is a signed transaction that no finalized block has answered.
 type batch struct {
@@ -74,9 +76,8 @@ func newSubmitter(ledger mempool, q *queue, target txn.Target, key ed25519.Priva
 
 func (s *submitter) newSession() {
 	s.window = newWindow(s.queue.limits)
-	s.session = txn.Session{Signer: identity.Public(s.key)}
-	rand.Read(s.session.ID[:])
-	s.open, s.first, s.next = nil, 1, 1
+	s.session = txn.NewSession(identity.Public(s.key), time.Now())
+	s.open, s.first, s.next, s.progress = nil, 1, 1, time.Now()
 }
 
 func (s *submitter) run(ctx context.Context) {
@@ -152,6 +153,9 @@ func (s *submitter) sign() bool {
 		}
 		// Answers move first and the length of open together, so their sum holds while unlocked.
 		s.mu.Lock()
+		if len(s.open) == 0 && time.Since(s.progress) > idleSession {
+			s.newSession()
+		}
 		unsigned := txn.Batch{Session: s.session, Sequence: s.first + uint64(len(s.open)), Ops: ops[:count]}
 		s.mu.Unlock()
 		signed := batch{raw: unsigned.Sign(s.target, s.key), tickets: tickets[:count], aim: now}

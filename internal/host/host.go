@@ -33,6 +33,7 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/recall"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -106,6 +107,7 @@ type Host struct {
 	senders   senders
 	announcer announcer
 	ring      *keyring.Ring
+	recalled  *recall.Calls
 	// readers are the goroutines that receive from Carry streams, and the one that fetches keys.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc
@@ -122,7 +124,7 @@ func New(config Config) (*Host, error) {
 		return nil, fmt.Errorf("read the decryption keys: %w", err)
 	}
 	h := &Host{
-		config: config, ring: ring,
+		config: config, ring: ring, recalled: recall.New(config.Ledger),
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -64,8 +65,11 @@ func each[Item, Answer any](what string, items []Item, answer func(Item) (Answer
 	return answers, nil
 }
 
-// refuseRead words a view's error, which is always about what was asked.
+// refuseRead words a view's error, which is always about what was asked. The node's own failure passes.
 func refuseRead(err error) error {
+	if connect.CodeOf(err) == connect.CodeInternal {
+		return err
+	}
 	if errors.Is(err, broker.ErrNoQuery) {
 		return connect.NewError(connect.CodeNotFound, err.Error())
 	}
@@ -105,6 +109,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			Ledger: s.config.Ledger, Engine: s.config.Engine, Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(),
 			MaxBatchOps: uint64(s.limits.MaxBatchOps()), MaxTransactionBytes: uint64(s.limits.MaxBatchBytes()),
 			InvalidDeliveries: s.counts.deliveries[mempool.Invalid].Load(),
+			AgeMs:             max(0, time.Now().UnixMilli()-r.block.GetCutUnixUs()/1000),
 			StartedUnixMs:     s.started.UnixMilli(),
 		}
 		for admission := range s.counts.deliveries {
@@ -125,10 +130,22 @@ func (s service) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*le
 			} else {
 				status = r.LookupKey(ref.GetService(), ref.GetKey())
 			}
+			if err == nil {
+				status, err = s.recall(r, ref.GetService(), status)
+			}
 			return status, len(status.GetResult()), err
 		})
 		return &ledgerv1.LookupResponse{Height: r.height, Calls: calls}, err
 	})
+}
+
+func (s service) recall(r reading, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+	history := func(height uint64) (*ledgerv1.Block, error) { return s.record(r.Publication, height) }
+	status, err := s.recalled.Complete(history, r.height, service, status)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err.Error())
+	}
+	return status, nil
 }
 
 func (s service) Pairs(_ context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
@@ -217,7 +234,7 @@ func (s service) Evidence(_ context.Context, request *ledgerv1.EvidenceRequest) 
 			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a frozen peer, and never was", request.GetPeer())
 		}
 		return &ledgerv1.EvidenceResponse{
-			Height: kept.Height, Delivery: kept.Delivery, Taken: kept.Taken.Segment, TakenLink: kept.Taken.Link[:], AttestedUnixMs: kept.AttestedMs,
+			Height: kept.Height, Delivery: kept.Delivery, AttestedUnixMs: kept.AttestedMs,
 		}, nil
 	})
 }

@@ -71,7 +71,7 @@ type Call struct {
 	Key   string `json:"key"`
 	Pair  Pair   `json:"pair,omitzero"`
 	Index uint64 `json:"index,omitempty"`
-	// Stage is "not found", "withdrawn", "saved", "decided" or "settled".
+	// Stage is "not found", "withdrawn", "forgotten", "saved", "decided" or "settled".
 	Stage string `json:"stage"`
 	// Verdict is "executed" or "rolled back", once it is known.
 	Verdict       string    `json:"verdict,omitempty"`

@@ -86,7 +86,8 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 			return nil, err
 		}
 		for i, status := range response.Calls[:min(len(batch), len(response.Calls))] {
-			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND {
+			// An old dated key is forgotten at every service that never had it, which says nothing.
+			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND && (status.Stage != ferryv1.Stage_STAGE_FORGOTTEN || service != "") {
 				traces = append(traces, Trace{Service: ledger + "/" + batch[i].Service, Call: CallOf(status)})
 			}
 		}

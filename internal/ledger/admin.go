@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -50,8 +49,7 @@ var errFound = errors.New("the batch is final")
 // each operation. It fails at once if the ledger cannot be reached, but once it has submitted the batch
 // it waits out any failure. If ctx ends first, the batch may still run, at most once.
 func (c *Client) Transact(ctx context.Context, ops ...txn.Op) (height uint64, results []event.Result, err error) {
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(c.config.Key)}, Sequence: 1, Ops: ops}
-	_, _ = rand.Read(batch.Session.ID[:]) // never fails
+	batch := txn.Batch{Session: txn.NewSession(identity.Public(c.config.Key), time.Now()), Sequence: 1, Ops: ops}
 	raw := batch.Sign(txn.Target{Network: c.config.Network, Ledger: c.config.Name}, c.config.Key)
 
 	// The batch is in no block up to this height, because nobody has seen it yet.

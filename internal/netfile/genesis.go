@@ -15,7 +15,7 @@ import (
 // Genesis is the registry with which a ledger starts: the network as it was when the ledger joined.
 // The order of peers, relays and gateways in the file does not matter.
 func (n *Network) Genesis(l *Ledger) registry.Genesis {
-	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators)}
+	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators), KeyWindowS: l.KeyWindowS}
 	genesis.Versions = registry.Versions{Rules: l.Rules, Contracts: l.ContractVersions}
 	for i := range n.Ledgers {
 		if peer := &n.Ledgers[i]; peer.Name != l.Name && peer.Joined <= l.Joined {

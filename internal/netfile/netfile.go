@@ -49,6 +49,8 @@ type Ledger struct {
 	Assist *bool `toml:"assist,omitempty"`
 	// PhaseMS is how long after each multiple of the interval a CometBFT ledger cuts. If nil, such ledgers are spread evenly.
 	PhaseMS *int `toml:"phase_ms,omitempty"`
+	// KeyWindowS is how long the ledger at first remembers a dated key after its call has ended. Zero is an hour.
+	KeyWindowS int64 `toml:"key_window_s,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
 	Seed int64 `toml:"seed"`
 	// GenesisUnixMS is the block time of height 0.

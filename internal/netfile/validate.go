@@ -115,6 +115,9 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	c.within(at+"finality_ms", int64(l.FinalityMS), 0, hourMS)
 	c.within(at+"block_steps", int64(l.BlockSteps), 2, 10_000_000)
 	c.within(at+"block_mib", int64(l.BlockMiB), 1, 1024)
+	if l.KeyWindowS != 0 {
+		c.within(at+"key_window_s", l.KeyWindowS, registry.MinKeyWindowS, registry.MaxKeyWindowS)
+	}
 	c.within(at+"genesis_unix_ms", l.GenesisUnixMS, 0, 1<<43)
 	return len(c.mistakes) == before
 }

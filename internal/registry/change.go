@@ -21,14 +21,16 @@ type Change struct {
 	// SetPeer adds a peer or raises its terms. A Root other than the one registered replaces the root in use.
 	SetPeer *Peer `json:"set_peer,omitempty"`
 	// SetService adds a service, or changes its callers and stall limit.
-	SetService    *Service `json:"set_service,omitempty"`
-	SetRelay      *Node    `json:"set_relay,omitempty"`
-	SetGateway    *Node    `json:"set_gateway,omitempty"`
-	SetToken      *Token   `json:"set_token,omitempty"`
-	SetAdmin      *Key     `json:"set_admin,omitempty"`
-	RemoveRelay   string   `json:"remove_relay,omitempty"`
-	RemoveGateway string   `json:"remove_gateway,omitempty"`
-	RemoveToken   string   `json:"remove_token,omitempty"`
+	SetService *Service `json:"set_service,omitempty"`
+	SetRelay   *Node    `json:"set_relay,omitempty"`
+	SetGateway *Node    `json:"set_gateway,omitempty"`
+	SetToken   *Token   `json:"set_token,omitempty"`
+	SetAdmin   *Key     `json:"set_admin,omitempty"`
+	// SetKeyWindowS changes Registry.KeyWindowS.
+	SetKeyWindowS int64  `json:"set_key_window_s,omitempty"`
+	RemoveRelay   string `json:"remove_relay,omitempty"`
+	RemoveGateway string `json:"remove_gateway,omitempty"`
+	RemoveToken   string `json:"remove_token,omitempty"`
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
@@ -120,6 +122,8 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Tokens, err = set(r.Tokens, *change.SetToken, nil)
 	case change.SetAdmin != nil:
 		next.Admin = *change.SetAdmin
+	case change.SetKeyWindowS != 0:
+		next.KeyWindowS = change.SetKeyWindowS
 	case change.RemoveRelay != "":
 		next.Relays, err = remove(r.Relays, change.RemoveRelay)
 	case change.RemoveGateway != "":

@@ -46,6 +46,8 @@ type Registry struct {
 	Relays    []Node          `json:"relays,omitempty"`
 	Gateways  []Node          `json:"gateways,omitempty"`
 	Tokens    []Token         `json:"tokens,omitempty"`
+	// KeyWindowS is DefaultKeyWindowS if zero.
+	KeyWindowS int64 `json:"key_window_s,omitempty"`
 	// Versions are those that the genesis or an upgrade has named. InForce adds the rest.
 	Versions Versions `json:"versions,omitzero"`
 	// Upgrade is planned, and has not yet taken effect.
@@ -164,7 +166,7 @@ func (r *Registry) Validate() error {
 	if r.Admin == (Key{}) {
 		return errors.New("the ledger has no admin key")
 	}
-	return errors.Join(validateList("peer", r.Peers), validateList("service", r.Services),
+	return errors.Join(r.validateKeyWindow(), validateList("peer", r.Peers), validateList("service", r.Services),
 		validateList("relay", r.Relays), validateList("gateway", r.Gateways), validateList("token", r.Tokens))
 }
 

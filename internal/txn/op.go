@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -19,7 +18,7 @@ const (
 	MaxPayloadBytes = 256 << 10
 	DefaultTimeout  = 10 * time.Minute
 	MaxTimeout      = 7 * 24 * time.Hour
-	// BrokerKeyPrefix starts the keys that the broker gives to handlers' sends, and no others.
+	// BrokerKeyPrefix starts the keys that the broker gives to handlers' sends, and dated keys.
 	BrokerKeyPrefix = "~"
 )
 
@@ -91,8 +90,8 @@ func (op *Op) Validate() error {
 	if op.Kind == Vote {
 		return nil
 	}
-	if op.Kind != Cancel && strings.HasPrefix(op.Key, BrokerKeyPrefix) {
-		return fmt.Errorf("keys that start with %q belong to the broker", BrokerKeyPrefix)
+	if op.Kind != Cancel && ReservedKey(op.Key) {
+		return fmt.Errorf("keys that start with %q belong to the broker, unless they are dated as %sSECONDS.ANYTHING", BrokerKeyPrefix, DatedKeyPrefix)
 	}
 	return checkKey(op.Key)
 }

@@ -109,6 +109,8 @@ const (
 	Cause_CAUSE_UNANSWERED Cause = 13
 	// The call has no outcome yet.
 	Cause_CAUSE_NOT_SETTLED Cause = 14
+	// The dated key is older than the ledger's key window. It saves nothing any more, and may have had a call.
+	Cause_CAUSE_FORGOTTEN Cause = 20
 )
 
 // Enum value maps for Cause.
@@ -129,6 +131,7 @@ var (
 		12: "CAUSE_FROZEN",
 		13: "CAUSE_UNANSWERED",
 		14: "CAUSE_NOT_SETTLED",
+		20: "CAUSE_FORGOTTEN",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -146,6 +149,7 @@ var (
 		"CAUSE_FROZEN":        12,
 		"CAUSE_UNANSWERED":    13,
 		"CAUSE_NOT_SETTLED":   14,
+		"CAUSE_FORGOTTEN":     20,
 	}
 )
 
@@ -241,7 +245,8 @@ const (
 	Fate_FATE_SAVED Fate = 1
 	// This attempt did not save the call and never will. Another attempt under the key still may.
 	Fate_FATE_REFUSED Fate = 2
-	// This attempt may still save the call. Resend under the same key, or withdraw it.
+	// This attempt may still save the call. Resend under the same key, or withdraw it. With the cause
+	// FORGOTTEN it is an earlier attempt that may have saved it: look the key up.
 	Fate_FATE_UNKNOWN Fate = 3
 )
 
@@ -297,6 +302,7 @@ type Call struct {
 	// 0 to 255.
 	Lane uint32 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
 	// Required, and unique within the source service. A call is saved at most once under its key.
+	// A key of the form `~tSECONDS.ANYTHING` is dated, and is forgotten some time after its call has ended.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, the call is refused unless the call with this key is already saved on the same pair.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
@@ -2078,8 +2084,10 @@ type InfoResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// The last finalized block that this gateway has seen.
-	Height        uint64   `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Services      []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	Height   uint64   `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Services []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	// About the time on the ledger's clock, from which a dated key takes its date.
+	TimeUnixMs    int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2133,6 +2141,13 @@ func (x *InfoResponse) GetServices() []string {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *InfoResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 type OffersRequest struct {
@@ -3032,11 +3047,13 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"\r\n" +
-	"\vInfoRequest\"Z\n" +
+	"\vInfoRequest\"|\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bservices\x18\x03 \x03(\tR\bservices\"x\n" +
+	"\bservices\x18\x03 \x03(\tR\bservices\x12 \n" +
+	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"timeUnixMs\"x\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -3100,7 +3117,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
-	"\rENCODING_JSON\x10\x02*\xcf\x02\n" +
+	"\rENCODING_JSON\x10\x02*\xe4\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_INVALID\x10\x01\x12\x13\n" +
@@ -3117,7 +3134,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x0fCAUSE_NOT_FOUND\x10\v\x12\x10\n" +
 	"\fCAUSE_FROZEN\x10\f\x12\x14\n" +
 	"\x10CAUSE_UNANSWERED\x10\r\x12\x15\n" +
-	"\x11CAUSE_NOT_SETTLED\x10\x0e*V\n" +
+	"\x11CAUSE_NOT_SETTLED\x10\x0e\x12\x13\n" +
+	"\x0fCAUSE_FORGOTTEN\x10\x14*V\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x12\n" +

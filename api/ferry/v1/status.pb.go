@@ -157,6 +157,8 @@ const (
 	Stage_STAGE_DECIDED Stage = 4
 	// The outcome is applied.
 	Stage_STAGE_SETTLED Stage = 5
+	// The dated key is older than the key window, and no outcome near its date has it. Its fate is unknown.
+	Stage_STAGE_FORGOTTEN Stage = 6
 )
 
 // Enum value maps for Stage.
@@ -168,6 +170,7 @@ var (
 		3: "STAGE_SAVED",
 		4: "STAGE_DECIDED",
 		5: "STAGE_SETTLED",
+		6: "STAGE_FORGOTTEN",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
@@ -176,6 +179,7 @@ var (
 		"STAGE_SAVED":       3,
 		"STAGE_DECIDED":     4,
 		"STAGE_SETTLED":     5,
+		"STAGE_FORGOTTEN":   6,
 	}
 )
 
@@ -1039,14 +1043,15 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x0eREASON_STALLED\x10\x04\x12\x1a\n" +
 	"\x16REASON_UNKNOWN_SERVICE\x10\x05\x12\x16\n" +
 	"\x12REASON_NOT_ALLOWED\x10\x06\x12\x11\n" +
-	"\rREASON_FAILED\x10\a*\x7f\n" +
+	"\rREASON_FAILED\x10\a*\x94\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTAGE_NOT_FOUND\x10\x01\x12\x13\n" +
 	"\x0fSTAGE_WITHDRAWN\x10\x02\x12\x0f\n" +
 	"\vSTAGE_SAVED\x10\x03\x12\x11\n" +
 	"\rSTAGE_DECIDED\x10\x04\x12\x11\n" +
-	"\rSTAGE_SETTLED\x10\x05*e\n" +
+	"\rSTAGE_SETTLED\x10\x05\x12\x13\n" +
+	"\x0fSTAGE_FORGOTTEN\x10\x06*e\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_NOT_READY\x10\x01\x12\x0f\n" +

@@ -18,7 +18,13 @@ func Outcome(source string, record []byte) (event history.Event) {
 	event.Pair = escrow.Pair{From: source + "/" + text(), To: peer + "/" + text(), Lane: uint32(octet())}
 	event.Index, event.Key = r.number(), text()
 	r.hash()
-	event.SavedHeight, event.Reason, event.Waived, event.Result = r.number(), ferryv1.Reason(octet()), octet() == 1, r.String()
+	event.SavedHeight, event.Reason = r.number(), ferryv1.Reason(octet())
+	flags := octet()
+	if flags&4 != 0 {
+		r.number()
+		r.number()
+	}
+	event.Waived, event.Result = flags&1 != 0, r.String()
 	if event.Verdict = ferryv1.Verdict_VERDICT_ROLLED_BACK; event.Reason == ferryv1.Reason_REASON_UNSPECIFIED {
 		event.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
 	}

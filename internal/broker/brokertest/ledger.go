@@ -73,6 +73,7 @@ type Ledger struct {
 // Block is what a block made.
 type Block struct {
 	broker.Output
+	TimeMs      int64
 	Attestation []byte
 	// Errors are what Apply said of each transaction, and Results the answers to all operations that ran.
 	Errors  []error
@@ -136,7 +137,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 	l.Env.Time = l.Env.Time.Add(l.Env.Interval)
 	root := l.View().Registry().Root
 	making := l.Broker.Begin(l.State, l.Env)
-	var block Block
+	block := Block{TimeMs: l.Env.Time.UnixMilli()}
 	for _, raw := range transactions {
 		tx, err := txn.Parse(txn.Target{Network: Network, Ledger: l.Name}, raw)
 		if err == nil {

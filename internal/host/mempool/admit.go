@@ -113,6 +113,8 @@ func (p *Pool) placeBatch(c *Candidate) *signer {
 	switch next := p.NextSequence(c.Session); {
 	case len(c.raw) > p.config.MaxBatchBytes():
 		c.refuse(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(c.raw), p.config.MaxBatchBytes()))
+	case next == 0:
+		c.refuse(errors.New("the session is dated before one that this ledger has forgotten; start another, and check the signer's clock"))
 	case c.sequence < next:
 		c.Admission = Duplicate
 	case c.sequence > next:

@@ -38,12 +38,13 @@ type Config struct {
 type State interface {
 	Registry() *registry.Registry
 	Receiver(peer string) (receiver route.Receiver, frozen, known bool)
-	// Rewound is the receiver as it stood after a segment that it has.
+	// Rewound is the receiver as it stood after a segment that it has, or as it stands if that link is not kept.
 	Rewound(peer string, segment uint64) route.Receiver
 	// Pardons reports whether a seal may be from before its source was thawed, and so cannot freeze it.
 	Pardons(seal *route.Seal, attestedMs int64) bool
 	// Rehearse gives the next block's answer to each of a run of deliveries.
 	Rehearse() func(delivery *txn.Tx) error
+	// NextSequence is zero for a session that is forgotten.
 	NextSequence(txn.Session) uint64
 }
 
@@ -204,7 +205,7 @@ func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 	for _, s := range p.signers {
 		clear(s.next)
 		for _, e := range s.empty() {
-			if !lost[e.tx] && e.tx.Batch.Sequence == p.NextSequence(e.tx.Batch.Session) {
+			if !lost[e.tx] && e.tx.Batch.Sequence == p.NextSequence(e.tx.Batch.Session) && e.tx.Batch.Sequence > 0 {
 				s.extend(e)
 			}
 		}

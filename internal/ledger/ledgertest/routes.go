@@ -127,7 +127,7 @@ func checkFork(s *session) {
 	c.deliver(next, frozen)
 
 	kept, err := s.admin.Evidence(s.ctx, &ledgerv1.EvidenceRequest{Peer: s.name})
-	if err != nil || !bytes.Equal(kept.GetDelivery(), evidence) || kept.GetTaken() != 1 || kept.GetAttestedUnixMs() == 0 {
+	if err != nil || !bytes.Equal(kept.GetDelivery(), evidence) || kept.GetAttestedUnixMs() == 0 {
 		s.Fatalf("the evidence is %v: %v", kept, err)
 	}
 

@@ -1656,8 +1656,10 @@ type InfoResponse struct {
 	DuplicateDeliveries uint64 `protobuf:"varint,8,opt,name=duplicate_deliveries,json=duplicateDeliveries,proto3" json:"duplicate_deliveries,omitempty"`
 	InvalidDeliveries   uint64 `protobuf:"varint,9,opt,name=invalid_deliveries,json=invalidDeliveries,proto3" json:"invalid_deliveries,omitempty"`
 	StartedUnixMs       int64  `protobuf:"varint,10,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// How long ago that block was cut, by the node's own clock.
+	AgeMs         int64 `protobuf:"varint,15,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -1756,6 +1758,13 @@ func (x *InfoResponse) GetInvalidDeliveries() uint64 {
 func (x *InfoResponse) GetStartedUnixMs() int64 {
 	if x != nil {
 		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *InfoResponse) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -2747,9 +2756,6 @@ type EvidenceResponse struct {
 	// The block that froze the peer.
 	Height   uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Delivery []byte `protobuf:"bytes,2,opt,name=delivery,proto3" json:"delivery,omitempty"`
-	// The last segment that this ledger has taken from the peer, up to the delivery's own last.
-	Taken     uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
-	TakenLink []byte `protobuf:"bytes,4,opt,name=taken_link,json=takenLink,proto3" json:"taken_link,omitempty"`
 	// The time of the delivery's block; 0 if the peer's present validators did not attest it.
 	AttestedUnixMs int64 `protobuf:"varint,5,opt,name=attested_unix_ms,json=attestedUnixMs,proto3" json:"attested_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2796,20 +2802,6 @@ func (x *EvidenceResponse) GetHeight() uint64 {
 func (x *EvidenceResponse) GetDelivery() []byte {
 	if x != nil {
 		return x.Delivery
-	}
-	return nil
-}
-
-func (x *EvidenceResponse) GetTaken() uint64 {
-	if x != nil {
-		return x.Taken
-	}
-	return 0
-}
-
-func (x *EvidenceResponse) GetTakenLink() []byte {
-	if x != nil {
-		return x.TakenLink
 	}
 	return nil
 }
@@ -2948,7 +2940,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\abusy_us\x18\x0f \x01(\x03R\x06busyUs\x12\x1e\n" +
 	"\vsteps_per_s\x18\x10 \x01(\x04R\tstepsPerS\x12\x12\n" +
 	"\x04seed\x18\x14 \x01(\fR\x04seed\"\r\n" +
-	"\vInfoRequest\"\xfa\x02\n" +
+	"\vInfoRequest\"\x91\x03\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\tR\x06engine\x12\x16\n" +
@@ -2963,7 +2955,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x14duplicate_deliveries\x18\b \x01(\x04R\x13duplicateDeliveries\x12-\n" +
 	"\x12invalid_deliveries\x18\t \x01(\x04R\x11invalidDeliveries\x12&\n" +
 	"\x0fstarted_unix_ms\x18\n" +
-	" \x01(\x03R\rstartedUnixMs\"o\n" +
+	" \x01(\x03R\rstartedUnixMs\x12\x15\n" +
+	"\x06age_ms\x18\x0f \x01(\x03R\x05ageMs\"o\n" +
 	"\aCallRef\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
@@ -3022,14 +3015,11 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aoutputs\x18\x02 \x03(\fR\aoutputs\"%\n" +
 	"\x0fEvidenceRequest\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\"\xa5\x01\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\"|\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x1d\n" +
-	"\n" +
-	"taken_link\x18\x04 \x01(\fR\ttakenLink\x12(\n" +
-	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMs*T\n" +
+	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12(\n" +
+	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05*T\n" +
 	"\bInterest\x12\x18\n" +
 	"\x14INTEREST_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INTEREST_PROGRESS\x10\x01\x12\x17\n" +

@@ -1,0 +1,21 @@
+package brokertest
+
+import (
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/recall"
+)
+
+// Lookup returns the whole status of a key, from the state and the history, as a node does.
+func (l *Ledger) Lookup(service, key string) *ferryv1.CallStatus {
+	l.t.Helper()
+	history := func(height uint64) (*ledgerv1.Block, error) {
+		block := &l.Blocks[height-1]
+		return &ledgerv1.Block{Height: height, TimeUnixMs: block.TimeMs, Outcomes: block.Events.Outcomes}, nil
+	}
+	status, err := recall.New(l.Name).Complete(history, uint64(len(l.Blocks)), service, l.View().LookupKey(service, key))
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return status
+}

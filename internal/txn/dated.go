@@ -1,0 +1,73 @@
+package txn
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A dated key is DatedKeyPrefix, Unix seconds in decimal, a dot, and anything that makes it unique (R7).
+const (
+	DatedKeyPrefix = BrokerKeyPrefix + "t"
+	// MaxKeyLead is how far a key's date may be ahead of the block that saves its call.
+	MaxKeyLead = time.Minute
+	// MaxKeyLag is how long after its date a call may settle and still be forgotten. With MaxKeyLead it
+	// bounds the blocks that a search for a forgotten key reads.
+	MaxKeyLag = 2 * time.Minute
+
+	// maxDateDigits keeps a date within five bytes.
+	maxDateDigits = 12
+	// randomKeyLetters of base 32 give 90 bits, among one service's keys of one second.
+	randomKeyLetters = 18
+)
+
+// NewDatedKey returns a random key, dated by the ledger's clock.
+func NewDatedKey(ledgerTime time.Time) string {
+	return DatedKeyPrefix + strconv.FormatInt(max(0, ledgerTime.Unix()), 10) + "." + rand.Text()[:randomKeyLetters]
+}
+
+// KeyDate returns a dated key's date, in Unix milliseconds.
+func KeyDate(key string) (dateMs int64, dated bool) {
+	rest, dated := strings.CutPrefix(key, DatedKeyPrefix)
+	if !dated {
+		return 0, false
+	}
+	digits, _, dated := strings.Cut(rest, ".")
+	seconds, err := strconv.ParseUint(digits, 10, 64)
+	if !dated || err != nil || len(digits) > maxDateDigits {
+		return 0, false
+	}
+	return int64(seconds) * 1000, true
+}
+
+// ReservedKey reports whether no app may send a call under the key.
+func ReservedKey(key string) bool {
+	if !strings.HasPrefix(key, BrokerKeyPrefix) {
+		return false
+	}
+	_, dated := KeyDate(key)
+	return !dated
+}
+
+// NewSession returns a session that starts now.
+func NewSession(signer [ed25519.PublicKeySize]byte, now time.Time) Session {
+	session := Session{Signer: signer}
+	_, _ = rand.Read(session.ID[:8]) // never fails
+	binary.BigEndian.PutUint64(session.ID[8:], uint64(now.UnixMilli()))
+	return session
+}
+
+// DateMs is when the session started, by its signer's clock. Every batch signs it. A session with no
+// date, which is zero, is never forgotten.
+func (s Session) DateMs() uint64 { return binary.BigEndian.Uint64(s.ID[8:]) }
+
+// SessionWindow is how long a ledger remembers a session that is not used. After that none of its batches runs.
+const SessionWindow = 24 * time.Hour
+
+// SettledNearDate reports whether a call that settles at this time may be forgotten.
+func SettledNearDate(dateMs, settledMs int64) bool {
+	return dateMs <= settledMs+MaxKeyLead.Milliseconds() && settledMs <= dateMs+MaxKeyLag.Milliseconds()
+}
