@@ -71,20 +71,19 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Dur
 		w.waiting, w.bytes, taken, last = w.waiting[1:], w.bytes-o.bytes, taken+o.weight, o.aim
 	}
 	w.weight -= taken
-	switch {
-	case taken == 0 || w.interval == 0:
-	case w.passedOver(last, now, backlog, busy):
-		size := taken * 5 / 4
-		if busy > w.interval*2/3 {
-			// The next block is cut about when this news comes, so its batches must be waiting already.
-			size += taken
-		}
-		w.size = min(max(size, w.size/4, w.least), mempoolBlocks*w.block)
-	case backlog:
-		w.size = min(w.size*3/2, mempoolBlocks*w.block)
-	default:
-		w.size = min(w.size*3/2, w.block)
+	if taken == 0 || w.interval == 0 {
+		return
 	}
+	// A busy ledger cuts a block about when the last has run, so the batches of two must be waiting.
+	blocks := 1
+	if backlog && busy > w.interval*2/3 {
+		blocks = mempoolBlocks
+	}
+	size := w.size * 3 / 2
+	if w.passedOver(last, now, backlog, busy) {
+		size = max(taken*blocks+taken/4, w.size/4, w.least)
+	}
+	w.size = min(size, blocks*w.block)
 }
 
 // passedOver reports whether the block that ran the last batch left one that had come in good time.

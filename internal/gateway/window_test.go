@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,8 @@ type slotLedger struct {
 	pool    []arrival
 	waiting uint64
 	// late has, for each service, how many blocks after its first possible one each call ran.
-	late map[string][]int
+	// lateAtFirst is the same for the blocks in which the gateway learns.
+	late, lateAtFirst map[string][]int
 }
 
 type arrival struct {
@@ -85,7 +87,7 @@ func (l *slotLedger) block(height int, s *submitter) {
 	})
 }
 
-// run offers load at each millisecond. It forgets the first blocks, in which the gateway learns.
+// run offers load at each millisecond.
 func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick int, send func(*mailbox, string, int))) {
 	l.start, l.waiting, l.late = time.Now(), 1, map[string][]int{}
 	q := newQueue(LimitsFor(modelSteps, modelSteps<<10, time.Second, l.finality))
@@ -108,7 +110,7 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 	for height := 1; height <= learning+measured; height++ {
 		time.Sleep(time.Duration(height)*time.Second - time.Since(l.start))
 		if l.block(height, s); height == learning {
-			clear(l.late)
+			l.lateAtFirst, l.late = l.late, map[string][]int{}
 		}
 	}
 	stop()
@@ -132,14 +134,19 @@ func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 				const blocks = 12
 				flooder, other := newMailbox(new(usage)), newMailbox(new(usage))
 				// A flood begins by filling the window, which is a whole block until the ledger has taken less.
-				// That drains, and then what the others sent meanwhile does.
-				l.run(t, 2*modelSteps/l.capacity+2, blocks, func(tick int, send func(*mailbox, string, int)) {
+				// Blocks take batches whole, which may waste a quarter of them. What the sibling sent in that
+				// time takes as long again to drain, since it sends half of its equal part at most.
+				onset := modelSteps*4/3/l.capacity + 1
+				l.run(t, 2*onset+1, blocks, func(tick int, send func(*mailbox, string, int)) {
 					send(flooder, string(rune('a'+tick%8)), 4)
 					if tick%50 == 0 {
 						send(flooder, "sibling", 1)
 						send(other, "quiet", 1)
 					}
 				})
+				if worst := slices.Max(l.lateAtFirst["quiet"]); worst > onset {
+					t.Errorf("at the flood's start a quiet call was %d blocks late", worst)
+				}
 				total := 0
 				for service, calls := range l.late {
 					total += len(calls)
