@@ -98,6 +98,8 @@ func TestAClientLeavesABadNode(t *testing.T) {
 			t.Parallel()
 			world := ledgertest.NewWorld()
 			bad, good := ledgertest.NewMemory(t, world.Spec), ledgertest.NewMemory(t, world.Spec)
+			bad.Now = time.Now()
+			good.Now = bad.Now
 			before := newProxy(t, bad.Node, 1<<40)
 			ctx, client := dial(t, world, before.Node, good.Node)
 			if client.Node() != before.Node {

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"maps"
@@ -29,6 +30,9 @@ import (
 // to. It shows what an engine owes its host, and lets a test stop between any two steps. Its methods are
 // for one goroutine at a time.
 type Memory struct {
+	// Now, if set, is the time of the blocks that it makes. Nodes that stand for one ledger must agree on it.
+	Now time.Time
+
 	Node    ledger.Node
 	Host    *host.Host
 	Metrics *prometheus.Registry
@@ -118,7 +122,7 @@ func (m *Memory) NextRoot() route.TrustRoot {
 // Execute makes a block from the mempool.
 func (m *Memory) Execute() {
 	height, last := uint64(len(m.blocks)), m.blocks[len(m.blocks)-1]
-	now := time.UnixMilli(max(time.Now().UnixMilli(), last.record.GetTimeUnixMs()))
+	now := time.UnixMilli(max(cmp.Or(m.Now, time.Now()).UnixMilli(), last.record.GetTimeUnixMs()))
 	next := memoryBlock{state: maps.Clone(last.state)}
 	block := m.broker.Begin(next.state, m.env(height, now))
 	m.Host.Fill(host.Into(block, func(tx *txn.Tx) { next.txs = append(next.txs, tx) }))
