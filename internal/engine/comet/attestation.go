@@ -62,7 +62,7 @@ func (u *unattested) takeSignature(message []byte) error {
 	position := int(r.UpTo(math.MaxInt32))
 	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
 	signature := r.Take(ed25519.SignatureSize)
-	if r.Done() != nil || u.attestation != nil || u.agreeing[position] != nil || !header.Signed(u.root, position, signature) {
+	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted || !header.Signed(u.root, position, signature) {
 		return nil
 	}
 	if header == u.header {

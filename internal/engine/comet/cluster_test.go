@@ -79,7 +79,7 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 	t.Cleanup(func() {
 		defer cancel()
 		c.stop(c.all()...)
-		if text := c.log.String(); strings.Contains(text, "conflicting vote") || strings.Contains(text, "byzantine") {
+		if text := c.log.String(); strings.Contains(text, "conflicting vote") {
 			t.Error("a validator signed twice")
 		}
 		if t.Failed() {

@@ -165,10 +165,11 @@ func (m *machine) giveVote(vote *types.Vote, contested bool) {
 }
 
 func (m *machine) giveProposal(p *proposal) {
+	signed := *p.signed // CometBFT writes to it
 	m.give(func(s *consensus.State) {
 		// Both only queue it.
-		_ = s.SetProposal(p.signed, "peer")
-		_ = s.AddProposalBlockPart(p.height, p.signed.Round, p.part, "peer")
+		_ = s.SetProposal(&signed, "peer")
+		_ = s.AddProposalBlockPart(p.height, signed.Round, p.part, "peer")
 	})
 }
 

@@ -27,8 +27,9 @@ func (path consensusLog) read(height int64) (entries []*consensus.TimedWALMessag
 		written = append(written, more...)
 	}
 	for decoder := consensus.NewWALDecoder(bytes.NewReader(written)); ; {
-		entry, torn := decoder.Decode()
-		if torn != nil {
+		// There is no entry at the end of the log, or where its last write was torn.
+		entry, _ := decoder.Decode()
+		if entry == nil {
 			return entries, votes, nil
 		}
 		encoded, err := consensus.WALToProto(entry.Msg)

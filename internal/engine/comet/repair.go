@@ -115,7 +115,7 @@ func (n *node) backfill() {
 		defer close(done)
 		err := n.catchup.Backfill(ctx)
 		n.post(ctx, func() error {
-			if ctx.Err() != nil {
+			if stopped := ctx.Err() != nil; stopped {
 				return nil
 			}
 			n.whole = true

@@ -1,0 +1,158 @@
+package comet
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/keyring"
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/store"
+)
+
+type memoryState struct{ kv.Memory }
+
+func (memoryState) Release() {}
+
+// pair is two nodes' mempools and forwarders, with no consensus to empty them.
+type pair struct {
+	t         *testing.T
+	gateway   ed25519.PrivateKey
+	cfg       *Config
+	keys      [2]ed25519.PrivateKey
+	listeners [2]net.Listener
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, gateway: identity.NewKey()}
+	p.cfg = bankConfig(p.gateway)
+	for i := range p.keys {
+		p.keys[i], p.listeners[i] = identity.NewKey(), must(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	return p
+}
+
+func (p *pair) start(self int) *node {
+	state, broker, quiet := memoryState{kv.Memory{}}, newExecutor(p.cfg).broker, slog.New(slog.DiscardHandler)
+	if err := broker.Genesis(state, p.cfg.Genesis); err != nil {
+		p.t.Fatal(err)
+	}
+	h := must(host.New(host.Config{
+		Network: p.cfg.Network, Ledger: p.cfg.Ledger, Broker: broker, Verifiers: p.cfg.Verifiers, Logger: quiet,
+		BlockSteps: 1000, BlockBytes: p.cfg.BlockBytes, Blocks: new(store.Store), Keyring: keyring.Config{Dir: p.t.TempDir()},
+	}))
+	h.Start(host.Final{Block: &ledgerv1.Block{}, State: state}, state)
+	f := &forwarder{host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(p.t.TempDir())), feeds: map[int]*feed{}}
+	f.setOpen(true)
+	var running sync.WaitGroup
+	running.Go(func() {
+		other := mesh.Peer{Address: p.listeners[1-self].Addr().String(), Key: identity.Public(p.keys[1-self])}
+		lane := mesh.Lane{MaxMessageBytes: 2 << 20, MaxQueuedBytes: 16 << 20, Serve: f.serve}
+		if err := mesh.Run(p.t.Context(), mesh.Config{Key: p.keys[self], Peers: []mesh.Peer{other}, Lanes: []mesh.Lane{lane}, Listener: p.listeners[self], Logger: quiet}); err != nil {
+			p.t.Error(err)
+		}
+	})
+	p.t.Cleanup(func() {
+		running.Wait()
+		h.Close()
+		_ = f.recent.close()
+	})
+	return &node{cfg: p.cfg, host: h, forwarder: f, pacer: &pacer{interval: time.Second}}
+}
+
+func await(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func TestForwarderRepairsWhatAPeerMissed(t *testing.T) {
+	p := newPair(t)
+	first := p.start(0)
+	admit := func(sequence uint64) []byte {
+		raw := batchOf("bank", p.gateway, sequence, 1)
+		if admission, detail := first.host.Offer(raw, ""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+			t.Fatal(admission, detail)
+		}
+		return raw
+	}
+	first.forwarder.forward(admit(1), "")
+
+	second := p.start(1)
+	has := func(batches int) func() bool { return func() bool { return len(second.host.Pending()) == batches } }
+	await(t, "the peer has the batch from before it connected", has(1))
+
+	first.forwarder.forward(admit(2), "")
+	await(t, "the peer has a forwarded batch", has(2))
+
+	admit(3)
+	first.forwarder.forward(admit(4), "")
+	await(t, "the peer has filled a gap", has(4))
+
+	second.forwarder.setOpen(false)
+	admit(5)
+	second.forwarder.setOpen(true)
+	await(t, "the peer has what came while it caught up", has(5))
+}
+
+func TestMissingTransactionsAreFetchedUnlessTooLarge(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	full := bytes.Repeat([]byte{7}, p.cfg.BlockBytes-2)
+	second.forwarder.bodies.add([]byte{1}, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for name, test := range map[string]struct {
+		block *content
+		fits  bool
+	}{
+		"a full block":  {contentOf(2, []byte{1}, full, []byte{1}), true},
+		"one byte more": {contentOf(2, []byte{1}, full, []byte{2}, []byte{1}), false},
+	} {
+		if err := first.forwarder.recent.keep(test.block); err != nil {
+			t.Fatal(err)
+		}
+		got := second.collect(ctx, test.block.manifest, 0, 0)
+		if ctx.Err() != nil || (got != nil) != test.fits || test.fits && !bytes.Equal(bytes.Join(got.bodies, nil), bytes.Join(test.block.bodies, nil)) {
+			t.Errorf("%s: collected is %v, and the context has %v", name, got != nil, ctx.Err())
+		}
+	}
+}
+
+// A block waits for no transaction that is still queued on a slow link.
+func TestOnlyWhatAQuorumHasReceivedHasSpread(t *testing.T) {
+	const mib = 1 << 20
+	f := &forwarder{position: 40 * mib, feeds: map[int]*feed{0: {received: 9 * mib}, 1: {received: 1 * mib}, 2: {received: 5 * mib}}}
+	if got := f.spread(4); got != 5*mib+unreceivedBytes {
+		t.Errorf("with one slow peer, %d bytes have spread", got)
+	}
+	delete(f.feeds, 0)
+	if got := f.spread(4); got != 1*mib+unreceivedBytes {
+		t.Errorf("when the slow peer is needed, %d bytes have spread", got)
+	}
+	if got := (&forwarder{position: 40 * mib}).spread(1); got < 40*mib {
+		t.Errorf("on a ledger of one node, %d bytes have spread", got)
+	}
+}
+
+func TestAForeignGenesisGetsNoVote(t *testing.T) {
+	n := &node{cfg: bankConfig(identity.NewKey())}
+	own, other := n.cfg.Genesis.Encode(), bankConfig(identity.NewKey()).Genesis.Encode()
+	for name, txs := range map[string][][]byte{"its own": {own}, "another": {other}, "none": nil, "two": {own, own}} {
+		if err := n.objection(contentOf(1, txs...)); (err == nil) != (name == "its own") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package comet
+
+import "testing"
+
+var fourValidators = []address{"a", "b", "c", "d"}
+
+func from(peer string, height int64, witness bool) report {
+	return report{Height: height, Witness: witness, Keys: [][]byte{[]byte(peer)}}
+}
+
+// Node a has blocks up to a height, and has heard these reports.
+func TestStanding(t *testing.T) {
+	type reports map[string]report
+	for _, c := range []struct {
+		name             string
+		attested, height int64
+		heard            reports
+		// first is the first height that it signs unasked, or 0 if it signs nothing even when needed.
+		first int64
+	}{
+		{"nobody heard", 0, 9, nil, 0},
+		{"one witness", 0, 9, reports{"b": from("b", 9, true)}, 0},
+		{"two witnesses: the third may hold its votes", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 8, true)}, 12},
+		{"everyone", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 9, true)}, 10},
+		{"behind its witnesses", 0, 8, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 8, true)}, 0},
+		{"one peer claims too much", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 1<<60, true)}, 12},
+		{"one peer claims too little", 0, 0, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 0, true)}, 0},
+		{"three empty disks, and the fourth is away", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false)}, 0},
+		{"genesis", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false), "d": from("d", 0, false)}, 1},
+		{"all data rewound, watermarks kept", 9, 5, reports{"b": from("b", 5, false), "c": from("c", 5, false), "d": from("d", 5, false)}, 0},
+		{"it alone saw the last decision, and lost it", 9, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true)}, 12},
+		{"one peer claims every key", 0, 9, reports{"b": {Height: 9, Witness: true, Keys: [][]byte{{'b'}, {'c'}, {'d'}}}}, 0},
+		{"spares are no witnesses", 0, 9, reports{"b": from("b", 9, true), "x": from("x", 9, true), "y": from("y", 9, true)}, 0},
+	} {
+		s := newStanding(c.attested, 2)
+		s.advance(c.height, fourValidators, []address{"a"})
+		for peer, r := range c.heard {
+			s.hear(peer, r)
+		}
+		for height := c.height + 1; height < c.height+5; height++ {
+			if got, want := s.maySign(height, false), c.first > 0 && height >= c.first; got != want {
+				t.Errorf("%s: may sign at %d: %v", c.name, height, got)
+			}
+		}
+		if want := c.first > 0; s.maySign(c.height+1, true) != want || s.mayAnswer() != (want && c.height > 0) {
+			t.Errorf("%s: signs when needed %v, answers %v", c.name, s.maySign(c.height+1, true), s.mayAnswer())
+		}
+	}
+}
+
+func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
+	s := newStanding(0, 2)
+	advance := func(height int64) { s.advance(height, fourValidators, []address{"a"}) }
+	expect := func(when string, want bool) {
+		t.Helper()
+		if s.mayAnswer() != want {
+			t.Fatalf("%s: answers %v", when, !want)
+		}
+	}
+	advance(9)
+	for _, peer := range []string{"b", "c", "d"} {
+		s.hear(peer, from(peer, 9, true))
+	}
+	s.hear("b", from("b", 20, true))
+	expect("one peer says that it is ahead", true)
+	s.hear("c", from("c", 20, true))
+	expect("two do", false)
+	if s.maySign(10, true) {
+		t.Error("it signs at a height that is long decided")
+	}
+	advance(18)
+	expect("nearly level", false)
+	advance(19)
+	expect("level", true)
+	s.lose("b")
+	s.lose("c")
+	expect("the ledger has no quorum anywhere", true)
+	s.lose("d")
+	expect("the others may go on without it", false)
+	s.hear("d", from("d", 30, true))
+	expect("the first peer that it meets again is ahead", false)
+}
+
+// Under rules version 1 a block was shown as soon as one node had it.
+func TestFirstBlockAfterTheUpgradeWaitsForEveryNode(t *testing.T) {
+	s := newStanding(9, 2)
+	s.awaited = 4
+	s.advance(9, fourValidators, []address{"a"})
+	for _, peer := range []string{"b", "c", "d"} {
+		s.hear(peer, from(peer, 9, false))
+	}
+	if s.maySign(10, true) || s.witness() {
+		t.Error("it went on without hearing from the spare")
+	}
+	s.hear("spare", from("spare", 10, false))
+	if s.maySign(10, true) {
+		t.Error("it went on without the spare's last block")
+	}
+	s.advance(10, fourValidators, []address{"a"})
+	if !s.maySign(11, false) {
+		t.Error("it does not sign, though it has every node's blocks")
+	}
+}
+
+func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
+	s := newStanding(0, 2)
+	s.advance(9, fourValidators, []address{"a"})
+	far := func(peer string, oldest int64) report {
+		r := from(peer, 40, true)
+		r.Oldest = oldest
+		return r
+	}
+	s.hear("b", far("b", 25))
+	if !s.tooFarBehind() {
+		t.Error("a node that has just started does not believe its only peer")
+	}
+	s = newStanding(0, 2)
+	s.advance(9, fourValidators, []address{"a"})
+	for _, peer := range []string{"b", "c", "d"} {
+		s.hear(peer, from(peer, 9, true))
+	}
+	if s.hear("b", far("b", 25)); s.tooFarBehind() {
+		t.Error("one peer's word was enough")
+	}
+	if s.hear("c", far("c", 10)); s.tooFarBehind() {
+		t.Error("it copies the state, though a peer has its next block")
+	}
+	if s.hear("d", far("d", 11)); !s.tooFarBehind() {
+		t.Error("one peer's offer holds it back")
+	}
+}
