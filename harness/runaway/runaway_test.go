@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	case order == "hang":
 		time.Sleep(time.Hour)
 	case order == "overflow":
-		recurse(0)
+		return fmt.Append(nil, recurse(0)), nil
 	}
 	return fmt.Append(nil, ctx.Height()), nil
 }
@@ -120,6 +121,11 @@ func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
 		for _, node := range nodes(o) {
 			until(o, "its readiness", func() string { return readiness(o, node) }, "503 not ready: a handler has not returned: "+culprit)
 			until(o, "its log", func() string { return logOf(o, node) }, `makes no block until it does" process=`+node.Name+` handler="`+culprit)
+		}
+		for _, node := range nodes(o) {
+			o.Must(node.Signal(syscall.SIGTERM))
+			until(o, "its log", func() string { return logOf(o, node) }, "stopped without waiting for "+culprit)
+			<-node.Done()
 		}
 		resume(o, "hang")
 	})

@@ -40,9 +40,7 @@ func (a *Admin) Reports(ctx context.Context) []Report {
 }
 
 func (a *Admin) buildOf(ctx context.Context, node ledger.Node) (build *registry.Build) {
-	config := a.config
-	config.Nodes = []ledger.Node{node}
-	client, err := ledger.Dial(config)
+	client, err := a.through(func(other ledger.Node) bool { return other.Name == node.Name })
 	if err != nil {
 		return nil
 	}
@@ -52,6 +50,13 @@ func (a *Admin) buildOf(ctx context.Context, node ledger.Node) (build *registry.
 		return nil
 	}
 	return build
+}
+
+// through returns a link that uses only some of the ledger's nodes.
+func (a *Admin) through(uses func(ledger.Node) bool) (*ledger.Client, error) {
+	config := a.config
+	config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(node ledger.Node) bool { return !uses(node) })
+	return ledger.Dial(config)
 }
 
 // UpgradeRequest says what to upgrade. If it names no version, that is the rules and each contract in
@@ -91,7 +96,13 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	if wanted == inForce.String() {
 		return registry.Upgrade{Versions: inForce}, 0, nil
 	}
-	height, err := a.Admin(ctx, registry.Change{Upgrade: &plan})
+	// A node that lacks the versions would refuse the transaction.
+	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
+	if err != nil {
+		return plan, 0, err
+	}
+	defer client.Close()
+	height, err := client.Admin(ctx, registry.Change{Upgrade: &plan})
 	plan.Height = max(plan.Height, height+1)
 	return plan, height, err
 }

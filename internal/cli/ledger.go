@@ -26,10 +26,12 @@ func (a *app) ledgerCommand() *cobra.Command {
 			return err
 		}
 		headroom.Limit()
-		if p.Ledger.Engine == netfile.Comet {
-			return afterLedger(runComet(ctx, p, allowFaults, consensusListen))
-		}
-		return afterLedger(runSim(ctx, p))
+		return abandonIfStuck(ctx, p, func() error {
+			if p.Ledger.Engine == netfile.Comet {
+				return afterLedger(runComet(ctx, p, allowFaults, consensusListen))
+			}
+			return afterLedger(runSim(ctx, p))
+		})
 	})
 	cmd.Flags().StringVar(&consensusListen, "consensus-listen", "", "listen for the other CometBFT nodes on this `host:port`, not on consensus_address")
 	cmd.Flags().BoolVar(&allowFaults, "allow-faults", false, "let the admin inject a scenario's faults into a CometBFT node; for tests")
