@@ -46,7 +46,7 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
+	Spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
 	payloadSum := Sum(call.Payload)
 	result := AppendResult(nil, id, payloadSum, spec.ResultBytes)
 	note(ctx, Entry{Kind: Executed, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: Sum(result)})
@@ -66,8 +66,8 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	return result, nil
 }
 
-// spend keeps a core busy, as a handler that computes would. Nothing that the app writes depends on it.
-func spend(duration time.Duration) {
+// Spend keeps a core busy, as a handler that computes would. Nothing that the app writes depends on it.
+func Spend(duration time.Duration) {
 	if duration == 0 {
 		return
 	}

@@ -151,6 +151,14 @@ func TestShortStorm(t *testing.T) {
 	}
 }
 
+// W1 to W4, on workers that share a counter between their pairs.
+func TestWorkerStorm(t *testing.T) {
+	r := newMachine(t).report("bench", shipped("worker-storm"))
+	if len(r.CatchUpS) < 5 || r.Expired == 0 || r.Executed == 0 {
+		t.Errorf("faults %v, %d calls expired and %d executed", r.CatchUpS, r.Expired, r.Executed)
+	}
+}
+
 // R8.
 func TestFullWindowsRefuseAndClear(t *testing.T) {
 	r := newMachine(t).report("bench", shipped("backpressure"))

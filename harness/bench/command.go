@@ -37,7 +37,7 @@ func Command() *cobra.Command {
 		}),
 	}
 	c.addFlags(command)
-	command.AddCommand(c.prepareCommand(), c.joinCommand())
+	command.AddCommand(c.prepareCommand(), c.joinCommand(), workerCommand())
 	return command
 }
 

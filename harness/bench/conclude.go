@@ -29,6 +29,7 @@ type findings struct {
 	Machine report.Machine
 	Events  []fault.Event
 	Load    load.Stats
+	Stores  []record.Store
 	ShownUs map[int]map[uint32]int64
 }
 
@@ -45,6 +46,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	for _, other := range others {
 		run.Machines = append(run.Machines, other.Machine)
 		run.Load.Add(&other.Load)
+		own.Stores = append(own.Stores, other.Stores...)
 		maps.Copy(run.ShownUs, other.ShownUs)
 		for i, event := range other.Events {
 			// An episode is over when the last machine has done its share.
@@ -61,6 +63,9 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	p.logf("reading the ledgers")
 	if err := p.collect(ctx); err != nil {
 		return nil, fmt.Errorf("the calls cannot be checked without every ledger's history: %w", err)
+	}
+	for _, store := range own.Stores {
+		p.record.AddStore(store)
 	}
 	p.team.dismiss()
 	p.logf("checking")

@@ -16,6 +16,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/load"
@@ -95,12 +96,18 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if err := p.startNetwork(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.bed.StartWorkers(ctx); err != nil {
+		return nil, err
+	}
 	own, err := p.offerLoad(ctx, fail)
 	if err != nil {
 		return nil, err
 	}
 	if err := p.injector.Heal(ctx); err != nil {
 		return nil, fmt.Errorf("end the faults, to read the ledgers: %w", err)
+	}
+	if own.Stores, err = p.readStores(ctx); err != nil {
+		return nil, err
 	}
 	if !p.team.leads() {
 		p.logf("sending the record to the leader")
@@ -113,6 +120,9 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 func (p *part) drawLoad() error {
 	p.logf("drawing about %.0f calls on %d pairs", p.plan.ExpectedCalls(), len(p.plan.Pairs))
 	p.record = load.NewRecord(p.plan)
+	for _, w := range p.bed.Workers {
+		p.record.Served = append(p.record.Served, contract.Address{Ledger: w.Ledger.Name, Service: w.Service})
+	}
 	var drawing errgroup.Group
 	drivers := make([]*load.Driver, len(p.plan.Ledgers))
 	// Keys are kept for good, so a second run on one network needs origins of its own.

@@ -6,6 +6,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/worker"
 )
 
 // These two repeat the protocol's limits on purpose: the checker takes nothing from the broker.
@@ -22,11 +23,12 @@ type origin struct {
 }
 
 func (j *pairJudge) judgeSlot(index uint32, s *slot) {
+	witnessed := !j.served || j.judgeCommit(index, s)
 	var known origin
 	if s.send != nil {
 		known = j.judgeSend(index, s)
 	}
-	j.judgeDecision(index, s, known)
+	j.judgeDecision(index, s, known, witnessed)
 	j.judgeSettlement(index, s, known)
 	if known.call != nil {
 		j.judgeAnswers(index, s, known.call)
@@ -86,9 +88,10 @@ func (j *pairJudge) judgeSend(index uint32, s *slot) origin {
 }
 
 // judgeDecision holds the destination to R3.
-func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin) {
+func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin, witnessed bool) {
 	executed := s.verdict != nil && s.verdict.Reason == contract.Executed
 	switch {
+	case !witnessed:
 	case executed && s.execution == nil:
 		j.violate(Split, index, "the verdict is executed, and the app has no trace of it")
 	case !executed && s.execution != nil:
@@ -116,20 +119,26 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin) {
 	if known.spec == nil {
 		return
 	}
-	if !grounded(s.verdict.Reason, known) {
+	if !j.grounded(s.verdict.Reason, known) {
 		j.violate(WrongVerdict, index, "%s, for a call with %+v", s.verdict.Reason, *known.spec)
 	}
 	if s.execution != nil {
-		if j.buffer = app.AppendResult(j.buffer[:0], s.send.ID, s.send.Sum, known.spec.ResultBytes); app.Sum(j.buffer) != s.execution.Detail {
+		if j.buffer = app.AppendResult(j.buffer[:0], s.send.ID, s.send.Sum, known.spec.ResultBytes); s.commit != nil {
+			j.buffer = worker.AppendTicket(j.buffer, s.commit.Ticket)
+		}
+		if app.Sum(j.buffer) != s.execution.Detail {
 			j.violate(Altered, index, "the result is not the one that the payload asks for")
 		}
 	}
 }
 
 // grounded reports whether the call gave cause for the verdict.
-func grounded(reason contract.Reason, known origin) bool {
-	spec := known.spec
-	fails := spec.Behaviour&app.Panic != 0 || spec.ResultBytes > maxResultBytes
+func (j *pairJudge) grounded(reason contract.Reason, known origin) bool {
+	spec, resultBytes := known.spec, known.spec.ResultBytes
+	if j.served {
+		resultBytes += worker.TicketBytes
+	}
+	fails := spec.Behaviour&app.Panic != 0 || resultBytes > maxResultBytes
 	switch reason {
 	case contract.Executed:
 		return !fails && spec.Behaviour&app.Refuse == 0 && spec.StallMs != app.StallForever
@@ -138,8 +147,8 @@ func grounded(reason contract.Reason, known origin) bool {
 	case contract.Failed:
 		return fails
 	case contract.Stalled:
-		// Backpressure on a follow-on call is a stall too.
-		return spec.StallMs > 0 || spec.Behaviour&app.FollowOn != 0
+		// Backpressure on a follow-on call is a stall too, and so is a worker that is away or late.
+		return j.served || spec.StallMs > 0 || spec.Behaviour&app.FollowOn != 0
 	case contract.Cancelled:
 		return known.call != nil && known.call.Marks&record.Cancelled != 0
 	}

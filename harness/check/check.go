@@ -1,7 +1,7 @@
 // Package check judges a record against Ferry's promises.
 //
 // It shares no logic with the broker. It has four witnesses to each call: the client, the app's
-// handlers, the brokers' announcements and the final state. It works out from the promises what each
+// handlers or its worker's store, the brokers' announcements and the final state. It works out from the promises what each
 // should say, and reports where they differ. A call that is merely unfinished is unresolved, which is
 // not a violation.
 package check
@@ -33,6 +33,7 @@ func Check(evidence *record.Record) *Report {
 	report := &Report{}
 	inParallel(report, len(evidence.Ledgers), 1, func(part *Report, from, _ int) {
 		c.sortLedger(part, evidence.Ledgers[from])
+		c.sortCommits(part, evidence.Ledgers[from])
 	})
 	inParallel(report, len(evidence.Pairs), 64, func(part *Report, from, to int) {
 		judge := pairJudge{checker: c, report: part}
@@ -87,9 +88,9 @@ func inParallel(report *Report, total, span int, work func(part *Report, from, t
 
 // history is one pair's share of its two ledgers' tables, as positions in them.
 type history struct {
-	sends, handlers, outcomes []uint32
-	executions, verdicts      []uint32
-	source, destination       *record.End
+	sends, handlers, outcomes     []uint32
+	executions, verdicts, commits []uint32
+	source, destination           *record.End
 }
 
 // sortLedger deals a ledger's tables to the pairs' histories. Each half of a history is written by

@@ -11,6 +11,7 @@ import (
 type slot struct {
 	send, execution, handler *record.Run
 	verdict, outcome         *record.Verdict
+	commit                   *record.Commit
 }
 
 // id is the call in the slot, if any handler saw it.
@@ -30,6 +31,9 @@ type pairJudge struct {
 
 	pair                uint32
 	source, destination *record.Ledger
+	// If a worker serves the pair, its store must have the verdicts up to the height due.
+	served bool
+	due    uint32
 	// slots holds index 1 at position 0.
 	slots  []slot
 	buffer []byte
@@ -41,7 +45,7 @@ func (j *pairJudge) violate(kind Kind, index uint32, format string, args ...any)
 
 func (j *pairJudge) judge(pair uint32) {
 	history := &j.histories[pair]
-	entries := len(history.sends) + len(history.executions) + len(history.verdicts) + len(history.outcomes) + len(history.handlers)
+	entries := len(history.sends) + len(history.executions) + len(history.verdicts) + len(history.outcomes) + len(history.handlers) + len(history.commits)
 	if entries == 0 {
 		return
 	}
@@ -50,6 +54,7 @@ func (j *pairJudge) judge(pair uint32) {
 		j.violate(IncompleteRecord, 0, "one of its ledgers was not collected")
 		return
 	}
+	j.due, j.served = j.destination.Workers[j.Pair(pair).To.Service]
 	j.slots = j.slots[:0]
 	runIndex := func(run *record.Run) uint32 { return run.Index }
 	verdictIndex := func(verdict *record.Verdict) uint32 { return verdict.Index }
@@ -60,6 +65,8 @@ func (j *pairJudge) judge(pair uint32) {
 	deal(j, limit, column[record.Run]{"executed", j.destination.Runs, history.executions, runIndex, func(s *slot) **record.Run { return &s.execution }, false})
 	deal(j, limit, column[record.Verdict]{"settled", j.source.Outcomes, history.outcomes, verdictIndex, func(s *slot) **record.Verdict { return &s.outcome }, true})
 	deal(j, limit, column[record.Run]{"handled", j.source.Runs, history.handlers, runIndex, func(s *slot) **record.Run { return &s.handler }, false})
+	commitIndex := func(commit *record.Commit) uint32 { return commit.Index }
+	deal(j, limit, column[record.Commit]{"committed", j.destination.Commits, history.commits, commitIndex, func(s *slot) **record.Commit { return &s.commit }, true})
 	for i := range j.slots {
 		j.judgeSlot(uint32(i+1), &j.slots[i])
 	}

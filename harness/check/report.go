@@ -27,6 +27,7 @@ const (
 	WrongVerdict     Kind = "wrong verdict"
 	Altered          Kind = "altered call or result"
 	NotAtomic        Kind = "send not atomic"
+	Oversold         Kind = "ticket given twice"
 	WrongAccount     Kind = "wrong account"
 	WrongCounters    Kind = "wrong counters"
 	ClockRanBack     Kind = "block time ran back"

@@ -74,7 +74,7 @@ func (j *pairJudge) judgeDestination(end *record.End) {
 				want.Rollback = index
 			}
 		}
-		if s.verdict.Height <= end.AccountHeight && executed {
+		if s.verdict.Height <= end.AccountHeight && executed && !j.served {
 			want.Account.Digest = app.Fold(want.Account.Digest, index, s.id())
 			want.Account.Paid += s.id().Amount()
 		}

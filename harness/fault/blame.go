@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -32,7 +33,8 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 		} else {
 			absent = append(absent, out...)
 		}
-		if len(inA)+len(inB) > 0 || slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
+		workers := slices.ContainsFunc(in.bed.Workers, func(w testbed.Worker) bool { return w.Number == number && a[w.Name] })
+		if len(inA)+len(inB) > 0 || workers || slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
 			touched = append(touched, number)
 		}
 	}

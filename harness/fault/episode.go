@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -78,9 +79,10 @@ type planner struct {
 	busy  map[string][]*episode
 }
 
-func planEpisodes(plan *scenario.Plan, network *netfile.Network) []*episode {
-	p := planner{plan: plan, processes: network.Processes(), joins: map[string]time.Duration{}, busy: map[string][]*episode{}}
-	for _, relay := range network.Relays[plan.Relays.Count:] {
+func planEpisodes(bed *testbed.Testbed) []*episode {
+	plan := bed.Plan
+	p := planner{plan: plan, processes: bed.Processes(), joins: map[string]time.Duration{}, busy: map[string][]*episode{}}
+	for _, relay := range bed.Network.Relays[plan.Relays.Count:] {
 		p.joins[relay.Name] = scenario.Forever
 	}
 	var occasions []episode
@@ -143,6 +145,8 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 		d.units = singly(p.choose(present(netfile.RoleRelay), target.Count, at, random))
 	case scenario.SomeGateways:
 		d.units = singly(p.choose(present(netfile.RoleGateway), target.Count, at, random))
+	case scenario.SomeWorkers:
+		d.units = singly(p.choose(present(testbed.RoleWorker), target.Count, at, random))
 	case scenario.SomeHosts:
 		hosts := hostsOf(present(""))
 		random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })

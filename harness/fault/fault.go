@@ -70,10 +70,10 @@ type Injector struct {
 // testbed's processes start. One machine of a run leads: it does what belongs to no single process.
 func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)) (*Injector, error) {
 	in := &Injector{
-		bed: bed, leads: leads, logf: logf, episodes: planEpisodes(bed.Plan, bed.Network), joined: bed.Plan.Relays.Count,
+		bed: bed, leads: leads, logf: logf, episodes: planEpisodes(bed), joined: bed.Plan.Relays.Count,
 		locks: map[string]*sync.Mutex{}, numbers: map[string]int{}, gone: map[string]bool{}, validators: map[string][]identity.PublicKey{},
 	}
-	for _, p := range bed.Network.Processes() {
+	for _, p := range bed.Processes() {
 		in.locks[p.Name] = new(sync.Mutex)
 	}
 	for _, relay := range bed.Network.Relays[in.joined:] {

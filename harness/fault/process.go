@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -104,7 +105,7 @@ func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process)
 	if gone || in.bed.Running(p.Name) || len(in.inForce(p, scenario.Restart)) > 0 {
 		return nil
 	}
-	if p.Role != netfile.RoleLedger || e.Disk == scenario.DiskKept {
+	if !hasDisk(p) || e.Disk == scenario.DiskKept {
 		return in.bed.Start(ctx, p.Name, false)
 	}
 	data := in.bed.Layout.NodeData(p.Name)
@@ -117,8 +118,9 @@ func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process)
 			return err
 		}
 	}
-	refusal := in.bed.Start(ctx, p.Name, len(p.Ledger.Nodes) == 1)
-	if refusal == nil || len(p.Ledger.Nodes) > 1 {
+	lone := p.Role == netfile.RoleLedger && len(p.Ledger.Nodes) == 1
+	refusal := in.bed.Start(ctx, p.Name, lone)
+	if refusal == nil || !lone {
 		return errors.Join(refusal, os.RemoveAll(aside))
 	}
 	if err := errors.Join(os.RemoveAll(data), os.Rename(aside, data)); err != nil {
@@ -128,6 +130,10 @@ func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process)
 	return in.bed.Start(ctx, p.Name, false)
 }
 
+func hasDisk(p netfile.Process) bool {
+	return p.Role == netfile.RoleLedger || p.Role == testbed.RoleWorker
+}
+
 func (in *Injector) oldDisk(e *episode, p netfile.Process) string {
 	return fmt.Sprintf("%s.old%d", in.bed.Layout.NodeData(p.Name), e.number)
 }
@@ -135,7 +141,7 @@ func (in *Injector) oldDisk(e *episode, p netfile.Process) string {
 // copyDisks takes what a snapshot of each node's disk would hold. The node is paused meanwhile.
 func (in *Injector) copyDisks(e *episode) error {
 	return in.each(e.a.members(), func(p netfile.Process) error {
-		if p.Role != netfile.RoleLedger {
+		if !hasDisk(p) {
 			return nil
 		}
 		return in.alone(p, func() error {

@@ -163,6 +163,10 @@ func (r *Record) readAccounts(ctx context.Context, ends []End, source Source) er
 			}
 			request.Inputs = append(request.Inputs, app.AppendQuery(nil, app.TagOf(r.Pair(end.Pair)), end.Source))
 		}
+		if slices.Contains(r.Served, r.Services[service]) {
+			ends = ends[len(request.Inputs):]
+			continue
+		}
 		response, err := source.Query(ctx, request)
 		if err != nil {
 			return err

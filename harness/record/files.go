@@ -19,7 +19,7 @@ const (
 	manifestName = "record.json"
 	// format changes with the layout of any saved struct. Tables are images of memory, which all
 	// 64-bit little-endian machines lay out alike.
-	format = 2
+	format = 3
 )
 
 // manifest is written last, so a directory that has one holds a whole record.
@@ -53,6 +53,7 @@ func (r *Record) Save(dir string) error {
 				writeTable(tablePath(dir, "runs", i), ledger.Runs),
 				writeTable(tablePath(dir, "verdicts", i), ledger.Verdicts),
 				writeTable(tablePath(dir, "outcomes", i), ledger.Outcomes),
+				writeTable(tablePath(dir, "commits", i), ledger.Commits),
 				writeTable(tablePath(dir, "ends", i), ledger.Ends))
 		})
 	}
@@ -145,6 +146,7 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		readTable(tablePath(dir, "runs", position), &l.Runs),
 		readTable(tablePath(dir, "verdicts", position), &l.Verdicts),
 		readTable(tablePath(dir, "outcomes", position), &l.Outcomes),
+		readTable(tablePath(dir, "commits", position), &l.Commits),
 		readTable(tablePath(dir, "ends", position), &l.Ends))
 	if err != nil {
 		return err
@@ -157,6 +159,9 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		for _, verdict := range verdicts {
 			sound = sound && int(verdict.Pair) < pairs && int(verdict.Height-1) < len(l.Blocks)
 		}
+	}
+	for _, commit := range l.Commits {
+		sound = sound && (int(commit.Pair) < pairs || commit.Pair == NoPair)
 	}
 	for _, end := range l.Ends {
 		sound = sound && int(end.Pair) < pairs

@@ -19,6 +19,8 @@ type Ledger struct {
 	InvalidDeliveries   uint64 `json:"invalid_deliveries"`
 	// Frozen names the peers that the ledger holds frozen, each with the reason.
 	Frozen map[string]string `json:"frozen,omitempty"`
+	// Workers has the Store.Due of each service that a worker serves.
+	Workers map[string]uint32 `json:"workers,omitempty"`
 
 	// Blocks holds height 1 at position 0.
 	Blocks []Block `json:"-"`
@@ -27,6 +29,8 @@ type Ledger struct {
 	// Verdicts and Outcomes are what the broker announced as destination and as source, in order.
 	Verdicts []Verdict `json:"-"`
 	Outcomes []Verdict `json:"-"`
+	// Commits is what the workers' stores hold, each in its own order.
+	Commits []Commit `json:"-"`
 	// Ends has the state of each pair's end that was in use at the horizon.
 	Ends []End `json:"-"`
 }

@@ -16,6 +16,8 @@ type Record struct {
 	// Services are the ends of the pairs.
 	Services []contract.Address
 	Pairs    []Pair
+	// Served has the services that workers serve, which have no account for Collect to read.
+	Served []contract.Address
 	// Clients has one entry for each load generator.
 	Clients []*Client
 	// Ledgers is empty until Collect.

@@ -37,7 +37,7 @@ func (s *source) analyse(spans []span) {
 	s.stalled, s.faulted = make([]bool, s.calls.Len()), make([]bool, s.calls.Len())
 	stalling := map[uint32][]uint32{}
 	for id, call := range s.calls.All() {
-		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number], &s.clocks[s.destination(call)], 0)
+		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number], s.decider(call), 0)
 		if call.Spec.StallMs > 0 {
 			stalling[call.Pair] = nil
 		}
@@ -62,6 +62,16 @@ func (s *source) analyse(spans []span) {
 }
 
 func (s *source) destination(call *record.Call) int { return int(s.Plan.Pairs[call.Pair].To) }
+
+// decider is the destination's clock, as it runs for the call.
+func (s *source) decider(call *record.Call) *clock {
+	if !s.Plan.Services[s.Plan.Pairs[call.Pair].ToService].Worker {
+		return &s.clocks[s.destination(call)]
+	}
+	voting := s.clocks[s.destination(call)]
+	voting.votes = true
+	return &voting
+}
 
 // during reports whether any of a call's floor falls in a stretch of time.
 func (s *source) during(number uint32, stretch span) bool {
@@ -114,7 +124,7 @@ func (s *source) excuseStalls(pair uint32, numbers []uint32) {
 // earlier than it could have arrived or than its script asks.
 func (s *source) stall(number uint32) (span, bool) {
 	call, trail := s.calls.Call(number), s.trails[number]
-	from, to := &s.clocks[s.number], &s.clocks[s.destination(call)]
+	from, to := &s.clocks[s.number], s.decider(call)
 	if call.Spec.StallMs == 0 || trail.Saved == 0 || trail.Decided < 2 {
 		return span{}, false
 	}
@@ -130,7 +140,7 @@ func (s *source) stall(number uint32) (span, bool) {
 // waited reports whether a call missed a block and was waiting for another during a stretch of time.
 func (s *source) waited(number uint32, stretch span) bool {
 	call := s.calls.Call(number)
-	for _, leg := range legs(call.ScheduledUs, s.trails[number], &s.clocks[s.number], &s.clocks[s.destination(call)]) {
+	for _, leg := range legs(call.ScheduledUs, s.trails[number], &s.clocks[s.number], s.decider(call)) {
 		if leg.actualUs > leg.firstUs && leg.readyUs <= stretch.end && leg.actualUs >= stretch.start {
 			return true
 		}

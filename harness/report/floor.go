@@ -26,6 +26,8 @@ type clock struct {
 	blocks     []record.Block
 	// site is its number among the scenario's sites, or -1.
 	site int
+	// votes is set in the view of a call that a worker decides.
+	votes bool
 }
 
 func newClocks(run *Run) []clock {
@@ -50,6 +52,15 @@ func (c *clock) next(us int64) int64 {
 		return c.planned.Next(time.UnixMicro(us)).UnixMicro()
 	}
 	return us + c.intervalUs - (us-c.phaseUs)%c.intervalUs
+}
+
+// decides is the first planned cut that can decide a call which is ready at a time. A worker is shown
+// the call once its block is final, so the vote takes another.
+func (c *clock) decides(us int64) int64 {
+	if c.votes {
+		us = c.final(c.next(us))
+	}
+	return c.next(us)
 }
 
 // final is when the block of a planned cut counts as final.
@@ -78,7 +89,7 @@ type floor struct {
 // floorOf allows distanceUs for each way between the ledgers. The floor itself allows none.
 func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs int64) floor {
 	saved := from.next(scheduledUs)
-	decided := to.next(from.final(saved) + distanceUs)
+	decided := to.decides(from.final(saved) + distanceUs)
 	settled := from.next(to.final(decided) + distanceUs)
 	return floor{decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided && from.cut(trail.Settled) <= settled}
 }
@@ -87,7 +98,7 @@ func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs 
 // charged with how far its miss moved the earliest time at which the call could still end.
 func excessByHop(floorEndUs int64, trail record.Trail, from, to *clock) [3]int64 {
 	afterDecided := func(decidedUs int64) int64 { return from.final(from.next(to.final(decidedUs))) }
-	saved := afterDecided(to.next(from.final(from.cut(trail.Saved))))
+	saved := afterDecided(to.decides(from.final(from.cut(trail.Saved))))
 	decided := afterDecided(to.cut(trail.Decided))
 	settled := from.final(from.cut(trail.Settled))
 	return [3]int64{saved - floorEndUs, decided - saved, settled - decided}
@@ -111,7 +122,7 @@ func legs(scheduledUs int64, trail record.Trail, from, to *clock) iter.Seq2[int,
 		readyUs, heights := scheduledUs, [3]uint32{trail.Saved, trail.Decided, trail.Settled}
 		for hop, c := range [3]*clock{from, to, from} {
 			actualUs := c.cut(heights[hop])
-			if !yield(hop, leg{readyUs, c.next(readyUs), actualUs}) || actualUs == never {
+			if !yield(hop, leg{readyUs, c.decides(readyUs), actualUs}) || actualUs == never {
 				return
 			}
 			readyUs = c.final(actualUs)

@@ -96,7 +96,7 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		latency, excess = call.HeardUs-call.ScheduledUs, call.HeardUs-floor.endUs
 	}
 	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
-	source, destination := &s.clocks[s.number], &s.clocks[to]
+	source, destination := &s.clocks[s.number], s.decider(call)
 	if served(call) && min(trail.Saved, trail.Decided, trail.Settled) > 0 {
 		t.traced++
 		t.hearingUs += excess

@@ -74,12 +74,13 @@ const (
 	WholeLedgers
 	OneValidator
 	SomeHosts
+	SomeWorkers
 )
 
 // Target is a parsed target.
 type Target struct {
 	Scope Scope
-	// Count is how many relays, gateways or hosts, or 0 for all.
+	// Count is how many relays, gateways, workers or hosts, or 0 for all.
 	Count int
 	// Hot is the number of the hot entry whose carriers are meant.
 	Hot int
@@ -112,6 +113,8 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 			gateways += group.Count * group.Gateways
 		}
 		return counted(SomeGateways, rest, gateways)
+	case "workers":
+		return counted(SomeWorkers, rest, mostLedgers*mostServices)
 	case "hosts":
 		return counted(SomeHosts, rest, mostHosts)
 	case "ledger":
@@ -121,7 +124,7 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 		ledgers, err := s.Select(rest)
 		return Target{Scope: OneValidator, Ledgers: ledgers}, err
 	}
-	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, hosts:, ledger:, validator: or everything", text)
+	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, workers:, hosts:, ledger:, validator: or everything", text)
 }
 
 func counted(scope Scope, text string, most int) (Target, error) {

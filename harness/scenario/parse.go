@@ -245,6 +245,9 @@ func (c *checker) hot(path string, hot *Hot) {
 	if hot.WindowS == nil {
 		hot.WindowS = Range{0, c.LoadS}
 	}
+	if len(hot.Stalls) > 0 && hot.inherit(c.Traffic).App.Worker {
+		c.fail(path+"stalls", "do not go with app.worker; pause the workers instead")
+	}
 	for i, stall := range hot.Stalls {
 		entry := fmt.Sprintf("%sstalls[%d].", path, i)
 		c.require(entry, "at_s", "for_s")
@@ -302,6 +305,9 @@ func (c *checker) traffic(path string, t Traffic) {
 	within(c, path+"callback_fails", t.App.CallbackFails, 0, 1)
 	within(c, path+"execute_us", t.App.ExecuteUS, 0, mostExecuteUS)
 	within(c, path+"stall_limit_s", t.App.StallLimitS, 0.001, longestTimeoutS)
+	if t.App.Worker && (t.App.FollowOn > 0 || len(t.App.Stalls) > 0) {
+		c.fail(path+"worker", "does not go with follow_on or stalls, which only a contract can do")
+	}
 	sum := 0.0
 	for i, stall := range t.App.Stalls {
 		entry := fmt.Sprintf("%sstalls[%d].", path, i)

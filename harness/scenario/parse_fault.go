@@ -107,11 +107,26 @@ func (c *checker) target(path, text string, kind Kind) {
 		c.fail(path, "%v", err)
 		return
 	}
+	if target.Scope == SomeWorkers {
+		c.workers(path, target, kind)
+	}
 	rule := rules[kind]
 	if target.Scope == Everything {
 		target.Ledgers, _ = c.Select("all")
 	}
 	if rule.ledgersOnly && target.Ledgers == nil {
 		c.fail(path, "%s acts on ledgers: write ledger:all, ledger:GROUP or ledger:GROUP/i", kind)
+	}
+}
+
+func (c *checker) workers(path string, target Target, kind Kind) {
+	if kind != Kill && kind != Pause && kind != Restart {
+		c.fail(path, "workers take only %s, %s and %s", Kill, Pause, Restart)
+	}
+	// Only a scenario that is sound so far has a plan.
+	if c.errors == nil {
+		if count := len(NewPlan(c.Scenario).Workers()); count < max(target.Count, 1) {
+			c.fail(path, "the scenario has %d workers; app.worker gives one to each service that is called", count)
+		}
 	}
 }

@@ -23,6 +23,8 @@ type Service struct {
 	Name string
 	// StallLimitS is 0 for the default.
 	StallLimitS float64
+	// Worker means that a worker serves it, and that it makes no call.
+	Worker bool
 }
 
 // Flow is the pairs of one class or hot entry: Plan.Pairs[First : First+Count], in rank order.
@@ -75,16 +77,23 @@ func (p *Plan) deal(flow Flow, prefix string, least int) Flow {
 	for services*services*lanes < perRoute {
 		services++
 	}
-	base := len(p.Services)
-	for i := range services {
-		p.Services = append(p.Services, Service{Name: prefix + "-" + strconv.Itoa(i), StallLimitS: flow.Traffic.App.StallLimitS})
+	add := func(prefix string, worker bool) (first int) {
+		for i := range services {
+			p.Services = append(p.Services, Service{prefix + strconv.Itoa(i), flow.Traffic.App.StallLimitS, worker})
+		}
+		return len(p.Services) - services
+	}
+	callers := add(prefix+"-", false)
+	callees := callers
+	if flow.Traffic.App.Worker {
+		callees = add(prefix+"-w", true)
 	}
 	flow.First = len(p.Pairs)
 	for rank := range flow.Count {
 		route, n := flow.Routes[rank%len(flow.Routes)], rank/len(flow.Routes)
 		p.Pairs = append(p.Pairs, Pair{
-			From: uint16(route.From), FromService: uint16(base + n%services),
-			To: uint16(route.To), ToService: uint16(base + (n+n/services)%services),
+			From: uint16(route.From), FromService: uint16(callers + n%services),
+			To: uint16(route.To), ToService: uint16(callees + (n+n/services)%services),
 			Lane: uint8(n / (services * services)),
 		})
 	}
@@ -130,6 +139,20 @@ func (t Traffic) inherit(outer Traffic) Traffic {
 	}
 	t.App = &app
 	return t
+}
+
+// Worker names a worker by the numbers of its ledger and its service.
+type Worker struct{ Ledger, Service int }
+
+// Workers lists a worker for each service that is served by one, on each ledger where it is called.
+func (p *Plan) Workers() (workers []Worker) {
+	listed := map[Worker]bool{}
+	for _, pair := range p.Pairs {
+		if w := (Worker{int(pair.To), int(pair.ToService)}); p.Services[w.Service].Worker && !listed[w] {
+			listed[w], workers = true, append(workers, w)
+		}
+	}
+	return workers
 }
 
 // HotFlow returns the number of the hot entry that a pair belongs to, or -1.

@@ -148,6 +148,7 @@ type App struct {
 	CallbackFails float64 `toml:"callback_fails"`
 	StallLimitS   float64 `toml:"stall_limit_s"`
 	ExecuteUS     int     `toml:"execute_us"`
+	Worker        bool    `toml:"worker"`
 }
 
 // Stall is a share of all calls, and how long each holds its pair.

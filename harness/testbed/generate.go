@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -24,8 +25,12 @@ type Hosts struct {
 func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile.Network, error) {
 	var services []netfile.Service
 	for _, service := range plan.Services {
+		contract := app.Name
+		if service.Worker {
+			contract = broker.Worker
+		}
 		services = append(services, netfile.Service{
-			Name: service.Name, Contract: app.Name, Callers: []string{"*"},
+			Name: service.Name, Contract: contract, Callers: []string{"*"},
 			StallLimitMS: scenario.Seconds(service.StallLimitS).Milliseconds(),
 		})
 	}

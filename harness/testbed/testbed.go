@@ -31,6 +31,8 @@ type Testbed struct {
 	Network *netfile.Network
 	// Admins reach each ledger as its admin, past any fault on the network.
 	Admins []*ledger.Client
+	// Workers has those of every machine.
+	Workers []Worker
 	// Crashed receives the first end of a process that nobody asked for.
 	Crashed chan error
 
@@ -87,6 +89,7 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 		}
 		t.members[spec.Name] = m
 	}
+	t.addWorkers(host)
 	return t, nil
 }
 

@@ -1,0 +1,29 @@
+package record
+
+import "tidewater.example/ferry/harness/worker"
+
+// Store is what a worker had committed to its own disk at the end of a run.
+type Store struct {
+	Ledger, Service string
+	// Due is a height up to which the worker had the time to commit every verdict.
+	Due     uint32
+	Entries []worker.Entry
+}
+
+// Commit is a worker.Entry with its pair's number.
+type Commit struct {
+	worker.Entry
+	Pair uint32
+}
+
+// AddStore adds a worker's store to its ledger's history. It comes after Collect.
+func (r *Record) AddStore(store Store) {
+	ledger := r.Ledger(store.Ledger)
+	if ledger.Workers == nil {
+		ledger.Workers = map[string]uint32{}
+	}
+	ledger.Workers[store.Service] = store.Due
+	for _, entry := range store.Entries {
+		ledger.Commits = append(ledger.Commits, Commit{entry, r.tagged(entry.Tag)})
+	}
+}
