@@ -95,6 +95,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
 	if !checked.Next.Root.Equal(receiver.Root) {
 		b.store.Set(b.keys.plain(tagRoot, r.id), checked.Next.Root.Encode())
+		b.setPeerKey(r, b.peerKey(r).After(checked.Next.Root))
 		b.notice(event.Rotated, r.peer.Name, "the peer has new validators")
 	}
 	return nil

@@ -7,10 +7,6 @@ import (
 	"tidewater.example/ferry/internal/txn"
 )
 
-const tagPeerKey = 'x' // peer: the last encryption key that it announced
-
-var ownKeyKey = []byte("E")
-
 // Proposal is what a block's proposer chooses beside its transactions. Any value is safe to decide: the
 // worst that a proposer can do with it is to show others what it can read itself, to have the key replaced,
 // or to turn away calls that it could as well have left out.
@@ -81,13 +77,17 @@ func (b *Block) retireKey() {
 }
 
 // peerKey is zero until the peer has announced one.
-func (s *state) peerKey(r *peerRoutes) (key route.Key) {
+func (s *state) peerKey(r *peerRoutes) (key route.HeldKey) {
 	if stored := s.reader.Get(s.keys.plain(tagPeerKey, r.id)); stored != nil {
 		in := codec.NewReader(stored)
-		key = route.ReadKey(&in)
+		key = route.HeldKey{Key: route.ReadKey(&in), Attester: in.Hash()}
 		mustDecode("peer's encryption key", in.Done())
 	}
 	return key
+}
+
+func (b *Block) setPeerKey(r *peerRoutes, key route.HeldKey) {
+	b.set(b.keys.plain(tagPeerKey, r.id), append(key.Append(b.value[:0]), key.Attester[:]...))
 }
 
 // takeKey records a peer's key, so that no node of this ledger can be talked back to an earlier one.
@@ -104,9 +104,9 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 	}
 	receiver := b.receiver(r)
 	receiver.Key = b.peerKey(r)
-	if err := receiver.CheckKey(b.broker.config.Verifier, tx.Announcement); err != nil {
-		return err
+	key, err := receiver.CheckKey(b.broker.config.Verifier, tx.Announcement)
+	if err == nil {
+		b.setPeerKey(r, key)
 	}
-	b.set(b.keys.plain(tagPeerKey, r.id), tx.Announcement.Key.Append(b.value[:0]))
-	return nil
+	return err
 }

@@ -57,17 +57,31 @@ func TestR19ARotationRetiresTheKeyAndProvesTheNext(t *testing.T) {
 	f.equal(f.a.View().OwnKey().Retired, true)
 
 	// b has not had the rotation's segment, which may be waiting for a key itself.
-	f.unchanged(f.b, f.announce(2), route.ErrProof)
+	earlier := f.announce(2)
+	f.unchanged(f.b, earlier, route.ErrProof)
 	f.equal(f.a.View().OwnKey().Retired, false)
 	f.equal(f.b.Step(f.announce(3, rotation)).Errors, []error{nil})
 	f.keyAtB(3)
 
 	f.b.Receive(f.a)
+	f.unchanged(f.b, earlier, route.ErrReplay)
 	f.equal(f.b.Step(f.announce(4, rotation)).Errors, []error{nil})
 	f.keyAtB(4)
 }
 
-func TestR19AThiefsKeyGoesWithTheRootThatAttestedIt(t *testing.T) {
+func TestR19AThiefsKeyGivesWayAfterARotation(t *testing.T) {
+	f, thief := newFixture(t, brokertest.Terms()), newFixture(t, brokertest.Terms())
+	thief.a.Env.Time = thief.a.Env.Time.AddDate(100, 0, 0)
+	stolen := thief.announce(6)
+	f.equal(f.b.Step(stolen).Errors, []error{nil})
+	f.rotate("safe")
+	f.b.Receive(f.a)
+	f.equal(f.b.Step(f.announce(1)).Errors, []error{nil})
+	f.unchanged(f.b, stolen, route.ErrProof)
+	f.keyAtB(1)
+}
+
+func TestR19AThiefsKeyGoesWhenARootIsSetByHand(t *testing.T) {
 	f, thief := newFixture(t, brokertest.Terms()), newFixture(t, brokertest.Terms())
 	thief.a.Env.Time = thief.a.Env.Time.AddDate(100, 0, 0)
 	stolen := thief.announce(6)

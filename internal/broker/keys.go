@@ -31,6 +31,7 @@ const (
 	tagUsage    = 'u' // peer, end, service: its share of the route's window
 	tagWorker   = 'v' // service: whose votes count, if it is a worker's
 	tagUnsealed = 'w' // peer, position: a pair with an outbox
+	tagPeerKey  = 'x' // peer: the last encryption key that it announced
 
 	tagDatedKey   = 'D'             // date, hash of service and key: its call, or that it is barred, until it is forgotten
 	tagOwnKey     = kv.PermanentTag // hash of service and key: the same, for good
@@ -46,6 +47,7 @@ var (
 	registryKey     = []byte("R")
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
+	ownKeyKey       = []byte("E")
 )
 
 func peerKey(out []byte, tag byte, peer string) []byte {

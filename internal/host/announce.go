@@ -28,7 +28,7 @@ func (h *Host) setKey(key broker.OwnKey) {
 	}
 }
 
-// announcer tells every relay's stream of the ledger's key, for the relay to show to the peers (R18).
+// announcer tells every relay's stream of the ledger's key, for the relay to show to the peers (R19).
 type announcer struct {
 	mu      sync.Mutex
 	current []byte

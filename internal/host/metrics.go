@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
 )
 
@@ -80,6 +82,9 @@ func (c collector) collectState(p reading, emit emitter) {
 	emit("height", "The last finalized block.", float64(p.block.GetHeight()), nil)
 	emit("block_time_seconds", "The last finalized block's own time.", float64(p.block.GetTimeUnixMs())/1e3, nil)
 	emit("block_steps_limit", "The steps that one block holds.", float64(c.config.BlockSteps), nil)
+	emit("encryption_key_time_seconds", "The block time at which the ledger adopted its encryption key.", float64(p.key.Number)/1e3, nil)
+	held := slices.ContainsFunc(c.ring.Keys(), func(key *envelope.Key) bool { return key.Public == p.key.Public })
+	emit("decryption_key_held", "1 while this node can open deliveries.", oneIf(held), nil)
 	collectHeld(p, emit)
 	for _, status := range p.Routes() {
 		peer := prometheus.Labels{"peer": status.GetPeer()}
@@ -92,6 +97,8 @@ func (c collector) collectState(p reading, emit emitter) {
 		emit("undecided_calls", "Calls from the peer that wait in inboxes.", float64(status.GetUndecided()), peer)
 		emit("unacked_segments", "Segments that the peer has not acked.", float64(status.GetHead()-status.GetAcked()), peer)
 		emit("oldest_unacked_seconds", "Age of the oldest such segment. Acks ride on traffic, so it also grows on a quiet route.", oldest, peer)
+		receiver, _, _ := p.Receiver(status.GetPeer())
+		emit("peer_key_time_seconds", "When the peer adopted the key that this ledger encrypts to; 0 while it awaits one.", float64(receiver.Key.Number)/1e3, peer)
 		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
 	}
 }

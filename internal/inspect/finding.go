@@ -90,7 +90,7 @@ func relayAdvice(r *Route) string {
 	if r.Destination != nil && r.Destination.Carrier != "" {
 		advice += "; the last to carry it was " + r.Destination.Carrier + ", so read its log"
 	}
-	return advice
+	return advice + fmt.Sprintf("; if relays run and log nothing, %s may lack the encryption key of %s, as docs/privacy.md explains", r.From, r.To)
 }
 
 // hold explains why the head of a pair does not move.

@@ -15,7 +15,8 @@ type Trust struct {
 }
 
 // Follow checks the encoded Proof of a claim against the root that the rotations, encoded Proofs too, lead to.
-func (t Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, encoded []byte) (Claim, error) {
+// It leaves that root in t.
+func (t *Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, encoded []byte) (Claim, error) {
 	var rotatedAt uint64
 	for _, rotation := range rotations {
 		claim, err := t.check(verifiers, RotationTopic, rotation)
@@ -37,7 +38,7 @@ func (t Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, enc
 	return claim, err
 }
 
-func (t Trust) check(verifiers *Verifiers, topic Topic, encoded []byte) (Claim, error) {
+func (t *Trust) check(verifiers *Verifiers, topic Topic, encoded []byte) (Claim, error) {
 	r := codec.NewReader(encoded)
 	proof := ReadProof(&r)
 	claim, err := DecodeClaim(topic, proof.Statement)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 
@@ -37,6 +38,21 @@ func (k Key) Append(out []byte) []byte {
 
 // ReadKey decodes what Append wrote.
 func ReadKey(r *codec.Reader) Key { return Key{Number: r.Uint(), Public: r.Hash()} }
+
+// HeldKey is a peer's key, with the hash of the trust root that attested it.
+type HeldKey struct {
+	Key
+	Attester Hash
+}
+
+// After returns the key once the peer has rotated to a root. A key that others attested serves on, but
+// gives way to any that the new validators announce. Stolen keys may have given it the highest number.
+func (k HeldKey) After(rotation TrustRoot) HeldKey {
+	if k.Attester != sha256.Sum256(rotation.Encode()) {
+		k.Number = 0
+	}
+	return k
+}
 
 // Announcement shows a ledger's key to its peers. It proves itself, and needs no segment, since a ledger
 // that has lost its key can read none. Nothing in it is trusted until Receiver.CheckKey has passed it.
@@ -79,7 +95,7 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 }
 
 // Place returns ErrReplay unless the announced key is later than the one that is held.
-func (a *Announcement) Place(held Key) error {
+func (a *Announcement) Place(held HeldKey) error {
 	if a.Key.Number <= held.Number {
 		return ErrReplay
 	}
@@ -88,13 +104,13 @@ func (a *Announcement) Place(held Key) error {
 
 // CheckKey is R19. Beside the error of Place, it returns ErrProof unless the source's validators
 // attested the key: those of Root, or those to whom the announcement's rotations lead from there.
-func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) error {
+func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldKey, error) {
 	if err := untrusted.Place(r.Key); err != nil {
-		return err
+		return HeldKey{}, err
 	}
 	trusted := Trust{Network: r.Network, Ledger: r.Source, Root: r.Root}
 	if _, err := trusted.Follow(verifiers, untrusted.rotations, KeyTopic, untrusted.proof); err != nil {
-		return fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)
+		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)
 	}
-	return nil
+	return HeldKey{untrusted.Key, sha256.Sum256(trusted.Root.Encode())}, nil
 }

@@ -21,8 +21,8 @@ type Receiver struct {
 	Cursor                       Cursor
 	// Root attests the segment after Cursor.
 	Root TrustRoot
-	// Key is the last encryption key that the source announced. Only CheckKey reads it.
-	Key Key
+	// Key is the last encryption key that the source announced.
+	Key HeldKey
 }
 
 // Intake is what an accepted delivery brings.
@@ -82,6 +82,7 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 	if rotation := chain[len(chain)-1].rotation; rotation != nil && !untrusted.Seal.Resealed {
 		// A root that does not decode attests nothing, and the broker freezes its sender.
 		r.Root, _ = DecodeTrustRoot(rotation[1:])
+		r.Key = r.Key.After(r.Root)
 	}
 	return Intake{AttestedMs: attested.TimeMs, Fresh: untrusted.Bodies[known:], Cursors: cursors, Next: r}, nil
 }

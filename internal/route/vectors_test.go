@@ -50,7 +50,14 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 	}
 	encoded := route.EncodeDelivery(route.Hash{}, [][]byte{body, nil}, commitment.Prove(0, attestation))
 
+	seed := route.Seed(bytes.Repeat([]byte{7}, 32))
+	saltedOutcomes, _, _ := new(merkle.Builder).HashSalted(body, seed.AppendOutcomeSalt)
+	key := route.Key{Number: 1893455000000, Public: sha256.Sum256([]byte("key"))}
+	keyClaim := route.Claim{Topic: route.KeyTopic, Network: "tidewater", Ledger: "bank", Height: 9, Value: key.Append(nil)}.Statement()
+	announcement := route.EncodeAnnouncement([][]byte{[]byte("rotation")}, route.Proof{Statement: keyClaim, Attestation: attestation}.Append(nil))
+
 	for name, got := range map[string][]byte{
+		"salted": append(seed.AppendSaltMessage(nil, 300), body...), "outcomes": saltedOutcomes[:], "announcement": announcement,
 		"body": body, "link1": first.Link[:], "link2": second.Link[:], "seal": seal, "claim": claim,
 		"root": root.Data, "attestation": attestation, "delivery": encoded,
 	} {

@@ -132,7 +132,7 @@ func (c *Candidate) Verify() {
 	}
 	var err error
 	if c.entry.tx != nil && c.entry.tx.Announcement != nil {
-		err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)
+		_, err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)
 	} else if c.entry.tx != nil {
 		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
 			err = nil

@@ -260,10 +260,11 @@ func (p *Pool) extend(l *lane, e entry) error {
 
 // extendKey queues the announcement of a later key among the peer's deliveries, which may change its trust root.
 func (p *Pool) extendKey(l *lane, e entry) error {
-	if err := l.pending.CheckKey(p.config.Verifiers, e.tx.Announcement); err != nil {
+	key, err := l.pending.CheckKey(p.config.Verifiers, e.tx.Announcement)
+	if err != nil {
 		return err
 	}
-	l.pending.Key = e.tx.Announcement.Key
+	l.pending.Key = key
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil
@@ -393,5 +394,5 @@ func (p *Pool) Routes() []Route {
 }
 
 func (p *Pool) route(l *lane) Route {
-	return Route{l.peer, l.included, l.pending.Cursor, l.pending.Root, l.frozen, p.laneFull(l), l.pending.Key}
+	return Route{l.peer, l.included, l.pending.Cursor, l.pending.Root, l.frozen, p.laneFull(l), l.pending.Key.Key}
 }

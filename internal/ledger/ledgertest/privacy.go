@@ -62,7 +62,7 @@ func checkOwnKey(s *session) {
 		c.receive()
 	}
 	s.peer.Block(old, c.announcement)
-	if announced, _ := route.DecodeAnnouncement(c.announcement); s.peer.Receiver().Key != announced.Key {
+	if announced, _ := route.DecodeAnnouncement(c.announcement); s.peer.Receiver().Key.Key != announced.Key {
 		s.Fatalf("the peer holds key %v, want %v", s.peer.Receiver().Key, announced.Key)
 	}
 	// One time in 256 the two keys have the same hint, and the envelope then looks altered.

@@ -50,5 +50,13 @@ const body = cat(...messages.map(bytes));
 const path = cat(uint(1), uint(0), tree([claim]));
 const delivery = cat([1], start, bytes(seal), path, bytes(attestation), uint(2), bytes(body), bytes(""));
 
-const vectors = { body, link1, link2, seal, claim, root, attestation, delivery };
+const seed = Buffer.alloc(32, 7);
+/** @type {(use: number, position: number) => Buffer} */
+const salt = (use, position) => sha("ferry/salt/v1", seed, [use], uint(position)).subarray(0, 16);
+const salted = cat(bytes(cat([5], salt(1, 300))), body);
+const outcomes = tree(messages.map((record, position) => cat(salt(2, position), record)));
+const key = cat("ferry/key/v1", bytes("tidewater"), bytes("bank"), uint(9), uint(1893455000000), sha("key"));
+const announcement = cat([3], uint(1), bytes("rotation"), bytes(key), uint(0), uint(0), bytes(attestation));
+
+const vectors = { salted, outcomes, announcement, body, link1, link2, seal, claim, root, attestation, delivery };
 console.log(JSON.stringify(Object.fromEntries(Object.entries(vectors).map(([name, value]) => [name, value.toString("hex")])), null, 2));
