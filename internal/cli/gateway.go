@@ -13,21 +13,24 @@ import (
 )
 
 func (a *app) gatewayCommand() *cobra.Command {
-	return a.processCommand(netfile.RoleGateway, "Run one gateway", runGateway)
+	var config gateway.Config
+	cmd := a.processCommand(netfile.RoleGateway, "Run one gateway", func(ctx context.Context, p *process) error { return runGateway(ctx, p, config) })
+	cmd.Flags().StringVar(&config.CertificateFile, "certificate", "", "also serve the certificate chain in this PEM `file`, for browsers")
+	cmd.Flags().StringVar(&config.CertificateKeyFile, "certificate-key", "", "the PEM `file` with that certificate's key")
+	cmd.Flags().StringSliceVar(&config.Origins, "allow-origin", nil, "let pages from these `origins` call the gateway, such as https://app.example.com")
+	cmd.MarkFlagsRequiredTogether("certificate", "certificate-key")
+	return cmd
 }
 
-func runGateway(ctx context.Context, p *process) error {
+// runGateway completes the config that the flags began.
+func runGateway(ctx context.Context, p *process, config gateway.Config) error {
 	go threads.Fit(ctx)
 	l := p.Ledger
-	finality := l.Finality()
-	if l.Engine == netfile.Comet {
-		finality = l.Interval() // a block is attested by the next
-	}
-	err := gateway.Run(ctx, gateway.Config{
-		Network: p.Network.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l), Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
-		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), finality),
-		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
-	})
+	config.Network, config.Ledger, config.Nodes = p.Network.Name, l.Name, ledger.NodesOf(l)
+	config.Key, config.Listener, config.Host = p.PrivateKey, p.Listener, p.Host
+	config.Limits = gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality())
+	config.Ready, config.Logger, config.Metrics = p.Ready, p.Logger, p.Metrics
+	err := gateway.Run(ctx, config)
 	if errors.Is(err, gateway.ErrOtherHistory) {
 		return WithNext(err, "if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data", l.Name)
 	}

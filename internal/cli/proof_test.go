@@ -20,10 +20,14 @@ func TestAProofVerifiesOfflineAcrossARotation(t *testing.T) {
 	o.Expect("call port/echo customs/echo tea --key paid", 0, "executed")
 	o.Expect("proof port/echo never-sent", 1, "next: ")
 	proof := file("proof", "\ufeff"+o.OK("proof", "port/echo", "paid"))
+	o.OK("call", "port/echo", "customs/echo", `{"a":1.5,"b":"<"}`, "--key", "as a gateway stores JSON")
+	jsonProof := file("json-proof", o.OK("proof", "port/echo", "as a gateway stores JSON"))
 	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
 
 	o.Expect("verify "+proof+" --payload "+file("sent", "tea"), 0, "proven", "verdict executed", "payload matches")
 	o.Expect("verify "+proof+" --payload "+file("other", "rum"), 1, "NOT proven")
+	o.Expect("verify "+jsonProof+" --payload "+file("sent.json", "{ \"b\": \"\\u003c\", \"a\": 1.50 }\n"), 0, "payload matches")
+	o.Expect("verify "+jsonProof+" --payload "+file("other.json", `{"b": "<", "a": 1.50000000000000000001}`), 1, "NOT proven")
 	o.Expect("verify "+proof+" --validators "+o.Network().Ledger("customs").Validators[0].String(), 1, "NOT proven")
 	o.Expect("verify "+file("junk", "tea"), 1, "is not a proof")
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/attest"
+	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/netfile"
@@ -37,7 +38,7 @@ func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "verify FILE", Short: "Check a proof, or a freeze's evidence, offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
-	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`")
+	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway stores that")
 	cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
 	cmd.Flags().StringSlice("frozen-by-validators", nil, "for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -85,7 +86,7 @@ func (a *app) verifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !proven.Sent(payload) {
+			if stored, isJSON := gateway.StoredJSON(payload); !proven.Sent(payload) && (!isJSON || !proven.Sent(stored)) {
 				return WithNext(errors.New("NOT proven: the call had another payload"), "compare the file with what was sent, to the last newline")
 			}
 		}

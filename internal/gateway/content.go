@@ -39,6 +39,13 @@ func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fa
 	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
 }
 
+// StoredJSON returns the payload that a gateway makes of a call's `json` field, and whether it would take that JSON.
+func StoredJSON(sent []byte) ([]byte, bool) {
+	_, _, value := render(sent, ferryv1.Encoding_ENCODING_JSON)
+	stored, failure := bodyOf(nil, "", value)
+	return stored, value != nil && failure == nil
+}
+
 // finite reports whether a value has only numbers that JSON can write. Others would become strings.
 func finite(value *structpb.Value) bool {
 	for _, field := range value.GetStructValue().GetFields() {

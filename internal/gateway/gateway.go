@@ -44,6 +44,10 @@ type Config struct {
 	Listener net.Listener
 	// Host is the name or IP by which apps reach the gateway.
 	Host string
+	// CertificateFile and CertificateKeyFile, if set, hold an ordinary certificate to serve too, as PEM.
+	CertificateFile, CertificateKeyFile string
+	// Origins are the web sites whose pages may call the gateway.
+	Origins []string
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits Limits
 	// Ready, if set, hears true at the start, and then whenever the ledger is lost or found.
@@ -79,6 +83,20 @@ type gateway struct {
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
+	if err := checkOrigins(cfg.Origins); err != nil {
+		return err
+	}
+	server := rpc.ServerConfig{
+		Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,
+		Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
+	}
+	if cfg.CertificateFile != "" {
+		ordinary := &ordinaryCertificate{certificateFile: cfg.CertificateFile, keyFile: cfg.CertificateKeyFile, host: cfg.Host, log: log}
+		if err := ordinary.load(); err != nil {
+			return err
+		}
+		server.Choose = ordinary.choose
+	}
 	client, err := ledger.Dial(ledger.Config{
 		Network: cfg.Network, Name: cfg.Ledger, Nodes: cfg.Nodes, Key: cfg.Key,
 		Ping: ledgerPing, Patience: readPatience, OnDemand: true, Logger: log,
@@ -88,10 +106,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
-	g := &gateway{network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, ready: cfg.Ready, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
+	g := &gateway{network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
 	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
-	if g.ready == nil {
-		g.ready = func(bool) {}
+	standard := newStandard()
+	g.ready = func(ready bool) {
+		if standard.setServing(ready && g.access.Load() != nil); cfg.Ready != nil {
+			cfg.Ready(ready)
+		}
 	}
 	g.ready(true)
 	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
@@ -103,13 +124,10 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
-	group.Go(func() error {
-		return rpc.Serve(running, cfg.Listener, services, rpc.ServerConfig{
-			Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,
-			Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
-			Wrap:    func(next http.Handler) http.Handler { return withInterrupt(g.withUpload(next)) },
-		})
-	})
+	server.Wrap = func(api http.Handler) http.Handler {
+		return withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api)))))
+	}
+	group.Go(func() error { return rpc.Serve(running, cfg.Listener, services, server) })
 	group.Go(func() error {
 		err := persist(running, g.start, func(err error) {
 			g.ready(false)

@@ -1,0 +1,111 @@
+//go:build unix
+
+package python_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/testnet"
+)
+
+// python is Debian's, which has Debian's psycopg.
+const python = "/usr/bin/python3"
+
+func TestMain(m *testing.M) { testnet.Main(m, nil) }
+
+// startPostgres runs a server of the test's own, on a socket only, and returns its connection string.
+func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
+	dir, err := os.MkdirTemp("", "ferry-postgres")
+	n.Check(err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	attributes := &syscall.SysProcAttr{}
+	if os.Geteuid() == 0 {
+		// The server refuses to run as root.
+		owner, err := user.Lookup("postgres")
+		n.Check(err)
+		uid, _ := strconv.Atoi(owner.Uid)
+		gid, _ := strconv.Atoi(owner.Gid)
+		n.Check(os.Chown(dir, uid, gid))
+		attributes.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	}
+	command := func(name string, args ...string) *exec.Cmd {
+		cmd := exec.Command(filepath.Join(programs, name), append(args, "-D", filepath.Join(dir, "data"))...)
+		cmd.Dir, cmd.SysProcAttr = dir, attributes
+		return cmd
+	}
+	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8").CombinedOutput(); err != nil {
+		t.Fatalf("initdb: %v\n%s", err, output)
+	}
+	server := command("postgres", "-k", dir, "-c", "listen_addresses=")
+	n.Check(server.Start())
+	t.Cleanup(func() { _, _ = server.Process.Signal(syscall.SIGINT), server.Wait() })
+	database := fmt.Sprintf("host=%s user=ferry dbname=postgres", dir)
+	n.Until("PostgreSQL serves", func() bool { return exec.Command(filepath.Join(programs, "pg_isready"), "-d", database).Run() == nil })
+	return database
+}
+
+func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
+	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
+	if len(installed) == 0 || exec.Command(python, "-c", "import psycopg").Run() != nil {
+		t.Skip("install Debian's postgresql and python3-psycopg")
+	}
+	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
+	database := startPostgres(t, n, installed[0])
+	psql := func(args ...string) string {
+		output, err := exec.Command(filepath.Join(installed[0], "psql"), append(args, "-XAt", "-v", "ON_ERROR_STOP=1", database)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("psql %q: %v\n%s", args, err, output)
+		}
+		return strings.TrimSpace(string(output))
+	}
+	psql("-f", "schema.sql")
+	start := func(script, ledger string) (kill func()) {
+		cmd := exec.Command(python, "-B", script, n.Gateways(ledger)[0].Address, n.Layout.Certificate(ledger+".gateway0"), n.Layout.Token(ledger, netfile.AppToken), database)
+		cmd.Stderr = t.Output()
+		n.Check(cmd.Start())
+		kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+		t.Cleanup(kill)
+		return kill
+	}
+
+	killCaller, killWorker := start("caller.py", "port"), start("worker.py", "customs")
+	const wave = 1000
+	faults := []func(){
+		func() { killCaller(); start("caller.py", "port") },
+		func() { killWorker(); start("worker.py", "customs") },
+		func() { n.Revive("port.gateway0") },
+		func() { n.Revive("customs.gateway0") },
+		func() { start("worker.py", "customs") },
+		func() {},
+	}
+	for i, fault := range faults {
+		// A fifth of the shipments are too heavy.
+		psql("-c", fmt.Sprintf("INSERT INTO declarations SELECT 's-' || i, i %% 50 + 1 FROM generate_series(%d, %d) i", i*wave+1, (i+1)*wave))
+		n.Until("the wave is being cleared", func() bool { return psql("-c", fmt.Sprintf("SELECT count(*) > %d FROM cleared", i*wave*4/5)) == "t" })
+		fault()
+	}
+	total := len(faults) * wave
+	n.Until("every declaration has its outcome, and the worker has caught up", func() bool {
+		return psql("-c", fmt.Sprintf(`SELECT count(*) = 0 AND (SELECT count(DISTINCT shipment) FROM cleared) >= %d
+			FROM declarations WHERE state IN ('new', 'saved')`, total*4/5)) == "t"
+	})
+	for query, want := range map[string]int{
+		"declarations WHERE tonnes <= 40 AND state = 'cleared' AND answer->>'cleared' = shipment":      total * 4 / 5,
+		"declarations WHERE tonnes > 40 AND state = 'rolled back' AND answer::text LIKE '%40 tonnes%'": total / 5,
+		"cleared JOIN declarations USING (shipment, tonnes) WHERE state = 'cleared'":                   total * 4 / 5,
+		"cleared": total * 4 / 5,
+	} {
+		if got := psql("-c", "SELECT count(*) FROM "+query); got != strconv.Itoa(want) {
+			t.Errorf("%s rows, want %d, in %s", got, want, query)
+		}
+	}
+}
