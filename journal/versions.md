@@ -22,6 +22,11 @@ that a build has dropped an old version. `Previous` lists exactly what the build
 some come from libraries, and an operator needs their details. A `Send` handler's error stays under the digest. The price is
 that `doctor` gives only the kind of a freeze, and the evidence has the rest.
 
+**Pinned results.** Twelve scripted stories hash every block's state, events and statements. The seeded simulation covers more,
+but a change to its traffic would change the digests, and digests that are often recorded again guard nothing. Of eight trial
+edits, the two to sentences were rightly not noticed, and five of the six to codes and limits were. The sixth was missed because a story
+used the limit's constant, so stories now spell limits out.
+
 **A wrong guess.** `admin upgrade --without NODE` first sent its transaction through any node, and so at times through the one
 that refuses it. The rolling test on four validators found that.
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,10 +17,12 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/rolling"
+	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/cli/clitest"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/registry"
 )
 
 func TestMain(m *testing.M) { clitest.MainWith(m, rolling.Present()) }
@@ -95,6 +98,7 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 		n := start(t, "sim")
 		n.Expect("admin upgrade customs", 0, "already so")
 		n.Expect("admin upgrade customs --contract counter=2", 1, "customs.node0 lacks contract counter 2")
+		n.expectRefusalByTheNode()
 		n.install(next, "customs.node0")
 		n.Expect("admin upgrade customs --at 1", 1, "block 1 is past")
 		n.Expect("admin upgrade customs --at 1000000", 0, "from_height: 1000000")
@@ -201,6 +205,18 @@ func (n *network) upgrade(flags ...string) uint64 {
 	n.Expect("call port/echo customs/echo -- hi.", 0, `result "hi."`)
 	n.Decode(n.OK(append([]string{"admin", "upgrade", "customs", "--json"}, flags...)...), &result)
 	return result.Details.FromHeight
+}
+
+// expectRefusalByTheNode sends an upgrade without asking what the nodes have.
+func (n *network) expectRefusalByTheNode() {
+	n.Helper()
+	link, err := admin.Dial(n.Network(), n.Layout, n.Network().Ledger("customs"))
+	n.Must(err)
+	defer link.Close()
+	upgrade := registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules + 1}}
+	if _, err := link.Admin(n.Context(), registry.Change{Upgrade: &upgrade}); err == nil || !strings.Contains(err.Error(), "this node lacks "+nextRules) {
+		n.Fatalf("an upgrade that the node lacks gives %v", err)
+	}
 }
 
 func (n *network) expectStop(name string, height uint64) {

@@ -183,8 +183,8 @@ func TestR10TermsCannotOutgrowABlock(t *testing.T) {
 
 // frozenFor is the reason in the block's notice of a freeze.
 func frozenFor(block brokertest.Block) string {
-	for notice := range event.Notices(block.Events.Notices) {
-		if notice.Kind == event.Frozen {
+	for notice, err := range event.Notices(block.Events.Notices) {
+		if err == nil && notice.Kind == event.Frozen {
 			return notice.Text
 		}
 	}
