@@ -54,7 +54,7 @@ var mutants = []mutant{
 	{"conflict passes for a resend", "internal/broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
 	{"after key is ignored", "internal/broker/send.go", `op.After != "" &&`, "false &&", ""},
 	{"batch can run twice", "internal/broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
-	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "return ok && cursor <= l.Cursor", "return ok && cursor < 0", ""},
+	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "ends.Cursor <= l.Cursor", "ends.Cursor < 0", ""},
 	{"sweep doubts nothing", "internal/relay/sweep/doubt.go", "return !had", "return had || !had", "has not frozen"},
 }
 

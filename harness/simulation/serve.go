@@ -164,13 +164,12 @@ func (l *ledger) tell(t *track, carrier *relay, cursor decide.Cursor) {
 }
 
 func (l *ledger) survey() sweep.Survey {
-	survey := sweep.Survey{Heads: map[string]uint64{}, Cursors: map[string]uint64{}}
-	survey.HeadLinks, survey.CursorLinks = map[string][32]byte{}, map[string][32]byte{}
+	survey := sweep.Survey{}
 	for _, incoming := range l.pool.Routes() {
 		head, _, _ := l.finalized().Outgoing(incoming.Peer)
-		survey.Heads[incoming.Peer], survey.HeadLinks[incoming.Peer] = head.Segment, head.Link
-		if !incoming.Frozen && !incoming.Full {
-			survey.Cursors[incoming.Peer], survey.CursorLinks[incoming.Peer] = incoming.Pending.Segment, incoming.Pending.Link
+		survey[incoming.Peer] = sweep.Ends{
+			Head: head.Segment, HeadLink: sweep.ShortLink(head.Link),
+			Cursor: incoming.Pending.Segment, CursorLink: sweep.ShortLink(incoming.Pending.Link), Open: !incoming.Frozen && !incoming.Full,
 		}
 	}
 	return survey

@@ -12,8 +12,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/rpc"
 )
 
 const (
@@ -81,25 +79,6 @@ func listLimit(asked uint32) int {
 		return defaultListItems
 	}
 	return int(min(asked, maxReadItems))
-}
-
-func (s service) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	caller, _ := rpc.Caller(ctx)
-	s.prompter.surveyed(registry.Key(caller))
-	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
-		response := &ledgerv1.SurveyResponse{}
-		for _, peer := range r.Registry().Peers {
-			response.Heads = append(response.Heads, r.head(peer.Name))
-		}
-		s.intake.with(func(pool *mempool.Pool) {
-			for _, now := range pool.Routes() {
-				cursor := cursorOf(now)
-				cursor.Carrier = s.intake.carriers[now.Peer]
-				response.Cursors = append(response.Cursors, cursor)
-			}
-		})
-		return response, nil
-	})
 }
 
 // Info is open to relays too, whose clients compare the nodes' heights.

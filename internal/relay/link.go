@@ -39,6 +39,8 @@ type link struct {
 	tried chan struct{}
 	// mayDoubtAt is when the nodes may next be compared.
 	mayDoubtAt atomic.Int64
+	// sweptHeight is the height of its node at this relay's last sweep.
+	sweptHeight atomic.Uint64
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {

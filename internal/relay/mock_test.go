@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"connectrpc.com/connect/v2"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/attest/quorum"
@@ -18,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/merkle"
+	"tidewater.example/ferry/internal/relay/sweep"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/rpc"
 )
@@ -26,10 +25,10 @@ import (
 // and no blocks, so that a test decides when anything happens or is lost.
 type mockLedger struct {
 	ledgerv1connect.UnimplementedLedgerServiceHandler
-	net  *network
-	name string
-	node ledger.Node
-	key  *envelope.Key
+	net   *network
+	name  string
+	nodes []ledger.Node
+	key   *envelope.Key
 
 	// All the rest is guarded by the network's lock.
 	validator ed25519.PrivateKey
@@ -43,6 +42,8 @@ type mockLedger struct {
 	frozen   map[string]bool
 	// previewed counts the deliveries that came as a preview and an attestation.
 	previewed int
+	// infos counts the requests for a node's height.
+	infos int
 	// mute loses every response to a relay, full refuses every delivery, and
 	// forge spoils those that it hands out.
 	mute        map[string]bool
@@ -51,6 +52,7 @@ type mockLedger struct {
 
 type mockStream struct {
 	relay              string
+	node               *mockNode
 	outgoing, incoming map[string]ledgerv1.Interest
 	responses          chan *ledgerv1.CarryResponse
 	end                context.CancelFunc
@@ -59,13 +61,8 @@ type mockStream struct {
 }
 
 func (n *network) addLedger(t *testing.T, name string) {
-	listener, err := rpc.Listen(t.Context(), "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	key := identity.NewKey()
 	l := &mockLedger{
-		net: n, name: name, node: ledger.Node{Name: name, Address: listener.Addr().String(), Key: identity.Public(key)},
+		net: n, name: name,
 		key:      envelope.NewKey(envelope.NewSecret()),
 		outgoing: map[string][]*ledgerv1.Head{}, incoming: map[string][]route.Receiver{}, carrier: map[string]string{},
 		streams: map[*mockStream]bool{}, answers: map[ledgerv1.Admission]int{}, frozen: map[string]bool{}, mute: map[string]bool{},
@@ -78,13 +75,9 @@ func (n *network) addLedger(t *testing.T, name string) {
 		}
 		n.ledgers[name] = l
 	})
-	server := connect.NewServer()
-	ledgerv1connect.RegisterLedgerServiceHandler(server, l)
-	n.running.Go(func() {
-		if err := rpc.Serve(t.Context(), listener, server, rpc.ServerConfig{Key: key, Host: "127.0.0.1", Logger: n.logger}); err != nil {
-			t.Error(err)
-		}
-	})
+	for range n.nodes {
+		l.addNode(t)
+	}
 }
 
 func (l *mockLedger) newValidator() {
@@ -213,7 +206,7 @@ func (l *mockLedger) notify(peer string, by *mockStream, offered uint64, admissi
 }
 
 func (l *mockLedger) respond(s *mockStream, response *ledgerv1.CarryResponse) {
-	if l.mute[s.relay] {
+	if l.mute[s.relay] || s.node.silent || s.node.stuck && len(response.GetHeads()) > 0 && response.GetEcho() == 0 {
 		return
 	}
 	select {
@@ -288,7 +281,7 @@ func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 
 func (l *mockLedger) caller(ctx context.Context) (relay string, muted bool) {
 	key, _ := rpc.Caller(ctx)
-	l.net.do(func() { relay, muted = l.net.relays[key], l.mute[l.net.relays[key]] })
+	l.net.do(func() { relay, muted = l.net.relays[key], l.mute[l.net.relays[key]] || nodeOf(ctx).silent })
 	return relay, muted
 }
 
@@ -297,7 +290,7 @@ func (l *mockLedger) Carry(ctx context.Context, stream ledgerv1connect.LedgerSer
 	defer end()
 	s := &mockStream{
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
-		responses: make(chan *ledgerv1.CarryResponse, 4096), end: end,
+		responses: make(chan *ledgerv1.CarryResponse, 4096), end: end, node: nodeOf(ctx),
 	}
 	s.relay, _ = l.caller(ctx)
 	l.net.do(func() { l.streams[s] = true })
@@ -320,7 +313,11 @@ func (l *mockLedger) Carry(ctx context.Context, stream ledgerv1connect.LedgerSer
 		if err != nil {
 			return err
 		}
-		l.net.do(func() { l.handle(s, request) })
+		l.net.do(func() {
+			if !s.node.silent {
+				l.handle(s, request)
+			}
+		})
 	}
 	return ctx.Err()
 }
@@ -346,11 +343,27 @@ func (l *mockLedger) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteR
 }
 
 func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	response := &ledgerv1.SurveyResponse{}
+	brief, node := &ledgerv1.Brief{}, nodeOf(ctx)
+	response := &ledgerv1.SurveyResponse{Brief: brief}
 	return response, l.read(ctx, func() {
+		response.Height = node.height()
 		for peer := range l.incoming {
-			response.Heads = append(response.Heads, l.head(peer))
-			response.Cursors = append(response.Cursors, l.cursor(peer))
+			head, cursor := &ledgerv1.Head{}, l.cursor(peer)
+			if !node.stuck {
+				head = l.head(peer)
+			}
+			var link route.Hash
+			copy(link[:], head.GetLink())
+			brief.Peers += peer + " "
+			brief.Heads, brief.HeadLinks = append(brief.Heads, head.GetSegment()), append(brief.HeadLinks, sweep.ShortLink(link))
+			brief.Cursors = append(brief.Cursors, cursor.GetPending())
+			brief.CursorLinks = append(brief.CursorLinks, sweep.ShortLink(route.Hash(cursor.GetPendingLink())))
+			brief.Open = append(brief.Open, !cursor.GetFull() && !cursor.GetFrozen())
 		}
 	})
+}
+
+func (l *mockLedger) Info(ctx context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	response := &ledgerv1.InfoResponse{}
+	return response, l.read(ctx, func() { response.Height, l.infos = nodeOf(ctx).height(), l.infos+1 })
 }

@@ -31,6 +31,8 @@ type network struct {
 	verifiers *route.Verifiers
 	running   sync.WaitGroup
 	roster    []string
+	// nodes is how many each new ledger gets.
+	nodes int
 
 	mu      sync.Mutex
 	ledgers map[string]*mockLedger
@@ -46,7 +48,7 @@ type runningRelay struct {
 func newNetwork(t *testing.T, relays int, ledgers ...string) *network {
 	t.Parallel()
 	n := &network{
-		t: t, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})),
+		t: t, nodes: 1, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})),
 		verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 		ledgers:   map[string]*mockLedger{}, relays: map[identity.PublicKey]string{},
 	}
@@ -69,7 +71,7 @@ func (n *network) do(body func()) {
 func (n *network) topology() relay.Topology {
 	topology := relay.Topology{Roster: n.roster, Ledgers: map[string][]ledger.Node{}}
 	for name, l := range n.ledgers {
-		topology.Ledgers[name] = []ledger.Node{l.node}
+		topology.Ledgers[name] = l.nodes
 	}
 	return topology
 }

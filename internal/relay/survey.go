@@ -2,7 +2,10 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,21 +109,26 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 		round             sweep.Round
 		surveys, rechecks sync.WaitGroup
 	)
-	lags := make(map[string]chan sweep.Lag, len(v.links))
+	lags := make(map[string]chan *sweep.Lag, len(v.links))
 	for name, l := range v.links {
 		// A round finds at most one lag for each source.
-		queue := make(chan sweep.Lag, len(v.links))
+		queue := make(chan *sweep.Lag, len(v.links))
 		lags[name] = queue
 		rechecks.Go(func() { r.recheck(ctx, v, l, queue) })
 	}
 	for name, l := range v.links {
 		surveys.Go(func() {
-			if survey, ok := l.survey(); ok {
-				mu.Lock()
-				defer mu.Unlock()
-				for _, lag := range round.Add(name, survey) {
-					lags[lag.Destination] <- lag
-				}
+			survey, height, ok := l.survey()
+			if !ok {
+				return
+			}
+			if l.sweptHeight.Swap(height) == height {
+				l.doubt() // The ledger is idle, or this node has fallen behind.
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, lag := range round.Add(name, survey) {
+				lags[lag.Destination] <- &lag
 			}
 		})
 	}
@@ -139,10 +147,10 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 }
 
 // recheck adopts the routes whose cursors rest through every watcher's turn.
-func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <-chan sweep.Lag) {
+func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <-chan *sweep.Lag) {
 	began := r.now()
 	for first := range queue {
-		batch := []sweep.Lag{first}
+		batch := []*sweep.Lag{first}
 		for len(queue) > 0 {
 			batch = append(batch, <-queue)
 		}
@@ -156,7 +164,7 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		if !sleep(ctx, sweep.Grace(wait)+2*late) {
 			return
 		}
-		survey, ok := destination.survey()
+		survey, _, ok := destination.survey()
 		for _, lag := range batch {
 			if ok && lag.Neglected(survey) {
 				r.adopt(ends{v.links[lag.Source], destination}, lag.Head)
@@ -175,38 +183,37 @@ func (r *relay) adopt(e ends, head uint64) {
 	}
 }
 
-func (l *link) survey() (sweep.Survey, bool) {
+// survey also returns the height of the node that answered.
+func (l *link) survey() (survey sweep.Survey, height uint64, ok bool) {
 	s := l.stream.Load()
 	if s == nil {
-		return sweep.Survey{}, false
+		return nil, 0, false
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
 	defer cancel()
-	response, err := l.client.Survey(ctx, &ledgerv1.SurveyRequest{})
+	response, err := l.client.Survey(ctx, &ledgerv1.SurveyRequest{Brief: true})
+	if err == nil {
+		survey, err = readBrief(response.GetBrief())
+	}
 	if err != nil {
 		l.relay.config.Logger.Debug("survey failed", "ledger", l.name, "error", err)
-		return sweep.Survey{}, false
 	}
-	survey := sweep.Survey{
-		Heads:       make(map[string]uint64, len(response.GetHeads())),
-		Cursors:     make(map[string]uint64, len(response.GetCursors())),
-		HeadLinks:   make(map[string][32]byte, len(response.GetHeads())),
-		CursorLinks: make(map[string][32]byte, len(response.GetCursors())),
-	}
-	for _, head := range response.GetHeads() {
-		survey.Heads[head.GetPeer()] = head.GetSegment()
-		survey.HeadLinks[head.GetPeer()] = linkOf(head.GetLink())
-	}
-	for _, cursor := range response.GetCursors() {
-		if !blocked(cursor) {
-			survey.Cursors[cursor.GetPeer()] = cursor.GetPending()
-			survey.CursorLinks[cursor.GetPeer()] = linkOf(cursor.GetPendingLink())
-		}
-	}
-	return survey, true
+	return survey, response.GetHeight(), err == nil
 }
 
-func linkOf(encoded []byte) (link [32]byte) {
-	copy(link[:], encoded)
-	return link
+func readBrief(brief *ledgerv1.Brief) (sweep.Survey, error) {
+	count := len(brief.GetOpen())
+	lengths := []int{len(brief.GetHeads()), len(brief.GetHeadLinks()), len(brief.GetCursors()), len(brief.GetCursorLinks())}
+	if slices.Min(lengths) != count || slices.Max(lengths) != count {
+		return nil, errors.New("its lists differ in length")
+	}
+	survey, peers := make(sweep.Survey, count), brief.GetPeers()
+	for i := range count {
+		var peer string
+		peer, peers, _ = strings.Cut(peers, " ")
+		survey[peer] = sweep.Ends{
+			Head: brief.Heads[i], HeadLink: brief.HeadLinks[i], Cursor: brief.Cursors[i], CursorLink: brief.CursorLinks[i], Open: brief.Open[i],
+		}
+	}
+	return survey, nil
 }

@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -75,6 +76,12 @@ func checkIncoming(s *session) {
 		return c.GetPeer() == s.name && c.GetPending() == 2 && c.GetIncluded() == 2 && c.GetCarrier() == s.name
 	}) || !slices.ContainsFunc(survey.GetHeads(), func(h *ledgerv1.Head) bool { return h.GetPeer() == s.name && h.GetSegment() > 0 }) {
 		s.Errorf("the survey lacks the route's cursor or the receipts' head: %v", survey)
+	}
+	survey, err = s.relay.Survey(s.ctx, &ledgerv1.SurveyRequest{Brief: true})
+	must(s.T, err)
+	brief := survey.GetBrief()
+	if at := slices.Index(strings.Fields(brief.GetPeers()), s.name); at < 0 || brief.Cursors[at] != 2 || brief.Heads[at] == 0 || !brief.Open[at] {
+		s.Errorf("the brief survey lacks them: %v", survey)
 	}
 }
 

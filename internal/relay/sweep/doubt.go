@@ -19,9 +19,9 @@ type Doubts map[Doubt]struct{}
 // Doubts returns the doubts among the surveys added so far.
 func (r *Round) Doubts() Doubts { return r.doubts }
 
-func (r *Round) doubt(source, destination string, from, to Survey) {
-	head, cursor := from.Heads[destination], to.Cursors[source]
-	if head == 0 || head > cursor || head == cursor && from.HeadLinks[destination] == to.CursorLinks[source] {
+func (r *Round) doubt(source, destination string, from, to Ends) {
+	head, cursor := from.Head, to.Cursor
+	if head == 0 || head > cursor || head == cursor && from.HeadLink == to.CursorLink {
 		return
 	}
 	if r.doubts == nil {

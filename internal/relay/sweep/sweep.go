@@ -12,6 +12,7 @@ package sweep
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 )
@@ -39,14 +40,19 @@ func Turn(now time.Duration, place, relays int) time.Duration {
 }
 
 // A Survey is one ledger's answer, by peer.
-type Survey struct {
-	Heads map[string]uint64
-	// Cursors leaves out routes that are frozen or whose mempool is full: no
-	// relay could move them.
-	Cursors map[string]uint64
-	// The links are those of the same segments.
-	HeadLinks, CursorLinks map[string][32]byte
+type Survey map[string]Ends
+
+// Ends is a ledger's end of both routes with one peer.
+type Ends struct {
+	Head, Cursor uint64
+	// The links are the first eight bytes of those of the same segments.
+	HeadLink, CursorLink uint64
+	// Open is false if the incoming route is frozen or its mempool is full: no relay could move it.
+	Open bool
 }
+
+// ShortLink returns the part of a link that a survey holds.
+func ShortLink(link [32]byte) uint64 { return binary.BigEndian.Uint64(link[:]) }
 
 // A Lag is a route whose cursor was seen behind its head.
 type Lag struct {
@@ -64,16 +70,19 @@ type Round struct {
 // ledgers added before it, sorted by destination and source.
 func (r *Round) Add(ledger string, survey Survey) []Lag {
 	var lags []Lag
-	compare := func(source, destination string, from, to Survey) {
-		head := from.Heads[destination]
-		if cursor, ok := to.Cursors[source]; ok && cursor < head {
-			lags = append(lags, Lag{Source: source, Destination: destination, Head: head, Cursor: cursor})
+	compare := func(source, destination string, from, to Ends) {
+		if !to.Open {
+			return
+		}
+		if to.Cursor < from.Head {
+			lags = append(lags, Lag{Source: source, Destination: destination, Head: from.Head, Cursor: to.Cursor})
 		}
 		r.doubt(source, destination, from, to)
 	}
 	for peer, other := range r.surveys {
-		compare(ledger, peer, survey, other)
-		compare(peer, ledger, other, survey)
+		near, far := survey[peer], other[ledger]
+		compare(ledger, peer, near, far)
+		compare(peer, ledger, far, near)
 	}
 	if r.surveys == nil {
 		r.surveys = make(map[string]Survey)
@@ -88,8 +97,8 @@ func (r *Round) Add(ledger string, survey Survey) []Lag {
 // Neglected reports whether a later survey of the destination shows that the
 // cursor has not advanced.
 func (l Lag) Neglected(destination Survey) bool {
-	cursor, ok := destination.Cursors[l.Source]
-	return ok && cursor <= l.Cursor
+	ends := destination[l.Source]
+	return ends.Open && ends.Cursor <= l.Cursor
 }
 
 // Grace returns how long to let pass before that later survey, given the first

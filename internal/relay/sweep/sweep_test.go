@@ -10,13 +10,25 @@ import (
 
 type byPeer = map[string]uint64
 
+// surveyOf blocks the incoming routes that have no cursor.
+func surveyOf(heads, cursors byPeer) sweep.Survey {
+	survey := sweep.Survey{}
+	for peer, head := range heads {
+		survey[peer] = sweep.Ends{Head: head}
+	}
+	for peer, cursor := range cursors {
+		survey[peer] = sweep.Ends{Head: heads[peer], Cursor: cursor, Open: true}
+	}
+	return survey
+}
+
 // R16: a lag is found whichever end answers first, and an absent ledger hides only its own routes.
 func TestRoundFindsLags(t *testing.T) {
 	surveys := map[string]sweep.Survey{
-		"a": {Heads: byPeer{"b": 5, "c": 2, "dead": 9}, Cursors: byPeer{"b": 7, "dead": 0}},
-		"b": {Heads: byPeer{"a": 6, "c": 1}, Cursors: byPeer{"a": 3, "c": 0}},
+		"a": surveyOf(byPeer{"b": 5, "c": 2, "dead": 9}, byPeer{"b": 7, "dead": 0}),
+		"b": surveyOf(byPeer{"a": 6, "c": 1}, byPeer{"a": 3, "c": 0}),
 		// The route from c to a is blocked, and b's head for a is stale.
-		"c": {Heads: byPeer{"a": 4}, Cursors: byPeer{"a": 2, "b": 1}},
+		"c": surveyOf(byPeer{"a": 4}, byPeer{"a": 2, "b": 1}),
 	}
 	want := []sweep.Lag{{Source: "a", Destination: "b", Head: 5, Cursor: 3}}
 	for _, order := range [][]string{{"a", "b", "c"}, {"c", "b", "a"}} {
@@ -37,7 +49,7 @@ func TestNeglected(t *testing.T) {
 		cursors byPeer
 		want    bool
 	}{{byPeer{"a": 3}, true}, {byPeer{"a": 2}, true}, {byPeer{"a": 4}, false}, {byPeer{}, false}} {
-		if got := lag.Neglected(sweep.Survey{Cursors: c.cursors}); got != c.want {
+		if got := lag.Neglected(surveyOf(nil, c.cursors)); got != c.want {
 			t.Errorf("cursors %v: got %v", c.cursors, got)
 		}
 	}
@@ -64,17 +76,16 @@ func TestFleetRateIsConstant(t *testing.T) {
 
 // R15: only a head that contradicts its cursor in two rounds is doubted.
 func TestLastingDoubts(t *testing.T) {
-	type links = map[string][32]byte
 	round := func(busy uint64) sweep.Doubts {
 		var round sweep.Round
 		round.Add("a", sweep.Survey{
-			Heads:     byPeer{"behind": 2, "differs": 3, "level": 3, "lagging": 4, "blocked": 1, "empty": 0, "busy": busy},
-			HeadLinks: links{"differs": {1}, "level": {2}},
+			"behind": {Head: 2}, "differs": {Head: 3, HeadLink: 1}, "level": {Head: 3, HeadLink: 2},
+			"lagging": {Head: 4}, "blocked": {Head: 1}, "empty": {}, "busy": {Head: busy},
 		})
 		for peer, cursor := range (byPeer{"behind": 3, "differs": 3, "level": 3, "lagging": 3, "empty": 3, "busy": busy + 1}) {
-			round.Add(peer, sweep.Survey{Cursors: byPeer{"a": cursor}, CursorLinks: links{"a": {2}}})
+			round.Add(peer, sweep.Survey{"a": {Cursor: cursor, CursorLink: 2, Open: true}})
 		}
-		round.Add("blocked", sweep.Survey{})
+		round.Add("blocked", sweep.Survey{"a": {Cursor: 3}})
 		return round.Doubts()
 	}
 	want := []sweep.Doubt{{Source: "a", Destination: "behind", Head: 2}, {Source: "a", Destination: "differs", Head: 3}}
