@@ -25,12 +25,16 @@ func (a *app) ledgerCommand() *cobra.Command {
 		if err := keepName(p); err != nil {
 			return err
 		}
+		past, err := historyOf(p)
+		if err != nil {
+			return err
+		}
 		headroom.Limit()
 		return abandonIfStuck(ctx, p, func() error {
 			if p.Ledger.Engine == netfile.Comet {
-				return afterLedger(runComet(ctx, p, allowFaults, consensusListen))
+				return afterLedger(runComet(ctx, p, past, allowFaults, consensusListen))
 			}
-			return afterLedger(runSim(ctx, p))
+			return afterLedger(runSim(ctx, p, past))
 		})
 	})
 	cmd.Flags().StringVar(&consensusListen, "consensus-listen", "", "listen for the other CometBFT nodes on this `host:port`, not on consensus_address")

@@ -9,9 +9,10 @@ import (
 
 	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/history"
 )
 
-func runComet(ctx context.Context, p *process, allowFaults bool, listen string) error {
+func runComet(ctx context.Context, p *process, past history.Config, allowFaults bool, listen string) error {
 	l := p.Ledger
 	consensus, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(listen, l.Nodes[p.Index].ConsensusAddress))
 	if err != nil {
@@ -38,7 +39,7 @@ func runComet(ctx context.Context, p *process, allowFaults bool, listen string) 
 		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
-		Keyring:     keyringOf(p),
+		Keyring: keyringOf(p), History: past,
 		AllowFaults: allowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,

@@ -10,10 +10,11 @@ import (
 	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/identity"
 )
 
-func runSim(ctx context.Context, p *process) error {
+func runSim(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
 	return sim.Run(ctx, sim.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
@@ -21,6 +22,7 @@ func runSim(ctx context.Context, p *process) error {
 		Schedule: schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()},
 		Finality: l.Finality(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Assist:         l.Assists(),
+		History:        past,
 		DataDir:        p.Layout.NodeData(p.Name),
 		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),
 		Watermark:      filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),

@@ -84,6 +84,7 @@ func (a *app) root() *cobra.Command {
 		a.gatewayCommand(),
 		a.relayCommand(),
 		a.callCommand(),
+		a.callsCommand(),
 		a.queryCommand(),
 		a.cancelCommand(),
 		a.withdrawCommand(),

@@ -29,6 +29,7 @@ var codes = map[ferryv1.Cause]connect.Code{
 	ferryv1.Cause_CAUSE_FROZEN:        connect.CodeFailedPrecondition,
 	ferryv1.Cause_CAUSE_NOT_SETTLED:   connect.CodeFailedPrecondition,
 	ferryv1.Cause_CAUSE_FORGOTTEN:     connect.CodeOutOfRange,
+	ferryv1.Cause_CAUSE_HISTORY_LOST:  connect.CodeDataLoss,
 	ferryv1.Cause_CAUSE_UNANSWERED:    connect.CodeUnavailable,
 }
 

@@ -124,6 +124,9 @@ func (g *gateway) unreachable() *ferryv1.Failure {
 }
 
 func readRefusal(err error) *ferryv1.Failure {
+	if failure := archiveFailure(err); failure != nil {
+		return failure
+	}
 	switch connect.CodeOf(err) {
 	case connect.CodeNotFound:
 		return final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err)

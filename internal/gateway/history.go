@@ -2,38 +2,76 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
-// blocks passes every finalized block from a height on to visit, until that fails or the request ends.
-// Blocks older than the feed's come straight from the ledger, with only the given sections, at the
-// reader's pace.
-func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error, sections ...ledgerv1.Section) error {
-	t := grantOf(ctx)
-	step := func(block *ledgerv1.Block) error {
-		if err := t.ended(); err != nil {
-			return err
-		}
-		from++
-		return visit(block)
-	}
+// blocks passes finalized blocks from a height on to visit, until that fails or the request ends. Blocks
+// older than the feed's are left to old, which reads some from the ledger and says where to go on.
+func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error, old func(from, to uint64) (uint64, error)) error {
 	for {
 		block, err := g.feed.await(ctx, from)
 		switch {
 		case err != nil:
-		case block != nil:
-			err = step(block)
-		default:
+		case block == nil:
 			// It stops at a block whose registry the gateway has seen.
-			err = g.history(ctx, &ledgerv1.FollowRequest{From: from, To: g.feed.height(), Sections: sections}, step)
+			from, err = old(from, g.feed.height())
+		default:
+			if err = grantOf(ctx).ended(); err == nil {
+				from, err = from+1, visit(block)
+			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// oldBlocks passes to visit the first of the blocks between two heights that may have wanted calls, with
+// the one section that those are in. It returns the height from which to go on.
+func (g *gateway) oldBlocks(ctx context.Context, wanted *ledgerv1.FindRequest, from, to uint64, visit func(*ledgerv1.Block) error) (uint64, error) {
+	wanted = proto.CloneOf(wanted)
+	wanted.From, wanted.To = from, to
+	found, failure := read(ctx, g, to, g.ledger.Find, wanted)
+	if failure != nil {
+		return 0, fail(failure)
+	}
+	section := ledgerv1.Section_SECTION_OUTCOMES
+	if wanted.Incoming {
+		section = ledgerv1.Section_SECTION_VERDICTS
+	}
+	// The last block is read in any case, so that a stream's cursor passes all that was skipped.
+	heights := slices.Compact(append(found.Heights, found.Through))
+	for len(heights) > 0 {
+		run := 1
+		for run < len(heights) && heights[run] == heights[run-1]+1 {
+			run++
+		}
+		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: []ledgerv1.Section{section}}
+		if err := g.history(ctx, req, visit); err != nil {
+			return 0, err
+		}
+		heights = heights[run:]
+	}
+	return found.Through + 1, nil
+}
+
+// archiveFailure returns nil unless the ledger could not read a block from its archive.
+func archiveFailure(err error) *ferryv1.Failure {
+	switch connect.CodeOf(err) {
+	case connect.CodeDataLoss:
+		return final(ferryv1.Cause_CAUSE_HISTORY_LOST, "%v", err)
+	case connect.CodeOutOfRange:
+		return retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, time.Second, err.Error())
+	default:
+		return nil
 	}
 }
 
@@ -67,5 +105,14 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 		case <-ctx.Done():
 		}
 	})
-	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error { return visit(res.Block) })
+	err = g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+		if err := grantOf(ctx).ended(); err != nil {
+			return err
+		}
+		return visit(res.Block)
+	})
+	if failure := archiveFailure(err); failure != nil {
+		return fail(failure)
+	}
+	return err
 }

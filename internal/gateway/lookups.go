@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"connectrpc.com/connect/v2"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
@@ -29,19 +31,25 @@ type sharedRead struct {
 	done    chan struct{}
 	res     *ledgerv1.LookupResponse
 	failure *ferryv1.Failure
+	// archived says that some answer is in the archive, so each look-up must be made again alone.
+	archived bool
 }
 
 func newLookups() *lookups { return &lookups{slots: make(chan struct{}, lookupReads)} }
 
 // lookup returns a call's record, and the height that it was read at.
 func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
-	r, place := &sharedRead{}, 0
+	var r *sharedRead
+	var place int
 	// What might fail or wait on its own account must not take others with it.
-	if ref.Pair != nil || minHeight > g.feed.height() {
+	alone := ref.Pair != nil || minHeight > g.feed.height()
+	if !alone {
+		r, place = g.share(ref)
+	}
+	if alone || r.archived {
+		r, place = &sharedRead{}, 0
 		r.req.Calls = append(r.req.Calls, ref)
 		r.res, r.failure = read(ctx, g, minHeight, g.ledger.Lookup, &r.req)
-	} else {
-		r, place = g.share(ref)
 	}
 	if r.failure != nil {
 		return nil, 0, r.failure
@@ -81,6 +89,11 @@ func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
 		l.next = nil
 	}
 	l.mu.Unlock()
-	r.res, r.failure = read(ctx, g, 0, g.ledger.Lookup, &r.req)
+	r.req.WithoutArchive = true
+	r.res, r.failure = read(ctx, g, 0, func(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+		res, err := g.ledger.Lookup(ctx, req)
+		r.archived = connect.CodeOf(err) == connect.CodeOutOfRange
+		return res, err
+	}, &r.req)
 	return r, 0
 }

@@ -65,7 +65,10 @@ func (g *gateway) Offers(ctx context.Context, req *ferryv1.OffersRequest, stream
 	from := g.feed.height() + 1
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return g.blocks(ctx, from, s.note, ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS)
+		return g.blocks(ctx, from, s.note, func(from, to uint64) (uint64, error) {
+			sections := []ledgerv1.Section{ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS}
+			return to + 1, g.history(ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}, s.note)
+		})
 	})
 	group.Go(func() error {
 		for {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -108,7 +109,7 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 	// The call is settled, so any failure from here on is that of a node which is down or behind.
 	exported, err := proof.Export(ctx, g.ledger, addressOf(found.Call.Pair.GetFrom()).Service, req.Key)
 	if err != nil {
-		return nil, fail(unavailable(fmt.Sprintf("cannot read the proof: %v", err)))
+		return nil, fail(cmp.Or(archiveFailure(err), unavailable(fmt.Sprintf("cannot read the proof: %v", err))))
 	}
 	encoded, err := json.MarshalIndent(exported, "", "  ")
 	return &ferryv1.ProveResponse{Proof: string(encoded)}, err

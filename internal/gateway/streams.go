@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -22,8 +24,9 @@ const (
 
 // eventStream sends one section of each block from a cursor, as responses of bounded size.
 type eventStream[Event, Item any] struct {
-	section ledgerv1.Section
-	events  func(*ledgerv1.Block) iter.Seq2[Event, error]
+	// wanted covers every event that pick takes.
+	wanted *ledgerv1.FindRequest
+	events func(*ledgerv1.Block) iter.Seq2[Event, error]
 	// pick returns the item for an event that the app wants, and the size of its content.
 	pick func(e Event, position uint32) (*Item, int)
 	send func(block *ledgerv1.Block, items []*Item, next *ferryv1.Cursor) error
@@ -38,7 +41,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 		return err
 	}
 	var items []*Item
-	return g.blocks(ctx, start.Height, func(block *ledgerv1.Block) error {
+	visit := func(block *ledgerv1.Block) error {
 		position, size := uint32(0), 0
 		flush := func(next *ferryv1.Cursor) error {
 			next.Mark = g.mark(block.Height, block.TimeUnixMs)
@@ -72,7 +75,10 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 			return nil
 		}
 		return flush(&ferryv1.Cursor{Height: block.Height + 1})
-	}, s.section)
+	}
+	return g.blocks(ctx, start.Height, visit, func(from, to uint64) (uint64, error) {
+		return g.oldBlocks(ctx, s.wanted, from, to, visit)
+	})
 }
 
 // slab hands out values, and the names in them, from a few large allocations.
@@ -122,9 +128,13 @@ func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding
 // Outcomes implements the API.
 func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream) error {
 	t := grantOf(ctx)
+	// services is empty if all are wanted.
+	services := map[string]bool{}
+	if len(req.Services) == 0 && !t.all {
+		services = t.services
+	}
 	wanted := t.covers
 	if len(req.Services) > 0 {
-		services := map[string]bool{}
 		for _, name := range req.Services {
 			service, _, failure := g.registered(t, name)
 			if failure != nil {
@@ -147,8 +157,8 @@ func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, st
 		pair    ferryv1.Pair
 	}]
 	s := eventStream[event.Outcome, ferryv1.Outcome]{
-		section: ledgerv1.Section_SECTION_OUTCOMES,
-		events:  func(b *ledgerv1.Block) iter.Seq2[event.Outcome, error] { return event.Outcomes(b.Outcomes) },
+		wanted: &ledgerv1.FindRequest{Services: slices.Collect(maps.Keys(services))},
+		events: func(b *ledgerv1.Block) iter.Seq2[event.Outcome, error] { return event.Outcomes(b.Outcomes) },
 		pick: func(e event.Outcome, position uint32) (*ferryv1.Outcome, int) {
 			if !wanted(e.Pair.From) {
 				return nil, 0
@@ -178,8 +188,8 @@ func (g *gateway) Verdicts(ctx context.Context, req *ferryv1.VerdictsRequest, st
 	}]
 	to := g.name + "/" + service
 	s := eventStream[event.Verdict, ferryv1.Decision]{
-		section: ledgerv1.Section_SECTION_VERDICTS,
-		events:  func(b *ledgerv1.Block) iter.Seq2[event.Verdict, error] { return event.Verdicts(b.Verdicts) },
+		wanted: &ledgerv1.FindRequest{Incoming: true, Services: []string{service}},
+		events: func(b *ledgerv1.Block) iter.Seq2[event.Verdict, error] { return event.Verdicts(b.Verdicts) },
 		pick: func(e event.Verdict, position uint32) (*ferryv1.Decision, int) {
 			if e.Pair.To != service {
 				return nil, 0

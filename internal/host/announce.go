@@ -82,7 +82,10 @@ func (h *Host) announce(p *Publication) ([]byte, error) {
 }
 
 func (h *Host) proveClaim(p *Publication, height uint64, topic route.Topic) ([]byte, error) {
-	block, err := h.record(p, height)
+	block, err := p.block, error(nil)
+	if height != block.GetHeight() {
+		block, err = h.history.Keep(height)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ const (
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
 // after the segment, if the peer has acked the next one, which is then pruned, or if it has announced no key.
-func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
 	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
 		if err := s.admitAnnouncement(announcement); err != nil {
 			return nil, err
@@ -44,7 +44,7 @@ func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest
 		}
 		last := min(response.Head.GetSegment(), after+readSegments)
 		for size := 0; after < last && size+pieceBytes <= readBytes; {
-			delivery, segments, err := s.rebuild(p, &peers[at], after, last)
+			delivery, segments, err := s.rebuild(ctx, p, &peers[at], after, last)
 			if err != nil || delivery == nil {
 				return response, err
 			}
@@ -57,7 +57,7 @@ func (s service) ReadRoute(_ context.Context, request *ledgerv1.ReadRouteRequest
 
 // rebuild makes one envelope of the segments that follow after, up to last at most, and says how many
 // it holds.
-func (h *Host) rebuild(p reading, peer *registry.Peer, after, last uint64) (delivery []byte, segments uint64, err error) {
+func (h *Host) rebuild(ctx context.Context, p reading, peer *registry.Peer, after, last uint64) (delivery []byte, segments uint64, err error) {
 	var (
 		start  route.Hash
 		bodies [][]byte
@@ -81,7 +81,7 @@ func (h *Host) rebuild(p reading, peer *registry.Peer, after, last uint64) (deli
 	if segments = uint64(len(bodies)); segments == 0 {
 		return nil, 0, nil
 	}
-	block, err := h.record(p.Publication, end.Height)
+	block, err := h.record(ctx, p.Publication, end.Height)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -2,12 +2,14 @@ package host
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/ledger"
 )
 
@@ -37,7 +39,7 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 			return context.Cause(stream.ctx)
 		}
 		latest := s.chain.latest.Load()
-		if err := s.continues(latest, height-1, previous); err != nil {
+		if err := s.continues(ctx, latest, height-1, previous); err != nil {
 			return err
 		}
 		if height > latest.block.GetHeight() {
@@ -47,7 +49,7 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 			}
 			continue
 		}
-		block, err := s.record(latest, height)
+		block, err := s.record(ctx, latest, height)
 		if err != nil {
 			return err
 		}
@@ -68,12 +70,12 @@ func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, li
 
 // continues refuses a follower whose last block, of the given height and time, is not of this history.
 // Block time never falls, so that may show before this node has reached the height.
-func (h *Host) continues(latest *Publication, height uint64, timeMs int64) error {
+func (h *Host) continues(ctx context.Context, latest *Publication, height uint64, timeMs int64) error {
 	nearest := min(height, latest.block.GetHeight())
 	if timeMs == 0 || nearest == 0 {
 		return nil
 	}
-	block, err := h.record(latest, nearest)
+	block, err := h.record(ctx, latest, nearest)
 	if err != nil {
 		return err
 	}
@@ -103,16 +105,25 @@ func sendAhead(link ledgerv1connect.LedgerServiceFollowServerStream, block *ledg
 }
 
 // record returns the record of a height that is no later than the publication's.
-func (h *Host) record(p *Publication, height uint64) (*ledgerv1.Block, error) {
+func (h *Host) record(ctx context.Context, p *Publication, height uint64) (*ledgerv1.Block, error) {
 	if height == p.block.GetHeight() {
 		return p.block, nil
 	}
-	block, err := h.config.Blocks.Block(height)
-	if err != nil {
-		h.config.Logger.Error("cannot read a finalized block", "height", height, "error", err)
-		return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read block %d", h.config.Ledger, height)
+	block, err := h.history.Block(ctx, height)
+	if err == nil || ctx.Err() != nil {
+		return block, err
+	} else if errors.Is(err, history.ErrArchived) {
+		return nil, connect.Errorf(connect.CodeOutOfRange, "block %d is %v", height, err)
 	}
-	return block, nil
+	h.config.Logger.Error("cannot read a finalized block", "height", height, "error", err)
+	// The archive's failures are refusals. Its nodes share it, so a client gains nothing by moving to another.
+	switch {
+	case errors.Is(err, history.ErrLost):
+		return nil, connect.NewError(connect.CodeDataLoss, err.Error())
+	case errors.Is(err, history.ErrOutOfReach):
+		return nil, connect.Errorf(connect.CodeOutOfRange, "block %d is %v", height, history.ErrOutOfReach)
+	}
+	return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read block %d", h.config.Ledger, height)
 }
 
 type sections [ledgerv1.Section_SECTION_PROOF + 1]bool

@@ -26,10 +26,10 @@ import (
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/envelope"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/kv"
@@ -45,12 +45,6 @@ type State interface {
 	Release()
 }
 
-// Blocks is an engine's history.
-type Blocks interface {
-	// Block returns the record of any height from 1 to the last prepared, with its attestation.
-	Block(height uint64) (*ledgerv1.Block, error)
-}
-
 // Config is what an engine gives its host.
 type Config struct {
 	Network, Ledger string
@@ -60,7 +54,9 @@ type Config struct {
 	Verifiers *route.Verifiers
 	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
-	Blocks                 Blocks
+	// Blocks has each height up to the last prepared, unless it was forgotten or is yet to be fetched.
+	Blocks  history.Local
+	History history.Config
 	// Disk, if set, makes this node's blocks refuse new calls while it is nearly full.
 	Disk Disk
 	// Interval, if set, is the time between blocks, to which [Host.Took] then fits them.
@@ -90,6 +86,7 @@ type Faults struct {
 // Host is the ledger interface of one node. It is safe for concurrent use.
 type Host struct {
 	config  Config
+	history *history.History
 	limits  mempool.Config
 	started time.Time
 	faults  atomic.Pointer[Faults]
@@ -151,6 +148,9 @@ func New(config Config) (*Host, error) {
 		if err := config.Metrics.Register(collector{h}); err != nil {
 			return nil, err
 		}
+	}
+	if h.history, err = history.Open(config.History, config.Blocks, config.Logger, config.Metrics); err != nil {
+		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
@@ -220,6 +220,7 @@ func (h *Host) Close() {
 func (h *Host) Unload() {
 	h.SetServing(false)
 	h.chain.close()
+	h.history.Close()
 	h.intake.mu.Lock()
 	defer h.intake.mu.Unlock()
 	if h.intake.tip != nil {

@@ -143,6 +143,7 @@ func (h *Host) Publish(p *Publication) {
 	h.announcer.publish(p.announcement)
 	p.pushes = nil
 	h.counts.published(p.block)
+	h.history.Published(p.block)
 	if last != nil {
 		close(last.superseded)
 	}

@@ -11,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/host/mempool"
 )
 
@@ -65,7 +66,7 @@ func each[Item, Answer any](what string, items []Item, answer func(Item) (Answer
 
 // refuseRead words a view's error, which is always about what was asked. The node's own failure passes.
 func refuseRead(err error) error {
-	if connect.CodeOf(err) == connect.CodeInternal {
+	if errors.As(err, new(*connect.Error)) {
 		return err
 	}
 	if errors.Is(err, broker.ErrNoQuery) {
@@ -101,7 +102,10 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 	})
 }
 
-func (s service) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	if request.GetWithoutArchive() {
+		ctx = history.WithoutArchive(ctx)
+	}
 	return read(s, func(r reading) (*ledgerv1.LookupResponse, error) {
 		calls, err := each("calls", request.GetCalls(), func(ref *ledgerv1.CallRef) (status *ferryv1.CallStatus, size int, err error) {
 			if ref.GetPair() != nil {
@@ -110,7 +114,7 @@ func (s service) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*le
 				status = r.LookupKey(ref.GetService(), ref.GetKey())
 			}
 			if err == nil {
-				status, err = s.recall(r, ref.GetService(), status)
+				status, err = s.recall(ctx, r, ref.GetService(), status)
 			}
 			return status, len(status.GetResult()), err
 		})
@@ -118,13 +122,13 @@ func (s service) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*le
 	})
 }
 
-func (s service) recall(r reading, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
-	history := func(height uint64) (*ledgerv1.Block, error) { return s.record(r.Publication, height) }
-	status, err := s.recalled.Complete(history, r.height, service, status)
-	if err != nil {
+func (s service) recall(ctx context.Context, r reading, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+	blocks := func(height uint64) (*ledgerv1.Block, error) { return s.record(ctx, r.Publication, height) }
+	status, err := s.recalled.Complete(blocks, r.height, service, status)
+	if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
 		return nil, connect.NewError(connect.CodeInternal, err.Error())
 	}
-	return status, nil
+	return status, err
 }
 
 func (s service) Pairs(_ context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {

@@ -37,6 +37,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member,
 	ledgerv1connect.LedgerServiceSubmitProcedure:    Member,
 	ledgerv1connect.LedgerServiceFollowProcedure:    Member,
+	ledgerv1connect.LedgerServiceFindProcedure:      Member,
 	ledgerv1connect.LedgerServiceLookupProcedure:    Member,
 	ledgerv1connect.LedgerServicePairsProcedure:     Member,
 	ledgerv1connect.LedgerServiceHeldProcedure:      Member,

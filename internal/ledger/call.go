@@ -106,6 +106,11 @@ func (c *Client) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 	return call(ctx, c, service.Lookup, request)
 }
 
+// Find returns the blocks in which certain calls ended.
+func (c *Client) Find(ctx context.Context, request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
+	return call(ctx, c, service.Find, request)
+}
+
 // Pairs returns this ledger's end of each pair.
 func (c *Client) Pairs(ctx context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
 	return call(ctx, c, service.Pairs, request)

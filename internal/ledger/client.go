@@ -160,7 +160,7 @@ func Refusal(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodePermissionDenied,
 		connect.CodeUnauthenticated, connect.CodeResourceExhausted, connect.CodeFailedPrecondition,
-		connect.CodeOutOfRange, connect.CodeUnimplemented:
+		connect.CodeOutOfRange, connect.CodeDataLoss, connect.CodeUnimplemented:
 		return true
 	default:
 		return false

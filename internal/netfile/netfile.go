@@ -51,6 +51,8 @@ type Ledger struct {
 	PhaseMS *int `toml:"phase_ms,omitempty"`
 	// KeyWindowS is how long the ledger at first remembers a dated key after its call has ended. Zero is an hour.
 	KeyWindowS int64 `toml:"key_window_s,omitempty"`
+	// Archive is the directory or the URL of the bucket to which old blocks move. If empty, they stay on the nodes.
+	Archive string `toml:"archive,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
 	Seed int64 `toml:"seed"`
 	// GenesisUnixMS is the block time of height 0.

@@ -105,6 +105,9 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	if l.Engine == Comet && l.Assist != nil {
 		c.addf(at+"assist", "is only for simulated ledgers")
 	}
+	if _, err := l.ArchiveURL(); err != nil {
+		c.addf(at+"archive", "%v", err)
+	}
 	c.within(at+"joined", int64(l.Joined), 0, maxEdition)
 	if c.within(at+"block_ms", int64(l.BlockMS), 1, hourMS) {
 		c.within(at+"jitter_ms", int64(l.JitterMS), 0, int64(l.BlockMS))

@@ -111,6 +111,8 @@ const (
 	Cause_CAUSE_NOT_SETTLED Cause = 14
 	// The dated key is older than the ledger's key window. It saves nothing any more, and may have had a call.
 	Cause_CAUSE_FORGOTTEN Cause = 20
+	// The answer is in an old block that the ledger's archive lacks, or has damaged.
+	Cause_CAUSE_HISTORY_LOST Cause = 21
 )
 
 // Enum value maps for Cause.
@@ -132,6 +134,7 @@ var (
 		13: "CAUSE_UNANSWERED",
 		14: "CAUSE_NOT_SETTLED",
 		20: "CAUSE_FORGOTTEN",
+		21: "CAUSE_HISTORY_LOST",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -150,6 +153,7 @@ var (
 		"CAUSE_UNANSWERED":    13,
 		"CAUSE_NOT_SETTLED":   14,
 		"CAUSE_FORGOTTEN":     20,
+		"CAUSE_HISTORY_LOST":  21,
 	}
 )
 
@@ -1713,6 +1717,287 @@ func (x *OutcomesResponse) GetCursor() *Cursor {
 	return nil
 }
 
+// ListCallsRequest asks for ended calls. A call ends on its destination when it is decided, and on its
+// source when the outcome is applied.
+type ListCallsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// List the calls to the service, and not those from it.
+	Incoming bool `protobuf:"varint,2,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// The other end, as `ledger` or `ledger/service`. Any if empty.
+	Peer string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Either if unspecified.
+	Verdict Verdict `protobuf:"varint,4,opt,name=verdict,proto3,enum=ferry.v1.Verdict" json:"verdict,omitempty"`
+	// Only calls that ended at or after one block time, and before another. Zero sets no bound.
+	SinceUnixMs int64 `protobuf:"varint,5,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// The most calls in the page: 1,000 if zero, and 10,000 at most.
+	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The `next` of the page before.
+	Cursor        *Cursor `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCallsRequest) Reset() {
+	*x = ListCallsRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCallsRequest) ProtoMessage() {}
+
+func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCallsRequest.ProtoReflect.Descriptor instead.
+func (*ListCallsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListCallsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ListCallsRequest) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
+}
+
+func (x *ListCallsRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *ListCallsRequest) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *ListCallsRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *ListCallsRequest) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *ListCallsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListCallsRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ListCallsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*EndedCall           `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Set unless this is the last page. A page before the last may be short, or empty.
+	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The ledger's last block and its time. Calls may still end at that time or later.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	TimeUnixMs    int64  `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCallsResponse) Reset() {
+	*x = ListCallsResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCallsResponse) ProtoMessage() {}
+
+func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCallsResponse.ProtoReflect.Descriptor instead.
+func (*ListCallsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListCallsResponse) GetCalls() []*EndedCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *ListCallsResponse) GetNext() *Cursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ListCallsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListCallsResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+// EndedCall is one entry of a listing. Lookup has the result.
+type EndedCall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pair    *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Verdict Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=ferry.v1.Verdict" json:"verdict,omitempty"`
+	Reason  Reason                 `protobuf:"varint,4,opt,name=reason,proto3,enum=ferry.v1.Reason" json:"reason,omitempty"`
+	// The block of this ledger in which it ended.
+	Height     uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	TimeUnixMs int64  `protobuf:"varint,6,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// As in Outcome, and known on the source only.
+	Key           string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Waived        bool   `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedCall) Reset() {
+	*x = EndedCall{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedCall) ProtoMessage() {}
+
+func (x *EndedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedCall.ProtoReflect.Descriptor instead.
+func (*EndedCall) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *EndedCall) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *EndedCall) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EndedCall) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *EndedCall) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *EndedCall) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *EndedCall) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *EndedCall) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *EndedCall) GetWaived() bool {
+	if x != nil {
+		return x.Waived
+	}
+	return false
+}
+
 type ProveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1723,7 +2008,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2020,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +2033,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -1775,7 +2060,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +2072,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +2085,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -1823,7 +2108,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2120,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2133,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -1891,7 +2176,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2188,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2201,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -1957,7 +2242,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2254,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2267,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -2002,7 +2287,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2299,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2312,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -2052,7 +2337,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2349,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2362,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 type InfoResponse struct {
@@ -2094,7 +2379,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2391,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2404,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -2162,7 +2447,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2459,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2472,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -2221,7 +2506,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2518,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2531,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -2274,7 +2559,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2571,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2584,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -2351,7 +2636,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2648,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2661,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -2431,7 +2716,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2728,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2741,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -2506,7 +2791,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2803,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2816,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -2564,7 +2849,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2861,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2874,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -2611,7 +2896,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2908,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2921,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -2665,7 +2950,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2962,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2975,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -2727,7 +3012,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +3024,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +3037,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -2808,7 +3093,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3105,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3118,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -3026,7 +3311,32 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12-\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x11.ferry.v1.OutcomeR\boutcomes\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\":\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x91\x02\n" +
+	"\x10ListCallsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\bincoming\x18\x02 \x01(\bR\bincoming\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\x12+\n" +
+	"\averdict\x18\x04 \x01(\x0e2\x11.ferry.v1.VerdictR\averdict\x12\"\n" +
+	"\rsince_unix_ms\x18\x05 \x01(\x03R\vsinceUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\x12\x14\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12(\n" +
+	"\x06cursor\x18\b \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x9e\x01\n" +
+	"\x11ListCallsResponse\x12)\n" +
+	"\x05calls\x18\x01 \x03(\v2\x13.ferry.v1.EndedCallR\x05calls\x12$\n" +
+	"\x04next\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x04next\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
+	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"timeUnixMs\"\x80\x02\n" +
+	"\tEndedCall\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
+	"\averdict\x18\x03 \x01(\x0e2\x11.ferry.v1.VerdictR\averdict\x12(\n" +
+	"\x06reason\x18\x04 \x01(\x0e2\x10.ferry.v1.ReasonR\x06reason\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\x12 \n" +
+	"\ftime_unix_ms\x18\x06 \x01(\x03R\n" +
+	"timeUnixMs\x12\x10\n" +
+	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
+	"\x06waived\x18\b \x01(\bR\x06waived\":\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"%\n" +
@@ -3117,7 +3427,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
-	"\rENCODING_JSON\x10\x02*\xe4\x02\n" +
+	"\rENCODING_JSON\x10\x02*\xfc\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_INVALID\x10\x01\x12\x13\n" +
@@ -3135,7 +3445,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\fCAUSE_FROZEN\x10\f\x12\x14\n" +
 	"\x10CAUSE_UNANSWERED\x10\r\x12\x15\n" +
 	"\x11CAUSE_NOT_SETTLED\x10\x0e\x12\x13\n" +
-	"\x0fCAUSE_FORGOTTEN\x10\x14*V\n" +
+	"\x0fCAUSE_FORGOTTEN\x10\x14\x12\x16\n" +
+	"\x12CAUSE_HISTORY_LOST\x10\x15*V\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x12\n" +
@@ -3146,7 +3457,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xfc\x06\n" +
+	"\fFATE_UNKNOWN\x10\x032\xc2\a\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -3155,7 +3466,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06Lookup\x12\x17.ferry.v1.LookupRequest\x1a\x18.ferry.v1.LookupResponse\x12A\n" +
 	"\bWithdraw\x12\x19.ferry.v1.WithdrawRequest\x1a\x1a.ferry.v1.WithdrawResponse\x12;\n" +
 	"\x06Cancel\x12\x17.ferry.v1.CancelRequest\x1a\x18.ferry.v1.CancelResponse\x12C\n" +
-	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x128\n" +
+	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x12D\n" +
+	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x128\n" +
 	"\x05Prove\x12\x16.ferry.v1.ProveRequest\x1a\x17.ferry.v1.ProveResponse\x128\n" +
 	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x128\n" +
 	"\x05Pairs\x12\x16.ferry.v1.PairsRequest\x1a\x17.ferry.v1.PairsResponse\x125\n" +
@@ -3177,7 +3489,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),              // 0: ferry.v1.Encoding
 	(Cause)(0),                 // 1: ferry.v1.Cause
@@ -3204,44 +3516,47 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*Cursor)(nil),             // 22: ferry.v1.Cursor
 	(*OutcomesRequest)(nil),    // 23: ferry.v1.OutcomesRequest
 	(*OutcomesResponse)(nil),   // 24: ferry.v1.OutcomesResponse
-	(*ProveRequest)(nil),       // 25: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),      // 26: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),       // 27: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),      // 28: ferry.v1.QueryResponse
-	(*PairsRequest)(nil),       // 29: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),      // 30: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),        // 31: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),       // 32: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),      // 33: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),     // 34: ferry.v1.OffersResponse
-	(*Run)(nil),                // 35: ferry.v1.Run
-	(*Offer)(nil),              // 36: ferry.v1.Offer
-	(*Vote)(nil),               // 37: ferry.v1.Vote
-	(*Ballot)(nil),             // 38: ferry.v1.Ballot
-	(*VoteRequest)(nil),        // 39: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),       // 40: ferry.v1.VoteResponse
-	(*VerdictsRequest)(nil),    // 41: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),   // 42: ferry.v1.VerdictsResponse
-	(*Decision)(nil),           // 43: ferry.v1.Decision
-	(*structpb.Value)(nil),     // 44: google.protobuf.Value
-	(*Pair)(nil),               // 45: ferry.v1.Pair
-	(Verdict)(0),               // 46: ferry.v1.Verdict
-	(Reason)(0),                // 47: ferry.v1.Reason
-	(*CallStatus)(nil),         // 48: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 49: ferry.v1.PairStatus
+	(*ListCallsRequest)(nil),   // 25: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),  // 26: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),          // 27: ferry.v1.EndedCall
+	(*ProveRequest)(nil),       // 28: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),      // 29: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),       // 30: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),      // 31: ferry.v1.QueryResponse
+	(*PairsRequest)(nil),       // 32: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),      // 33: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),        // 34: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),       // 35: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),      // 36: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),     // 37: ferry.v1.OffersResponse
+	(*Run)(nil),                // 38: ferry.v1.Run
+	(*Offer)(nil),              // 39: ferry.v1.Offer
+	(*Vote)(nil),               // 40: ferry.v1.Vote
+	(*Ballot)(nil),             // 41: ferry.v1.Ballot
+	(*VoteRequest)(nil),        // 42: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),       // 43: ferry.v1.VoteResponse
+	(*VerdictsRequest)(nil),    // 44: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),   // 45: ferry.v1.VerdictsResponse
+	(*Decision)(nil),           // 46: ferry.v1.Decision
+	(*structpb.Value)(nil),     // 47: google.protobuf.Value
+	(*Pair)(nil),               // 48: ferry.v1.Pair
+	(Verdict)(0),               // 49: ferry.v1.Verdict
+	(Reason)(0),                // 50: ferry.v1.Reason
+	(*CallStatus)(nil),         // 51: ferry.v1.CallStatus
+	(*PairStatus)(nil),         // 52: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	44, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	47, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	45, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	46, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	47, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	44, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	48, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	49, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	50, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	47, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
 	4,  // 9: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	45, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	48, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 11: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 12: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 13: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -3249,71 +3564,80 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	4,  // 15: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
 	6,  // 16: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	12, // 17: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	45, // 18: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	48, // 18: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,  // 19: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	48, // 20: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	44, // 21: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	48, // 22: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	48, // 23: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	51, // 20: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	47, // 21: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	51, // 22: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	51, // 23: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	22, // 24: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 25: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	7,  // 26: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	22, // 27: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	44, // 28: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	44, // 29: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	45, // 30: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	49, // 31: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 32: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	35, // 33: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	45, // 34: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	36, // 35: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	44, // 36: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	44, // 37: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	45, // 38: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	37, // 39: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	38, // 40: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	22, // 41: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 42: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	43, // 43: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	22, // 44: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	45, // 45: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	46, // 46: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	47, // 47: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	44, // 48: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	44, // 49: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 50: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 51: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	14, // 52: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	16, // 53: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	18, // 54: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	20, // 55: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	23, // 56: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	25, // 57: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	27, // 58: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	29, // 59: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	31, // 60: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	33, // 61: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	39, // 62: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	41, // 63: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 64: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 65: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	15, // 66: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	17, // 67: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	19, // 68: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	21, // 69: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	24, // 70: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	26, // 71: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	28, // 72: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	30, // 73: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	32, // 74: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	34, // 75: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	40, // 76: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	42, // 77: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	64, // [64:78] is the sub-list for method output_type
-	50, // [50:64] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	49, // 28: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	22, // 29: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	27, // 30: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	22, // 31: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	48, // 32: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	49, // 33: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	50, // 34: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	47, // 35: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	47, // 36: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	48, // 37: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	52, // 38: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 39: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	38, // 40: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	48, // 41: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	39, // 42: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	47, // 43: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	47, // 44: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	48, // 45: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	40, // 46: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	41, // 47: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	22, // 48: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 49: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	46, // 50: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	22, // 51: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	48, // 52: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	49, // 53: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	50, // 54: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	47, // 55: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	47, // 56: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	8,  // 57: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	10, // 58: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	14, // 59: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	16, // 60: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	18, // 61: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	20, // 62: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	23, // 63: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	25, // 64: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	28, // 65: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	30, // 66: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	32, // 67: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	34, // 68: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	36, // 69: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	42, // 70: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	44, // 71: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	9,  // 72: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 73: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	15, // 74: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	17, // 75: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	19, // 76: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	21, // 77: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	24, // 78: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	26, // 79: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	29, // 80: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	31, // 81: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	33, // 82: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	35, // 83: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	37, // 84: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	43, // 85: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	45, // 86: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	72, // [72:87] is the sub-list for method output_type
+	57, // [57:72] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -3328,7 +3652,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

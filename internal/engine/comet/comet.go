@@ -32,6 +32,7 @@ import (
 	"tidewater.example/ferry/contract"
 	attest "tidewater.example/ferry/internal/attest/comet"
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/registry"
@@ -79,6 +80,7 @@ type Config struct {
 	Watermark string
 	DataDir   string
 	Keyring   keyring.Config
+	History   history.Config
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.
 	Listener, ConsensusListener net.Listener
 	Logger                      *slog.Logger

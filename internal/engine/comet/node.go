@@ -125,7 +125,7 @@ func (n *node) openHost() (err error) {
 	n.forwarder = &forwarder{bodies: newBodies(cfg.waitingBytes()), recent: n.disk.recent, feeds: map[int]*feed{}}
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
-		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
+		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: cfg.History,
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger, Metrics: cfg.Metrics,
 		Cuts: func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 	})

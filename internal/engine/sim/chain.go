@@ -78,7 +78,7 @@ func (c *chain) open() (err error) {
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger, Keyring: keyring.Config{Dir: c.DecryptionKeys},
-		Metrics: c.Metrics, Stuck: c.Stuck,
+		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck,
 	})
 	if err != nil {
 		return err

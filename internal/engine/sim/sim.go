@@ -26,6 +26,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
@@ -66,6 +67,7 @@ type Config struct {
 
 	// Key is the server's TLS key. Run closes Listener.
 	Key      ed25519.PrivateKey
+	History  history.Config
 	Listener net.Listener
 
 	Logger  *slog.Logger

@@ -38,6 +38,7 @@ func checkRoles(s *session) {
 			"Info":      errorOf(c.Info(s.ctx, &ledgerv1.InfoRequest{})),
 			"Submit":    errorOf(c.Submit(s.ctx, &ledgerv1.SubmitRequest{})),
 			"Follow":    c.Follow(s.ctx, &ledgerv1.FollowRequest{From: 1, To: 1}, func(*ledgerv1.FollowResponse) error { return nil }),
+			"Find":      errorOf(c.Find(s.ctx, &ledgerv1.FindRequest{From: 1, To: 1})),
 			"Lookup":    errorOf(c.Lookup(s.ctx, &ledgerv1.LookupRequest{})),
 			"Pairs":     errorOf(c.Pairs(s.ctx, &ledgerv1.PairsRequest{})),
 			"Held":      errorOf(c.Held(s.ctx, &ledgerv1.HeldRequest{})),
@@ -48,7 +49,7 @@ func checkRoles(s *session) {
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute Survey Info")
-	forMembers := strings.Fields("Survey Info Submit Follow Lookup Pairs Held Routes Inbox Registry Query Evidence")
+	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry Query Evidence")
 	for _, caller := range []struct {
 		name    string
 		client  *ledger.Client

@@ -197,3 +197,6 @@ type memoryState struct {
 }
 
 func (s memoryState) Release() { s.lent.Add(-1) }
+
+// Forget implements history.Local. It frees nothing.
+func (m *Memory) Forget(uint64) error { return nil }

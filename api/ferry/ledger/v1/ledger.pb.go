@@ -1427,6 +1427,164 @@ func (x *FollowResponse) GetMore() bool {
 	return false
 }
 
+// FindRequest asks for the blocks in which certain calls ended.
+type FindRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first and the last height to look at.
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Look for the verdicts on calls to the services, and not the outcomes of calls from them.
+	Incoming bool `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// Without the ledger's name. Any service if empty.
+	Services []string `protobuf:"bytes,4,rep,name=services,proto3" json:"services,omitempty"`
+	// The other ledger. Any if empty.
+	Peer          string `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
+	RolledBack    bool   `protobuf:"varint,6,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	SinceUnixMs   int64  `protobuf:"varint,7,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRequest) Reset() {
+	*x = FindRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRequest) ProtoMessage() {}
+
+func (x *FindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
+func (*FindRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FindRequest) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *FindRequest) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
+}
+
+func (x *FindRequest) GetServices() []string {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *FindRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *FindRequest) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
+func (x *FindRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+type FindResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// In order. Every such block up to `through` is among them, and others may be.
+	Heights       []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	Through       uint64   `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindResponse) Reset() {
+	*x = FindResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindResponse) ProtoMessage() {}
+
+func (x *FindResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindResponse.ProtoReflect.Descriptor instead.
+func (*FindResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *FindResponse) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *FindResponse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // Block is the record that a ledger keeps of a finalized block. Package event decodes the sections.
 type Block struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1459,7 +1617,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1629,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1642,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1614,7 +1772,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1784,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1797,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 type InfoResponse struct {
@@ -1664,7 +1822,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1834,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1847,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -1783,7 +1941,7 @@ type CallRef struct {
 
 func (x *CallRef) Reset() {
 	*x = CallRef{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1953,7 @@ func (x *CallRef) String() string {
 func (*CallRef) ProtoMessage() {}
 
 func (x *CallRef) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1966,7 @@ func (x *CallRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRef.ProtoReflect.Descriptor instead.
 func (*CallRef) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallRef) GetService() string {
@@ -1840,15 +1998,17 @@ func (x *CallRef) GetIndex() uint64 {
 }
 
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*CallRef             `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*CallRef             `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Fail at once with `out_of_range` if an answer would have to come from the archive.
+	WithoutArchive bool `protobuf:"varint,2,opt,name=without_archive,json=withoutArchive,proto3" json:"without_archive,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2020,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2033,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupRequest) GetCalls() []*CallRef {
@@ -1881,6 +2041,13 @@ func (x *LookupRequest) GetCalls() []*CallRef {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetWithoutArchive() bool {
+	if x != nil {
+		return x.WithoutArchive
+	}
+	return false
 }
 
 type LookupResponse struct {
@@ -1893,7 +2060,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2072,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2085,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1944,7 +2111,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2123,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2136,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PairsRequest) GetPairs() []*v1.Pair {
@@ -1989,7 +2156,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2168,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2181,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -2042,7 +2209,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2221,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2234,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2096,7 +2263,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2275,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2288,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2153,7 +2320,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2332,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2345,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type RoutesResponse struct {
@@ -2194,7 +2361,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2373,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2386,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -2261,7 +2428,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2440,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2453,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -2316,7 +2483,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2495,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2508,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -2386,7 +2553,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2565,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2578,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2455,7 +2622,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2634,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2647,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -2512,7 +2679,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2691,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2704,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type RegistryResponse struct {
@@ -2553,7 +2720,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2732,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2745,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2613,7 +2780,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2792,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2805,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2665,7 +2832,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2844,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2857,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2716,7 +2883,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2895,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2908,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -2764,7 +2931,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2943,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2956,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -2916,7 +3083,20 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x05block\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x02 \x03(\x03R\bcutsInUs\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xec\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xc2\x01\n" +
+	"\vFindRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1a\n" +
+	"\bincoming\x18\x03 \x01(\bR\bincoming\x12\x1a\n" +
+	"\bservices\x18\x04 \x03(\tR\bservices\x12\x12\n" +
+	"\x04peer\x18\x05 \x01(\tR\x04peer\x12\x1f\n" +
+	"\vrolled_back\x18\x06 \x01(\bR\n" +
+	"rolledBack\x12\"\n" +
+	"\rsince_unix_ms\x18\a \x01(\x03R\vsinceUnixMs\"Z\n" +
+	"\fFindResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xec\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2961,9 +3141,10 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
 	"\x04pair\x18\x03 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"?\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"h\n" +
 	"\rLookupRequest\x12.\n" +
-	"\x05calls\x18\x01 \x03(\v2\x18.ferry.ledger.v1.CallRefR\x05calls\"T\n" +
+	"\x05calls\x18\x01 \x03(\v2\x18.ferry.ledger.v1.CallRefR\x05calls\x12'\n" +
+	"\x0fwithout_archive\x18\x02 \x01(\bR\x0ewithoutArchive\"T\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05calls\x18\x02 \x03(\v2\x14.ferry.v1.CallStatusR\x05calls\"4\n" +
@@ -3040,14 +3221,15 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a2\xac\b\n" +
+	"\rSECTION_PROOF\x10\a2\xf1\b\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
 	"\x06Survey\x12\x1e.ferry.ledger.v1.SurveyRequest\x1a\x1f.ferry.ledger.v1.SurveyResponse\x12C\n" +
 	"\x04Info\x12\x1c.ferry.ledger.v1.InfoRequest\x1a\x1d.ferry.ledger.v1.InfoResponse\x12I\n" +
 	"\x06Submit\x12\x1e.ferry.ledger.v1.SubmitRequest\x1a\x1f.ferry.ledger.v1.SubmitResponse\x12K\n" +
-	"\x06Follow\x12\x1e.ferry.ledger.v1.FollowRequest\x1a\x1f.ferry.ledger.v1.FollowResponse0\x01\x12I\n" +
+	"\x06Follow\x12\x1e.ferry.ledger.v1.FollowRequest\x1a\x1f.ferry.ledger.v1.FollowResponse0\x01\x12C\n" +
+	"\x04Find\x12\x1c.ferry.ledger.v1.FindRequest\x1a\x1d.ferry.ledger.v1.FindResponse\x12I\n" +
 	"\x06Lookup\x12\x1e.ferry.ledger.v1.LookupRequest\x1a\x1f.ferry.ledger.v1.LookupResponse\x12F\n" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
 	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12I\n" +
@@ -3070,7 +3252,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -3091,33 +3273,35 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*SubmitResponse)(nil),    // 16: ferry.ledger.v1.SubmitResponse
 	(*FollowRequest)(nil),     // 17: ferry.ledger.v1.FollowRequest
 	(*FollowResponse)(nil),    // 18: ferry.ledger.v1.FollowResponse
-	(*Block)(nil),             // 19: ferry.ledger.v1.Block
-	(*InfoRequest)(nil),       // 20: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 21: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 22: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 23: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 24: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 25: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 26: ferry.ledger.v1.PairsResponse
-	(*HeldRequest)(nil),       // 27: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 28: ferry.ledger.v1.HeldResponse
-	(*RoutesRequest)(nil),     // 29: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 30: ferry.ledger.v1.RoutesResponse
-	(*InboxRequest)(nil),      // 31: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 32: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 33: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 34: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 35: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 36: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 37: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 38: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 39: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 40: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 41: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 42: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 43: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 44: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 45: ferry.v1.WaitingCall
+	(*FindRequest)(nil),       // 19: ferry.ledger.v1.FindRequest
+	(*FindResponse)(nil),      // 20: ferry.ledger.v1.FindResponse
+	(*Block)(nil),             // 21: ferry.ledger.v1.Block
+	(*InfoRequest)(nil),       // 22: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),      // 23: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),           // 24: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),     // 25: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),    // 26: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),      // 27: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),     // 28: ferry.ledger.v1.PairsResponse
+	(*HeldRequest)(nil),       // 29: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 30: ferry.ledger.v1.HeldResponse
+	(*RoutesRequest)(nil),     // 31: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 32: ferry.ledger.v1.RoutesResponse
+	(*InboxRequest)(nil),      // 33: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),         // 34: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 35: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 36: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 37: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 38: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 39: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 40: ferry.ledger.v1.QueryResponse
+	(*EvidenceRequest)(nil),   // 41: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 42: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 43: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 44: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 45: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 46: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 47: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -3135,49 +3319,51 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	14, // 12: ferry.ledger.v1.SurveyResponse.brief:type_name -> ferry.ledger.v1.Brief
 	1,  // 13: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 14: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
-	19, // 15: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	41, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
-	22, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	42, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	41, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	43, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	43, // 21: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	44, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	32, // 23: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	41, // 24: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	34, // 25: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	43, // 26: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	45, // 27: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	21, // 15: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
+	43, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	24, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
+	44, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	43, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	45, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	45, // 21: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	46, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	34, // 23: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	43, // 24: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	36, // 25: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	45, // 26: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	47, // 27: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
 	4,  // 28: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
 	10, // 29: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
 	12, // 30: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	20, // 31: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	22, // 31: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
 	15, // 32: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
 	17, // 33: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	23, // 34: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	25, // 35: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	27, // 36: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	29, // 37: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	31, // 38: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	35, // 39: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	37, // 40: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	39, // 41: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	7,  // 42: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	11, // 43: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	13, // 44: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	21, // 45: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	16, // 46: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	18, // 47: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	24, // 48: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	26, // 49: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	28, // 50: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	30, // 51: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	33, // 52: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	36, // 53: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	38, // 54: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	40, // 55: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	42, // [42:56] is the sub-list for method output_type
-	28, // [28:42] is the sub-list for method input_type
+	19, // 34: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	25, // 35: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	27, // 36: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	29, // 37: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	31, // 38: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	33, // 39: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	37, // 40: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	39, // 41: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	41, // 42: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	7,  // 43: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	11, // 44: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	13, // 45: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	23, // 46: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	16, // 47: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	18, // 48: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	20, // 49: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	26, // 50: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	28, // 51: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	30, // 52: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	32, // 53: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	35, // 54: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	38, // 55: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	40, // 56: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	42, // 57: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -3194,7 +3380,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,8 @@ const (
 	GatewayServiceCancelProcedure = "/ferry.v1.GatewayService/Cancel"
 	// GatewayServiceOutcomesProcedure is the procedure name of the GatewayService's Outcomes RPC.
 	GatewayServiceOutcomesProcedure = "/ferry.v1.GatewayService/Outcomes"
+	// GatewayServiceListCallsProcedure is the procedure name of the GatewayService's ListCalls RPC.
+	GatewayServiceListCallsProcedure = "/ferry.v1.GatewayService/ListCalls"
 	// GatewayServiceProveProcedure is the procedure name of the GatewayService's Prove RPC.
 	GatewayServiceProveProcedure = "/ferry.v1.GatewayService/Prove"
 	// GatewayServiceQueryProcedure is the procedure name of the GatewayService's Query RPC.
@@ -103,6 +105,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Outcomes"),
 			Procedure:  GatewayServiceOutcomesProcedure,
+		}
+	})
+	gatewayServiceListCallsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListCalls"),
+			Procedure:  GatewayServiceListCallsProcedure,
 		}
 	})
 	gatewayServiceProveSpec = sync.OnceValue(func() connect.Spec {
@@ -173,6 +182,8 @@ type GatewayServiceClient interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
+	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
+	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -309,6 +320,8 @@ type GatewayServiceHandler interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
+	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
+	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -337,6 +350,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceWithdrawSpec(), Handler: adapter.withdraw},
 		connect.Method{Spec: gatewayServiceCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: gatewayServiceOutcomesSpec(), Handler: adapter.outcomes},
+		connect.Method{Spec: gatewayServiceListCallsSpec(), Handler: adapter.listCalls},
 		connect.Method{Spec: gatewayServiceProveSpec(), Handler: adapter.prove},
 		connect.Method{Spec: gatewayServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: gatewayServicePairsSpec(), Handler: adapter.pairs},
@@ -448,6 +462,10 @@ func (UnimplementedGatewayServiceHandler) Outcomes(context.Context, *v1.Outcomes
 	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Outcomes is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListCalls is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Prove is not implemented")
 }
@@ -534,6 +552,14 @@ func (c *gatewayServiceClient) Outcomes(ctx context.Context, req *v1.OutcomesReq
 		return GatewayServiceOutcomesClientStream{}, err
 	}
 	return GatewayServiceOutcomesClientStream{stream: stream}, nil
+}
+
+func (c *gatewayServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
+	var res v1.ListCallsResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListCallsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *gatewayServiceClient) Prove(ctx context.Context, req *v1.ProveRequest) (*v1.ProveResponse, error) {
@@ -664,6 +690,18 @@ func (h gatewayServiceHandler) outcomes(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return h.svc.Outcomes(ctx, &req, GatewayServiceOutcomesServerStream{stream: stream})
+}
+
+func (h gatewayServiceHandler) listCalls(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListCallsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListCalls(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h gatewayServiceHandler) prove(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

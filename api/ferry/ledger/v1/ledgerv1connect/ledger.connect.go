@@ -37,6 +37,8 @@ const (
 	LedgerServiceSubmitProcedure = "/ferry.ledger.v1.LedgerService/Submit"
 	// LedgerServiceFollowProcedure is the procedure name of the LedgerService's Follow RPC.
 	LedgerServiceFollowProcedure = "/ferry.ledger.v1.LedgerService/Follow"
+	// LedgerServiceFindProcedure is the procedure name of the LedgerService's Find RPC.
+	LedgerServiceFindProcedure = "/ferry.ledger.v1.LedgerService/Find"
 	// LedgerServiceLookupProcedure is the procedure name of the LedgerService's Lookup RPC.
 	LedgerServiceLookupProcedure = "/ferry.ledger.v1.LedgerService/Lookup"
 	// LedgerServicePairsProcedure is the procedure name of the LedgerService's Pairs RPC.
@@ -96,6 +98,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Follow"),
 			Procedure:  LedgerServiceFollowProcedure,
+		}
+	})
+	ledgerServiceFindSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Find"),
+			Procedure:  LedgerServiceFindProcedure,
 		}
 	})
 	ledgerServiceLookupSpec = sync.OnceValue(func() connect.Spec {
@@ -170,6 +179,8 @@ type LedgerServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Follow streams finalized blocks with no gap.
 	Follow(context.Context, *v1.FollowRequest) (LedgerServiceFollowClientStream, error)
+	// Find tells which blocks are worth following, for a reader of some services' history.
+	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
@@ -260,6 +271,8 @@ type LedgerServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Follow streams finalized blocks with no gap.
 	Follow(context.Context, *v1.FollowRequest, LedgerServiceFollowServerStream) error
+	// Find tells which blocks are worth following, for a reader of some services' history.
+	Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error)
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
@@ -285,6 +298,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceSubmitSpec(), Handler: adapter.submit},
 		connect.Method{Spec: ledgerServiceFollowSpec(), Handler: adapter.follow},
+		connect.Method{Spec: ledgerServiceFindSpec(), Handler: adapter.find},
 		connect.Method{Spec: ledgerServiceLookupSpec(), Handler: adapter.lookup},
 		connect.Method{Spec: ledgerServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
@@ -360,6 +374,10 @@ func (UnimplementedLedgerServiceHandler) Submit(context.Context, *v1.SubmitReque
 
 func (UnimplementedLedgerServiceHandler) Follow(context.Context, *v1.FollowRequest, LedgerServiceFollowServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Follow is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Find(context.Context, *v1.FindRequest) (*v1.FindResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Find is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error) {
@@ -444,6 +462,14 @@ func (c *ledgerServiceClient) Follow(ctx context.Context, req *v1.FollowRequest)
 		return LedgerServiceFollowClientStream{}, err
 	}
 	return LedgerServiceFollowClientStream{stream: stream}, nil
+}
+
+func (c *ledgerServiceClient) Find(ctx context.Context, req *v1.FindRequest) (*v1.FindResponse, error) {
+	var res v1.FindResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceFindSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *ledgerServiceClient) Lookup(ctx context.Context, req *v1.LookupRequest) (*v1.LookupResponse, error) {
@@ -570,6 +596,18 @@ func (h ledgerServiceHandler) follow(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	return h.svc.Follow(ctx, &req, LedgerServiceFollowServerStream{stream: stream})
+}
+
+func (h ledgerServiceHandler) find(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Find(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h ledgerServiceHandler) lookup(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

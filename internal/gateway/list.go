@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/route"
+)
+
+const (
+	defaultListed = 1000
+	maxListed     = 10_000
+	// listTime is how long a page may go on looking. It then ends early, with a cursor.
+	listTime = 500 * time.Millisecond
+)
+
+// errPageEnds stops the reading of blocks.
+var errPageEnds = errors.New("the page ends")
+
+// page is one response of ListCalls in the making.
+type page struct {
+	*gateway
+	req     *ferryv1.ListCallsRequest
+	res     *ferryv1.ListCallsResponse
+	service string
+	// peerService is empty if any service of the peer will do, and peer if any ledger will.
+	peer, peerService string
+	start             *ferryv1.Cursor
+	deadline          time.Time
+}
+
+// ListCalls implements the API.
+func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
+	p := &page{gateway: g, req: req, deadline: time.Now().Add(listTime)}
+	if failure := p.checkRequest(grantOf(ctx)); failure != nil {
+		return nil, fail(failure)
+	}
+	var err error
+	if p.start, err = g.resume(ctx, req.Cursor); err != nil {
+		return nil, err
+	}
+	height, timeMs := g.feed.tip()
+	p.res = &ferryv1.ListCallsResponse{Height: height, TimeUnixMs: timeMs}
+	wanted := &ledgerv1.FindRequest{
+		Incoming: req.Incoming, Services: []string{p.service}, Peer: p.peer,
+		RolledBack: req.Verdict == ferryv1.Verdict_VERDICT_ROLLED_BACK, SinceUnixMs: req.SinceUnixMs,
+	}
+	for from := p.start.Height; from <= height && err == nil; {
+		from, err = g.oldBlocks(ctx, wanted, from, height, p.add)
+	}
+	if err != nil && !errors.Is(err, errPageEnds) {
+		return nil, err
+	}
+	return p.res, nil
+}
+
+func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
+	req := p.req
+	// A service that was removed still has its history, so the name need not be registered.
+	if p.service, failure = t.service(req.Service); failure != nil {
+		return failure
+	}
+	var qualified bool
+	p.peer, p.peerService, qualified = strings.Cut(req.Peer, "/")
+	switch {
+	case !route.ValidName(p.service):
+		return invalid("service %.80q: a name is %s", p.service, route.NameRule)
+	case req.Peer != "" && (!route.ValidName(p.peer) || p.peer == p.name || qualified && !route.ValidName(p.peerService)):
+		return invalid("peer %.140q is neither another ledger nor its ledger/service", req.Peer)
+	case ferryv1.Verdict_name[int32(req.Verdict)] == "":
+		return invalid("there is no verdict %d", req.Verdict)
+	case req.SinceUnixMs < 0 || req.UntilUnixMs != 0 && req.UntilUnixMs < req.SinceUnixMs:
+		return invalid("since_unix_ms must be from 0 to until_unix_ms")
+	case req.Limit > maxListed:
+		return invalid("a limit of %d is over the %d calls that a page holds", req.Limit, maxListed)
+	}
+	return nil
+}
+
+// add takes the wanted calls of a block, and returns errPageEnds once there is no room or time for more.
+func (p *page) add(block *ledgerv1.Block) error {
+	if p.req.UntilUnixMs != 0 && block.TimeUnixMs >= p.req.UntilUnixMs {
+		return errPageEnds
+	}
+	endBefore := func(height uint64, position uint32) error {
+		p.res.Next = &ferryv1.Cursor{Height: height, Position: position, Mark: p.mark(block.Height, block.TimeUnixMs)}
+		return errPageEnds
+	}
+	position := uint32(0)
+	for ended, err := range p.endedIn(block) {
+		if err != nil {
+			return fmt.Errorf("events of block %d: %w", block.Height, err)
+		}
+		if position++; block.Height == p.start.Height && position <= p.start.Position || block.TimeUnixMs < p.req.SinceUnixMs {
+			continue
+		}
+		if call := p.pick(&ended); call != nil {
+			call.Height, call.TimeUnixMs = block.Height, block.TimeUnixMs
+			if p.res.Calls = append(p.res.Calls, call); len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) {
+				return endBefore(block.Height, position)
+			}
+		}
+	}
+	if block.Height < p.res.Height && time.Now().After(p.deadline) {
+		return endBefore(block.Height+1, 0)
+	}
+	return nil
+}
+
+// endedIn yields the calls that ended in a block at the wanted end. A destination knows less of each.
+func (p *page) endedIn(block *ledgerv1.Block) iter.Seq2[event.Outcome, error] {
+	if !p.req.Incoming {
+		return event.Outcomes(block.Outcomes)
+	}
+	return func(yield func(event.Outcome, error) bool) {
+		for verdict, err := range event.Verdicts(block.Verdicts) {
+			if !yield(event.Outcome{Place: verdict.Place, Reason: verdict.Reason}, err) {
+				return
+			}
+		}
+	}
+}
+
+// pick returns nil for a call that the request does not ask for.
+func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
+	own, other := ended.Pair.From, ended.Pair.To
+	if p.req.Incoming {
+		own, other = other, own
+	}
+	verdict, reason := verdictOf(ended.Reason)
+	if own != p.service || cmp.Or(p.peer, ended.Peer) != ended.Peer || cmp.Or(p.peerService, other) != other || cmp.Or(p.req.Verdict, verdict) != verdict {
+		return nil
+	}
+	pair := &ferryv1.Pair{From: p.name + "/" + own, To: ended.Peer + "/" + other, Lane: uint32(ended.Pair.Lane)}
+	if p.req.Incoming {
+		pair.From, pair.To = pair.To, pair.From
+	}
+	// The key shares the block's memory, which a page must not keep.
+	return &ferryv1.EndedCall{
+		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key), Waived: ended.Waived,
+	}
+}
