@@ -54,6 +54,7 @@ type Store struct {
 	options Options
 	lock    io.Closer
 	log     *blockLog
+	ahead   writtenAhead
 	history *history
 	tables  *tables
 
@@ -110,26 +111,17 @@ func (s *Store) Discard(n int) {
 // The record's attestation need not exist yet; that field may hold whatever the engine would need
 // to produce it after a crash.
 func (s *Store) Commit(record *ledgerv1.Block) error {
-	if err := s.Err(); err != nil {
+	if err := s.WriteAhead(record); err != nil {
 		return err
 	}
 	s.mu.Lock()
-	pending, next := s.pending, s.height+1
+	oldest := s.pending[0]
 	s.mu.Unlock()
-	if len(pending) == 0 || record.GetHeight() != next {
-		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
-	}
-	if err := s.rotateIfFull(); err != nil {
-		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
-	}
-	logged, err := s.log.append(record, pending[0].writes.parts())
-	if err != nil {
-		return s.fail(fmt.Errorf("write block %d: %w", next, err))
-	}
-	s.epoch.active.add(pending[0], logged)
+	s.epoch.active.add(oldest, s.ahead.bytes)
+	s.ahead = writtenAhead{}
 
 	s.mu.Lock()
-	s.height = next
+	s.height = record.GetHeight()
 	s.pending = slices.Clone(s.pending[1:])
 	s.mu.Unlock()
 	s.checkpointIfDue()

@@ -36,6 +36,8 @@ type chain struct {
 	skew             time.Duration
 
 	waiting *queue
+	// writing is held to write the oldest block ahead, and to discard blocks.
+	writing sync.Mutex
 }
 
 // block is a block that has been cut and is not yet irreversible.

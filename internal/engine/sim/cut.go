@@ -130,6 +130,8 @@ func (c *chain) nextCuts(now time.Time) []time.Time {
 func (c *chain) reorg(depth int, drop float64, random *rand.Rand) (blocks, dropped int) {
 	c.making.Lock()
 	defer c.making.Unlock()
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	discarded := c.waiting.takeNewest(depth)
 	if len(discarded) == 0 {
 		return 0, 0

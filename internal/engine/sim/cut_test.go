@@ -42,7 +42,7 @@ func TestAHeldBlockWaitsOutItsWholeFinality(t *testing.T) {
 	c := f.mustOpen()
 	planned, held := time.Now(), 7*time.Millisecond
 	c.cut(planned, held)
-	if b := c.waiting.takeOldest(t.Context(), time.Hour); b.finalAt.Sub(planned) != held+f.Finality || b.record.GetCutUnixUs() != planned.UnixMicro() {
+	if b := c.waiting.takeIfDue(time.Hour); b.finalAt.Sub(planned) != held+f.Finality || b.record.GetCutUnixUs() != planned.UnixMicro() {
 		t.Errorf("it is final %v after its slot, and records its cut as %d", b.finalAt.Sub(planned), b.record.GetCutUnixUs())
 	}
 	must(t, c.close())

@@ -9,11 +9,12 @@ import (
 	"tidewater.example/ferry/internal/host"
 )
 
-// usualLead is how long before its finality a block becomes irreversible when the disk is quick.
+// usualLead is how long before its finality a block is written when the disk is quick.
 // It covers two syncs on a disk that many ledgers share.
 const usualLead = 200 * time.Millisecond
 
-// finalizeBlocks makes each block durable and signs it ahead of time, and publishes it on time.
+// finalizeBlocks makes each block durable ahead of time, and publishes it on time. With assistance it signs
+// ahead too. Without, a reorg can take the block until it is final, so the signing has to wait for that.
 func (c *chain) finalizeBlocks(ctx context.Context) error {
 	alarm, err := newAlarm()
 	if err != nil {
@@ -25,16 +26,26 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 	// lastTwo are the latest preparations. The quicker leaves out a single stall.
 	var lastTwo [2]time.Duration
 	for {
-		var lead time.Duration
-		if c.Assist {
-			lead = min(usualLead, c.Finality/2) + 2*slowest
-		}
-		b := c.waiting.takeOldest(ctx, lead)
-		if b == nil {
+		lead := min(usualLead, c.Finality/2) + 2*slowest
+		if !c.waiting.await(ctx, lead) {
 			return nil
 		}
-		b.record.BusyUs = max(b.record.BusyUs, min(lastTwo[0], lastTwo[1]).Microseconds())
 		start := time.Now()
+		b, err := c.writeAhead(min(lastTwo[0], lastTwo[1]))
+		if err != nil {
+			return err
+		}
+		writing := time.Since(start)
+		if b != nil && !c.Assist {
+			if err := alarm.wait(b.finalAt); err != nil {
+				return fmt.Errorf("wait for the finality of block %d: %w", b.record.GetHeight(), err)
+			}
+			lead = 0
+		}
+		if b = c.waiting.takeIfDue(lead); b == nil {
+			continue
+		}
+		start = time.Now()
 		if err := c.commit(b); err != nil {
 			return err
 		}
@@ -45,7 +56,7 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		if c.Assist {
 			c.host.Forecaster().Tell(prepared, b.plannedFinalAt)
 		}
-		took := time.Since(start)
+		took := writing + time.Since(start)
 		slowest, lastTwo = max(took, slowest-slowest/16), [2]time.Duration{lastTwo[1], took}
 		c.metrics.prepared.Observe(took.Seconds())
 
@@ -57,6 +68,19 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		c.host.Publish(prepared)
 		c.metrics.published.Observe(time.Since(b.finalAt).Seconds())
 	}
+}
+
+// writeAhead writes and syncs the oldest block, and returns it. It returns nil if a reorg has left none.
+func (c *chain) writeAhead(usually time.Duration) (*block, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	b := c.waiting.oldest()
+	if b == nil {
+		return nil, nil
+	}
+	b.record.BusyUs = max(b.record.BusyUs, usually.Microseconds())
+	b.record.Attestation = b.root.Encode()
+	return b, c.store.WriteAhead(b.record)
 }
 
 // commit syncs the oldest unfinalized block and only then has it signed (R11).

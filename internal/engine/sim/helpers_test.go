@@ -117,7 +117,8 @@ func (f *fixture) mustOpen() *chain {
 // finalize makes the oldest unfinalized block durable, and returns its signed record.
 func finalize(t *testing.T, c *chain) *ledgerv1.Block {
 	t.Helper()
-	b := c.waiting.takeOldest(t.Context(), time.Hour)
+	c.waiting.await(t.Context(), time.Hour)
+	b := c.waiting.takeIfDue(time.Hour)
 	must(t, c.commit(b))
 	return b.record
 }

@@ -49,33 +49,40 @@ func (q *queue) takeNewest(n int) []*block {
 	return taken
 }
 
-// takeOldest waits until the oldest block is within lead of its finality. It returns nil if ctx ends first.
-func (q *queue) takeOldest(ctx context.Context, lead time.Duration) *block {
+// await waits until the oldest block is within lead of its finality. It reports false if ctx ends first.
+func (q *queue) await(ctx context.Context, lead time.Duration) bool {
 	for ctx.Err() == nil {
-		switch b, taken := q.takeIfDue(lead); {
-		case taken:
-			return b
-		case b != nil:
-			sleepUntil(ctx, b.finalAt.Add(-lead))
-		default:
+		switch b := q.oldest(); {
+		case b == nil:
 			select {
 			case <-ctx.Done():
 			case <-q.pushed:
 			}
+		case time.Until(b.finalAt) > lead:
+			sleepUntil(ctx, b.finalAt.Add(-lead))
+		default:
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
-func (q *queue) takeIfDue(lead time.Duration) (oldest *block, taken bool) {
+func (q *queue) oldest() *block {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.blocks) == 0 {
-		return nil, false
+		return nil
 	}
-	oldest = q.blocks[0]
-	if taken = time.Until(oldest.finalAt) <= lead; taken {
-		q.blocks = slices.Delete(q.blocks, 0, 1)
+	return q.blocks[0]
+}
+
+func (q *queue) takeIfDue(lead time.Duration) *block {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.blocks) == 0 || time.Until(q.blocks[0].finalAt) > lead {
+		return nil
 	}
-	return oldest, taken
+	oldest := q.blocks[0]
+	q.blocks = slices.Delete(q.blocks, 0, 1)
+	return oldest
 }
