@@ -1,5 +1,7 @@
 # The broker on CometBFT
 
+This is the first design, in which a block was attested by the next header. [own-height.md](own-height.md) has the present one.
+
 ## The problem
 
 A simulated ledger is one disk. A saved call has to outlive a machine, on an engine that we did not write, at 20,000
