@@ -9,11 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 )
 
 // logger passes CometBFT's log to slog, one level lower: it writes a dozen lines a block as
-// information, and reports every lost peer as an error.
+// information.
 type logger struct {
 	to *slog.Logger
 	// stopping ends with the node. What CometBFT says after that is about the shutdown itself.
@@ -39,7 +40,8 @@ func (l logger) Warn(text string, fields ...any) { l.write(slog.LevelInfo, text,
 
 func (l logger) Error(text string, fields ...any) {
 	for _, field := range fields {
-		if err, ok := field.(error); ok && errors.Is(err, errWithheld) {
+		// The driver has checked every vote, so CometBFT refuses one only for coming after its height.
+		if err, ok := field.(error); ok && (errors.Is(err, errWithheld) || errors.Is(err, consensus.ErrAddingVote)) {
 			l.Info(text, fields...)
 			return
 		}
