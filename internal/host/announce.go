@@ -1,7 +1,6 @@
 package host
 
 import (
-	"bytes"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -30,15 +29,19 @@ func (h *Host) setKey(key broker.OwnKey) {
 
 // announcer tells every relay's stream of the ledger's key, for the relay to show to the peers (R19).
 type announcer struct {
-	mu      sync.Mutex
+	mu    sync.Mutex
+	boxes map[*outbox]struct{}
+	// current is the announcement of key.
+	key     route.Key
 	current []byte
-	boxes   map[*outbox]struct{}
 }
 
-// join has the announcement go with the stream's first response.
-func (a *announcer) join(box *outbox) (leave func()) {
+// announceTo has the announcement go with a stream's first response, and each later one when it is final.
+func (h *Host) announceTo(box *outbox) (leave func()) {
+	a := &h.announcer
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	h.renewAnnouncement()
 	a.boxes[box] = struct{}{}
 	box.setAnnouncement(a.current)
 	return func() {
@@ -48,22 +51,37 @@ func (a *announcer) join(box *outbox) (leave func()) {
 	}
 }
 
-func (a *announcer) publish(announcement []byte) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if bytes.Equal(announcement, a.current) {
+// announceKey follows each published block. It reads no history while no relay listens, since a node
+// that is catching up has none.
+func (h *Host) announceKey() {
+	h.announcer.mu.Lock()
+	defer h.announcer.mu.Unlock()
+	if len(h.announcer.boxes) > 0 {
+		h.renewAnnouncement()
+	}
+}
+
+// renewAnnouncement needs the announcer's lock.
+func (h *Host) renewAnnouncement() {
+	a, latest := &h.announcer, h.chain.latest.Load()
+	if latest.key.Key == a.key {
 		return
 	}
-	a.current = announcement
+	announcement, err := h.proveKey(latest)
+	if err != nil {
+		h.config.Logger.Error("cannot announce the ledger's encryption key", "error", err)
+		return
+	}
+	a.key, a.current = latest.key.Key, announcement
 	for box := range a.boxes {
 		box.setAnnouncement(announcement)
 		box.wake()
 	}
 }
 
-// announce proves the key of a publication. The rotations let a peer check it even though the segments
+// proveKey makes the announcement of a publication's key. The rotations let a peer check it even though the segments
 // that tell it of them wait for this very key.
-func (h *Host) announce(p *Publication) ([]byte, error) {
+func (h *Host) proveKey(p *Publication) ([]byte, error) {
 	heights := p.roles.registry.Rotations
 	before, _ := slices.BinarySearch(heights, p.key.Height)
 	var rotations [][]byte

@@ -41,7 +41,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	defer s.closeStream(stream)
 	c := &carry{Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{}}
 	defer s.prompter.join(stream.key, c.outbox)()
-	defer s.announcer.join(c.outbox)()
+	defer s.announceTo(c.outbox)()
 	s.readers.Go(func() {
 		defer c.unwatch()
 		stream.end(c.receive(link))

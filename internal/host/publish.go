@@ -41,9 +41,8 @@ type Publication struct {
 	block *ledgerv1.Block
 	state State
 	roles *roles
-	// key is the ledger's encryption key, and announcement its proof.
-	key          broker.OwnKey
-	announcement []byte
+	// key is the ledger's encryption key.
+	key broker.OwnKey
 	// heads has the bare head of every route that has a segment.
 	heads  map[string]*ledgerv1.Head
 	pushes []push
@@ -95,15 +94,7 @@ func (h *Host) newPublication(final Final) *Publication {
 	} else {
 		p.roles = newRoles(current)
 	}
-	if p.key = view.OwnKey(); last != nil && last.key.Key == p.key.Key {
-		p.announcement = last.announcement
-	}
-	if p.announcement == nil && !p.key.Public.IsZero() {
-		var err error
-		if p.announcement, err = h.announce(p); err != nil {
-			h.config.Logger.Error("cannot announce the ledger's encryption key", "error", err)
-		}
-	}
+	p.key = view.OwnKey()
 	return p
 }
 
@@ -140,7 +131,7 @@ func (h *Host) Publish(p *Publication) {
 	}
 	h.feed.publish(p.block.GetHeight(), p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
-	h.announcer.publish(p.announcement)
+	h.announceKey()
 	p.pushes = nil
 	h.counts.published(p.block)
 	h.history.Published(p.block)
