@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/store/disktest"
+	"tidewater.example/ferry/internal/txn"
 )
 
 // R11: a block that was written ahead can still be lost, and never comes back in place of one that was signed.
@@ -52,7 +54,9 @@ func TestALedgerWithoutAssistanceTellsNoPlanAndWorksNoBlockAhead(t *testing.T) {
 	must(t, c.close())
 
 	s := f.serve()
-	response, err := s.Submit(t.Context(), &ledgerv1.SubmitRequest{Transactions: [][]byte{{0}}})
+	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")}}
+	signed := batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger}, f.gateway)
+	response, err := s.Submit(t.Context(), &ledgerv1.SubmitRequest{Transactions: [][]byte{signed}})
 	if must(t, err); len(response.GetCutsInUs()) != 0 {
 		t.Errorf("it plans cuts in %v µs", response.GetCutsInUs())
 	}
