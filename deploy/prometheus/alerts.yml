@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "{{ $labels.process }} takes calls faster than its ledger saves them."
 
+      - alert: FerryArchiveBehind
+        expr: ferry_history_unarchived_blocks > 1000
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} cannot move blocks to its archive, so its disk is filling. Its log says why."
+
       - alert: FerryRelayCutOff
         expr: ferry_relay_ledger_up == 0
         for: 5m

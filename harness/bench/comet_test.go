@@ -20,3 +20,11 @@ func TestLedgerWithoutQuorumStallsAlone(t *testing.T) {
 		t.Errorf("during the halt %d calls were left to expire, and %v outcomes were heard a second", halted.Expired, halted.OutcomesPerS)
 	}
 }
+
+// Promises 1 to 3, checked against a history that the ledgers read back from their archives.
+func TestArchivedHistorySurvivesLostDisks(t *testing.T) {
+	r := newMachine(t).report("bench", shipped("archive-storm"))
+	if r.Disk.Archived < 1000 || r.RejoinS["wipe"] == 0 {
+		t.Errorf("the disk's figures are %+v, and the validators voted again after %v", r.Disk, r.RejoinS)
+	}
+}

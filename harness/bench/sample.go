@@ -23,16 +23,16 @@ func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.S
 	edges = slices.Compact(edges)
 	steadiest := p.injector.Steadiest()
 	var shown shownProgress
-	var kept int64
+	var space testbed.Space
 	for at := time.Duration(0); sleepUntil(ctx, start.Add(at)) == nil; {
 		sample := p.bed.Sample(at, false)
 		if len(edges) > 0 && edges[0] == at {
-			kept = p.bed.Kept(steadiest)
+			space = p.bed.Space(steadiest)
 			p.bed.CountDeliveries()
 			counted := p.bed.Sample(at, false)
 			sample.Deliveries, sample.Duplicates, edges = counted.Deliveries, counted.Duplicates, edges[1:]
 		}
-		sample.Kept = kept
+		sample.Space = space
 		if samples = append(samples, sample); at%progressEvery == 0 {
 			shown = p.showProgress(shown, sample)
 		}
@@ -42,7 +42,7 @@ func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.S
 	}
 	p.bed.CountDeliveries()
 	last := p.bed.Sample(time.Since(start), true)
-	last.Kept = p.bed.Kept(steadiest)
+	last.Space = p.bed.Space(steadiest)
 	return append(samples, last)
 }
 

@@ -19,6 +19,7 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 		total.Deliveries += s.Deliveries
 		total.Duplicates += s.Duplicates
 		total.Kept += s.Kept
+		total.Archived += s.Archived
 		for sum, usage := range map[*testbed.Usage]testbed.Usage{&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load} {
 			*sum = testbed.Usage{
 				CPU: sum.CPU + usage.CPU, Written: sum.Written + usage.Written,
@@ -38,10 +39,11 @@ func (run *Run) sinceStart(stretch span) (from, to time.Duration) {
 	return scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro()))), scenario.Seconds(run.seconds(stretch.end))
 }
 
-// kept is the bytes by which one node of each ledger grew during a stretch of time.
-func (run *Run) kept(stretch span) Number {
+// growth is the bytes by which one node of each ledger, and the archives, grew for each of so many calls.
+func (run *Run) growth(stretch span, calls float64) (kept, archived Number) {
 	from, to := run.sinceStart(stretch)
-	return Number(run.sampleAt(to).Kept - run.sampleAt(from).Kept)
+	first, last := run.sampleAt(from), run.sampleAt(to)
+	return Number(last.Kept-first.Kept) / Number(calls), Number(last.Archived-first.Archived) / Number(calls)
 }
 
 // savedDuring counts the saved calls that were scheduled in a stretch of time.
@@ -86,7 +88,8 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU), Relay: cpu(first.Relay.CPU, last.Relay.CPU),
 		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
 	}
-	section.Disk = Disk{Written: perCall(known(float64(last.Ledger.Written - first.Ledger.Written))), Kept: run.kept(stretch) / Number(calls)}
+	section.Disk.Written = perCall(known(float64(last.Ledger.Written - first.Ledger.Written)))
+	section.Disk.Kept, section.Disk.Archived = run.growth(stretch, calls)
 	raise := func(peak *Number, bytes int64) { *peak = max(*peak, Number(known(float64(bytes))/mib)) }
 	for at := from; at < last.At+time.Second; at += time.Second {
 		s := run.sampleAt(min(at, to))

@@ -156,6 +156,8 @@ type Disk struct {
 	// Written is over all nodes, and Kept is the growth of one node of each ledger.
 	Written Number `json:"written_bytes_per_call"`
 	Kept    Number `json:"kept_bytes_per_call"`
+	// Archived is the growth of the archives.
+	Archived Number `json:"archived_bytes_per_call"`
 }
 
 // RSS is peaks in MiB.
@@ -227,7 +229,7 @@ func Build(run *Run, judged *check.Report) *Report {
 	callsPerSaved := float64(judged.Saved+judged.FollowOns) / float64(max(judged.Saved, 1))
 	// Files are still being laid out in the first half.
 	secondHalf := span{run.at(run.Plan.LoadS / 2), run.at(run.Plan.LoadS)}
-	r.Disk.Kept = run.kept(secondHalf) / Number(float64(savedDuring(sources, secondHalf))*callsPerSaved)
+	r.Disk.Kept, r.Disk.Archived = run.growth(secondHalf, float64(savedDuring(sources, secondHalf))*callsPerSaved)
 	for i, window := range run.Plan.Windows {
 		section := run.section(sources, i+1, spans[i+1])
 		run.addCosts(&section, spans[i+1], float64(section.Saved)*callsPerSaved)

@@ -256,10 +256,10 @@ func TestDiskIsKeptOverTheSecondHalfAndWrittenThroughout(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), onTime(gate, 21), onTime(gate, 31), onTime(gate, 32))
 	sample := func(second time.Duration, written uint64, kept int64) testbed.Sample {
-		return testbed.Sample{At: second * time.Second, Ledger: testbed.Usage{Written: written, Resident: 1}, Kept: kept}
+		return testbed.Sample{At: second * time.Second, Ledger: testbed.Usage{Written: written, Resident: 1}, Space: testbed.Space{Kept: kept, Archived: 2 * kept}}
 	}
 	h.Machines[0].Samples = []testbed.Sample{sample(0, 100, 10), sample(20, 200, 50), sample(30, 400, 70), sample(60, 800, 100), sample(70, 900, 999)}
-	if r := Build(h.Run, &check.Report{Saved: 4}); r.Disk != (Disk{Written: 200, Kept: 15}) || r.Windows[0].Disk != (Disk{Written: 200, Kept: 20}) {
+	if r := Build(h.Run, &check.Report{Saved: 4}); r.Disk != (Disk{Written: 200, Kept: 15, Archived: 30}) || r.Windows[0].Disk != (Disk{Written: 200, Kept: 20, Archived: 40}) {
 		t.Errorf("got %+v, and %+v in the window", r.Disk, r.Windows[0].Disk)
 	}
 }

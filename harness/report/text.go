@@ -81,6 +81,7 @@ var rows = []struct {
 	{"  load, not included", func(s *Section) any { return s.CPU.Load.ratio(1) }},
 	{"disk written a call, bytes", func(s *Section) any { return s.Disk.Written.ratio(0) }},
 	{"disk kept a call, bytes", func(s *Section) any { return s.Disk.Kept.ratio(0) }},
+	{"archived a call, bytes", func(s *Section) any { return s.Disk.Archived.ratio(0) }},
 	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
 	{"  by other programs", func(s *Section) any { return s.OtherCores.ratio(2) }},
 	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},

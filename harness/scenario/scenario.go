@@ -57,6 +57,7 @@ type Group struct {
 	Assist      *bool  `toml:"assist"`
 	Gateways    int    `toml:"gateways"`
 	KeyWindowS  int    `toml:"key_window_s"`
+	Archive     bool   `toml:"archive"`
 }
 
 // Relays is the roster at the start.

@@ -3,20 +3,30 @@ package testbed
 import (
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
 // statBlockBytes is the unit in which stat counts a file's blocks.
 const statBlockBytes = 512
 
-// Kept is the disk space that the data of those of the nodes that are this machine's takes.
-func (t *Testbed) Kept(nodes []string) (bytes int64) {
-	for _, node := range nodes {
-		if t.Local(node) {
-			bytes += spaceUnder(t.Layout.NodeData(node))
+// Space is bytes on disks.
+type Space struct {
+	// Kept is on one node of each ledger, and Archived in the archive that the node uses.
+	Kept, Archived int64
+}
+
+// Space measures those of the nodes that are this machine's.
+func (t *Testbed) Space(nodes []string) (space Space) {
+	for _, p := range t.Network.Processes() {
+		if !t.Local(p.Name) || !slices.Contains(nodes, p.Name) {
+			continue
+		}
+		if space.Kept += spaceUnder(t.Layout.NodeData(p.Name)); p.Ledger.Archive != "" {
+			space.Archived += spaceUnder(filepath.Join(t.Layout.ArchiveDir(p.Ledger), p.Ledger.Name))
 		}
 	}
-	return bytes
+	return space
 }
 
 // spaceUnder passes over what it cannot read, since a running node removes files.

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"cmp"
+	"os"
 	"path/filepath"
 
 	"tidewater.example/ferry/harness/app"
@@ -9,6 +10,9 @@ import (
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
 )
+
+// archiveDir, beside the network file, is the archive of every ledger that has one.
+const archiveDir = "archive"
 
 // fullFile is the network with the relays that will join it later.
 func fullFile(layout netfile.Layout) string { return filepath.Join(layout.Dir, "bench", "full.toml") }
@@ -45,13 +49,20 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile
 		if l.Engine == netfile.Comet {
 			phase = new(plan.Random("phase", number).IntN(l.BlockMS))
 		}
+		archive := ""
+		if l.Archive {
+			archive = archiveDir
+			if err := os.MkdirAll(filepath.Join(filepath.Dir(layout.File), archive), 0o700); err != nil {
+				return nil, err
+			}
+		}
 		wanted.Ledgers = append(wanted.Ledgers, netfile.LedgerPlan{
 			ValidatorCount: l.Validators, GatewayCount: l.Gateways,
 			Ledger: netfile.Ledger{
 				Name: l.Name, Engine: l.Engine, Seed: cmp.Or(plan.Random("schedule", number).Int64N(1<<53), 1),
 				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
 				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks, Assist: l.Assist,
-				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS),
+				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS), Archive: archive,
 			},
 		})
 	}

@@ -41,8 +41,8 @@ type Sample struct {
 	MachineCores int
 	// Deliveries and Duplicates are as of the last sample that counted them.
 	Deliveries, Duplicates uint64
-	// Kept is the bytes on the disk of one node of each ledger, as of the last sample that measured them.
-	Kept int64
+	// Space is as of the last sample that measured it.
+	Space
 }
 
 // counters are what one run of a process adds up.

@@ -145,7 +145,7 @@ func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Mani
 		if !alike(block, kept) {
 			return fmt.Errorf("the archive has another block %d than this node", height)
 		}
-		if err := own.add(block); err != nil {
+		if err := errors.Join(own.add(block), a.keepIfNeeded(block)); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -21,19 +22,15 @@ func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, e
 	}
 
 	// The open span is read first. If it closes meanwhile, the index has it too.
-	span, timesMs, blocks := h.openAnswers(questions)
-	from, err := h.index.firstSince(max(request.GetSinceUnixMs(), 0))
+	span, length, blocks := h.openAnswers(questions)
+	from, err := h.Since(request.GetSinceUnixMs())
 	if err != nil {
 		return nil, err
-	}
-	if from == 0 {
-		place, _ := slices.BinarySearch(timesMs, request.GetSinceUnixMs())
-		from = firstOf(span) + uint64(place)
 	}
 	from = max(from, request.GetFrom())
 
 	heights := appendHeights(nil, span, blocks, from)
-	unindexed := max(from, firstOf(span)+uint64(len(timesMs)))
+	unindexed := max(from, firstOf(span)+uint64(length))
 	for height := range uint64(mostHeights) {
 		heights = append(heights, unindexed+height)
 	}
@@ -52,8 +49,18 @@ func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, e
 	}, nil
 }
 
-// openAnswers returns the number of the open span, the times of its blocks, and those that answer any question.
-func (h *History) openAnswers(questions map[topic]bool) (span uint64, timesMs []int64, blocks uint64) {
+// Since returns the first block that is no earlier than a time, or else the first that is not indexed.
+func (h *History) Since(timeMs int64) (uint64, error) {
+	h.mu.Lock()
+	place, _ := slices.BinarySearch(h.open.timesMs, timeMs)
+	inOpen := firstOf(h.indexed) + uint64(place)
+	h.mu.Unlock()
+	height, err := h.index.firstSince(max(timeMs, 0))
+	return cmp.Or(height, inOpen), err
+}
+
+// openAnswers returns the open span's number and length, and those of its blocks that answer any question.
+func (h *History) openAnswers(questions map[topic]bool) (span uint64, length int, blocks uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for question, its := range h.open.answers() {
@@ -61,5 +68,5 @@ func (h *History) openAnswers(questions map[topic]bool) (span uint64, timesMs []
 			blocks |= its
 		}
 	}
-	return h.indexed, h.open.timesMs, blocks
+	return h.indexed, len(h.open.timesMs), blocks
 }

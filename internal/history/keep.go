@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/store"
 )
 
@@ -34,6 +36,14 @@ func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 		return nil, err
 	}
 	return block, h.keep(block)
+}
+
+// keepIfNeeded keeps the blocks that prove a ledger's encryption key, before they leave the node.
+func (h *History) keepIfNeeded(block *ledgerv1.Block) error {
+	if slices.ContainsFunc(block.GetStatements(), route.KeyTopic.Matches) || slices.ContainsFunc(block.GetStatements(), route.RotationTopic.Matches) {
+		return h.keep(block)
+	}
+	return nil
 }
 
 func (h *History) keep(block *ledgerv1.Block) error {

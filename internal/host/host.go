@@ -121,7 +121,7 @@ func New(config Config) (*Host, error) {
 		return nil, fmt.Errorf("read the decryption keys: %w", err)
 	}
 	h := &Host{
-		config: config, ring: ring, recalled: recall.New(config.Ledger),
+		config: config, ring: ring,
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,
@@ -152,6 +152,7 @@ func New(config Config) (*Host, error) {
 	if h.history, err = history.Open(config.History, config.Blocks, config.Logger, config.Metrics); err != nil {
 		return nil, err
 	}
+	h.recalled = recall.New(config.Ledger, h.history.Since)
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
 	h.readers.Go(func() { ring.Run(ctx, func() { raise(h.intake.arrived) }) })
@@ -213,6 +214,7 @@ func (h *Host) Close() {
 	h.stopRing()
 	h.readers.Wait()
 	h.Unload()
+	h.history.Close()
 }
 
 // Unload stops serving, and releases the states that the host holds and its mempool. It is for a node
@@ -220,7 +222,6 @@ func (h *Host) Close() {
 func (h *Host) Unload() {
 	h.SetServing(false)
 	h.chain.close()
-	h.history.Close()
 	h.intake.mu.Lock()
 	defer h.intake.mu.Unlock()
 	if h.intake.tip != nil {

@@ -31,9 +31,13 @@ const (
 // History reads a finalized block's record.
 type History func(height uint64) (*ledgerv1.Block, error)
 
+// Since returns a height before which every block is earlier than a time. The higher, the less is read.
+type Since func(timeMs int64) (uint64, error)
+
 // Calls answers for one ledger. It is safe for concurrent use.
 type Calls struct {
 	ledger string
+	since  Since
 	blocks *lru.Cache[uint64, *block]
 
 	// mu guards size, and so every change to blocks.
@@ -51,8 +55,8 @@ type block struct {
 }
 
 // New returns a ledger's Calls.
-func New(ledger string) *Calls {
-	c := &Calls{ledger: ledger}
+func New(ledger string, since Since) *Calls {
+	c := &Calls{ledger: ledger, since: since}
 	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= len(b.outcomes) }) // the size is positive
 	return c
 }
@@ -123,10 +127,17 @@ func (c *Calls) search(history History, latest uint64, service string, status *f
 		return b
 	}
 	dateMs, _ := txn.KeyDate(status.GetKey())
-	first := 1 + uint64(sort.Search(int(latest), func(i int) bool {
-		b := read(uint64(i) + 1)
+	first, err := c.since(dateMs)
+	if err != nil {
+		return nil, err
+	}
+	reached := func(height uint64) bool {
+		b := read(height)
 		return b == nil || b.timeMs >= dateMs
-	}))
+	}
+	if first = min(first, latest+1); first <= latest && !reached(first) {
+		first += uint64(sort.Search(int(latest+1-first), func(i int) bool { return reached(first + uint64(i)) }))
+	}
 	// Nearly every call settles just after its date, so later blocks come first.
 	for _, run := range [...]struct{ from, step uint64 }{{first, 1}, {first - 1, ^uint64(0)}} {
 		for height := run.from; height >= 1 && height <= latest; height += run.step {

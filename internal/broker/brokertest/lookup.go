@@ -13,7 +13,8 @@ func (l *Ledger) Lookup(service, key string) *ferryv1.CallStatus {
 		block := &l.Blocks[height-1]
 		return &ledgerv1.Block{Height: height, TimeUnixMs: block.TimeMs, Outcomes: block.Events.Outcomes}, nil
 	}
-	status, err := recall.New(l.Name).Complete(history, uint64(len(l.Blocks)), service, l.View().LookupKey(service, key))
+	fromTheStart := func(int64) (uint64, error) { return 1, nil }
+	status, err := recall.New(l.Name, fromTheStart).Complete(history, uint64(len(l.Blocks)), service, l.View().LookupKey(service, key))
 	if err != nil {
 		l.t.Fatal(err)
 	}
