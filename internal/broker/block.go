@@ -95,11 +95,6 @@ type Block struct {
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
 
-	ended endedKeys
-	// keyIDs are those of a run of a batch's operations, and page is where a pair's settled log grows.
-	keyIDs []keyID
-	page   []byte
-
 	handler handlerContext
 	intake  intake
 }

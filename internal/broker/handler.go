@@ -168,7 +168,10 @@ func (s *state) appValue(inBroker *bool, service, key string) []byte {
 	*inBroker = true
 	value := s.reader.Get(s.keys.named(tagApp, service, key))
 	*inBroker = before
-	return bytes.Clone(value)
+	if value == nil {
+		return nil
+	}
+	return s.arena.clone(value)
 }
 
 func (h *handlerContext) Set(key string, value []byte) {

@@ -15,7 +15,12 @@ type queue struct {
 
 func (q *queue) len() uint64 { return q.tail - q.head + uint64(len(q.fresh)-q.taken) }
 
-func (q *queue) push(item []byte) { q.fresh = append(q.fresh, item) }
+func (q *queue) push(item []byte) {
+	if q.fresh == nil {
+		q.fresh = make([][]byte, 0, 8) // a segment's usual few pairs
+	}
+	q.fresh = append(q.fresh, item)
+}
 
 // pop takes the first item of a queue that is not empty.
 func (b *Block) pop(q *queue) []byte {

@@ -20,7 +20,12 @@ type scratch struct {
 	outgoing map[string][]outgoing
 	results  []event.Result
 	events   event.Block
-	hasher   merkle.Builder
+	wishes   wishes
+	keyIDs   []keyID
+	ended    endedKeys
+	// page is where a pair's settled log grows.
+	page   []byte
+	hasher merkle.Builder
 	// value is where a record is encoded before it is kept.
 	value []byte
 
@@ -34,7 +39,9 @@ func (b *Broker) takeScratch() *scratch {
 	if s := b.spare.Swap(nil); s != nil {
 		return s
 	}
-	return &scratch{cache: newCache(), outgoing: map[string][]outgoing{}}
+	s := &scratch{cache: newCache(), outgoing: map[string][]outgoing{}}
+	s.wishes.all = s.wishes.each
+	return s
 }
 
 // keepScratch is no sync.Pool, which a ledger that collects garbage twice in a block would find empty.
@@ -74,6 +81,8 @@ func (s *scratch) release() (events event.Block) {
 	clear(s.pairs)
 	clear(s.shares)
 	clear(s.workers)
+	s.ended.count = 0
+	s.routeSlab.reset()
 	s.pairSlab.reset()
 	s.shareSlab.reset()
 	s.dirtyPairs, s.dirtyShares, s.arrivals = emptied(s.dirtyPairs), emptied(s.dirtyShares), emptied(s.arrivals)
@@ -87,6 +96,7 @@ type cache struct {
 	pairs     map[string]*pair
 	shares    map[string]*share
 	workers   map[string]*workerRecord
+	routeSlab slab[peerRoutes]
 	pairSlab  slab[pair]
 	shareSlab slab[share]
 }

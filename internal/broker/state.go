@@ -83,8 +83,8 @@ func (s *state) routesWith(peer string) *peerRoutes {
 	if registered == nil {
 		return nil
 	}
-	id := codec.AppendBytes(nil, peer)
-	r := &peerRoutes{
+	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+route.MaxNameBytes), peer)), s.decoded.routeSlab.take()
+	*r = peerRoutes{
 		id: id, peer: registered,
 		ready: queue{tag: tagReady, owner: id}, held: queue{tag: tagHeld, owner: id}, unsealed: queue{tag: tagUnsealed, owner: id},
 	}
@@ -98,8 +98,9 @@ func (s *state) routesWith(peer string) *peerRoutes {
 }
 
 func (s *state) receiver(r *peerRoutes) route.Receiver {
-	root, err := route.DecodeTrustRoot(s.reader.Get(s.keys.plain(tagRoot, r.id)))
-	mustDecode("trust root", err)
+	stored := codec.NewReader(s.reader.Get(s.keys.plain(tagRoot, r.id)))
+	root := route.ReadTrustRoot(&stored)
+	mustDecode("trust root", stored.Done())
 	config := &s.broker.config
 	return route.Receiver{Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root}
 }

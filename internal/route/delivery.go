@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/merkle"
@@ -47,7 +48,30 @@ type Delivery struct {
 	hashOnce sync.Once
 	chain    []hashed
 	hashErr  error
+	proven   atomic.Pointer[proven]
 }
+
+// proven is the last check of a delivery's proof that succeeded.
+type proven struct {
+	verifiers *Verifiers
+	root      TrustRoot
+	attested  Attested
+}
+
+// checkProof remembers a success, since the mempool asks again after every block, and then the block asks.
+func (d *Delivery) checkProof(verifiers *Verifiers, trusted TrustRoot) (Attested, error) {
+	if last := d.proven.Load(); last != nil && last.verifiers == verifiers && last.root.Equal(trusted) {
+		return last.attested, nil
+	}
+	attested, err := verifiers.Check(trusted, d.Proof)
+	if err == nil {
+		d.proven.Store(&proven{verifiers, trusted, attested})
+	}
+	return attested, err
+}
+
+// builders saves each delivery the memory of a new one.
+var builders = sync.Pool{New: func() any { return new(merkle.Builder) }}
 
 // hashed is what hashing learns about one segment.
 type hashed struct {
@@ -84,7 +108,7 @@ func (d *Delivery) ProofBytes() int {
 }
 
 // CheckChain reports whether the segments hash to the seal, which nobody need have attested yet.
-// The bytes of Proof.Attestation play no part, so they may be filled in afterwards.
+// The bytes of Proof.Attestation play no part, so they may be filled in afterwards, before any other check.
 func (d *Delivery) CheckChain() error {
 	_, err := d.hash()
 	return err
@@ -117,7 +141,8 @@ func (d *Delivery) After(segment uint64) (*Delivery, []byte) {
 // hash walks the chain from Start to the seal. The answer depends on the bytes alone, so it is kept.
 func (d *Delivery) hash() ([]hashed, error) {
 	d.hashOnce.Do(func() {
-		var builder merkle.Builder
+		builder := builders.Get().(*merkle.Builder)
+		defer builders.Put(builder)
 		cursor := d.Start
 		d.chain = make([]hashed, len(d.Bodies))
 		for i, body := range d.Bodies {

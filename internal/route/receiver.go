@@ -56,7 +56,7 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 	if err := r.Place(&untrusted.Heading); err != nil {
 		return Intake{}, err
 	}
-	attested, err := verifiers.Check(r.Root, untrusted.Proof)
+	attested, err := untrusted.checkProof(verifiers, r.Root)
 	if err != nil {
 		return Intake{}, err
 	}

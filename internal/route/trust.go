@@ -36,9 +36,12 @@ func (t TrustRoot) Equal(other TrustRoot) bool {
 // DecodeTrustRoot decodes what Encode gave, and shares no memory with it.
 func DecodeTrustRoot(encoded []byte) (TrustRoot, error) {
 	r := codec.NewReader(bytes.Clone(encoded))
-	root := TrustRoot{Kind: r.Text(), Data: r.Rest()}
+	root := ReadTrustRoot(&r)
 	return root, r.Done()
 }
+
+// ReadTrustRoot decodes what Encode gave, which runs to the end.
+func ReadTrustRoot(r *codec.Reader) TrustRoot { return TrustRoot{Kind: r.Text(), Data: r.Rest()} }
 
 // Attested is what a valid attestation proves.
 type Attested struct {
@@ -101,7 +104,7 @@ func (v *Verifiers) Attested(root TrustRoot, attestation []byte) (Attested, erro
 	if !known || len(attestation) > MaxAttestationBytes {
 		return Attested{}, errors.New("unknown kind of trust root, or oversized attestation")
 	}
-	input := make([]byte, 0, len(root.Kind)+len(root.Data)+len(attestation)+16)
+	input := make([]byte, 0, 1024) // on the stack, for the usual few validators
 	input = append(codec.AppendBytes(codec.AppendBytes(input, root.Kind), root.Data), attestation...)
 	key := sha256.Sum256(input)
 
