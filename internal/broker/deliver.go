@@ -233,8 +233,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		}
 		r.undecided++
 	case route.Receipt:
-		callBytes := b.call(p, message.Index).size
-		for _, window := range b.windows(p) {
+		callBytes, windows := b.call(p, message.Index).size, b.windows(p)
+		b.noteReceipt(p, message.Reason)
+		for _, window := range windows {
 			*window = usage{window.calls - 1, window.bytes - callBytes, window.outcomes + 1, window.resultBytes + size}
 		}
 	}

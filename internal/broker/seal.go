@@ -49,7 +49,9 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 		messages = append(slices.Clip(messages), outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
 	}
 	// The peer stops deciding a pair at PairBytes of unacked results, so the ack must not wait that long (R13).
-	if len(messages) == 0 && (4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes) {
+	// With its window filling, it must also be able to tell stuck callees from a silent ledger.
+	filling := r.owedMessages > 0 && (4*r.inbound.calls >= r.peer.Accept.RouteCalls || 4*r.inbound.bytes >= r.peer.Accept.RouteBytes)
+	if len(messages) == 0 && (filling || 4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes) {
 		b.cut(r, nil, 0, out)
 	}
 	for len(messages) > 0 {

@@ -24,8 +24,9 @@ func (u *usage) read(r *codec.Reader) {
 // share is one service's usage of a route, at one of its ends.
 type share struct {
 	usage
-	key   []byte
-	dirty bool
+	credit credit
+	key    []byte
+	dirty  bool
 }
 
 func (s *state) share(r *peerRoutes, source bool, service string) *share {
@@ -39,6 +40,7 @@ func (s *state) share(r *peerRoutes, source bool, service string) *share {
 	if stored := s.reader.Get(key); stored != nil {
 		reader := codec.NewReader(stored)
 		found.read(&reader)
+		found.credit.read(&reader)
 		mustDecode("usage", reader.Done())
 	}
 	s.decoded.shares[codec.Text(found.key)] = found
@@ -71,14 +73,19 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 		if bytes > maxBytes[i] {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i], p.routes.peer.Name, maxBytes[i])
 		}
+		if window == &p.caller.usage || window == &p.routes.outbound {
+			if why := b.barredFromReserve(p, size, usage{calls: calls, bytes: bytes}, usage{calls: maxCalls[i], bytes: maxBytes[i]}); why != "" {
+				return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
+			}
+		}
 	}
 	return ""
 }
 
 func (b *Block) saveShare(s *share) {
-	if s.usage == (usage{}) {
+	if s.usage == (usage{}) && s.credit == (credit{}) {
 		b.store.Delete(s.key)
 		return
 	}
-	b.set(s.key, s.append(b.value[:0]))
+	b.set(s.key, s.credit.append(s.append(b.value[:0])))
 }

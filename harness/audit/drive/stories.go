@@ -220,13 +220,13 @@ func (l *ledger) flood(ctx context.Context, peer *ledger, n int) {
 }
 
 // swamp sends large calls in one batch, to fill a pair's window in bytes, then the rest of the
-// caller's half of the route, and then the rest of the callee's.
+// caller's half of the route, whose reserve takes a third callee, and then the rest of the callee's.
 func (l *ledger) swamp(ctx context.Context, peer *ledger, n int) {
 	var calls []call
 	for _, run := range []struct {
 		from, to string
 		count    int
-	}{{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Till, history.Bulk, 4}} {
+	}{{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Bulk, history.Desk, 1}, {history.Till, history.Bulk, 4}} {
 		for range run.count {
 			c := l.plain(run.from, peer.service(run.to), floodLane, fmt.Sprintf("b%s:%d:%d", peer.Name, n, len(calls)))
 			c.size = int(peer.Terms.PairBytes * 2 / 11)
