@@ -120,7 +120,8 @@ func TestEverySettledCallIsFoundByKeyAndByIndex(t *testing.T) {
 	}
 	found := 0
 	for height, block := range f.a.Blocks {
-		for outcome := range event.Outcomes(block.Events.Outcomes) {
+		for outcome, err := range event.Outcomes(block.Events.Outcomes) {
+			f.equal(err, nil)
 			byIndex, err := f.a.View().LookupIndex(&ferryv1.Pair{From: "a/app", To: "b/app"}, outcome.Index)
 			f.equal([]any{byIndex.SettledHeight, err}, []any{uint64(height + 1), nil})
 			status := f.a.Lookup("app", outcome.Key)

@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/txn"
 )
 
 const (
@@ -42,7 +43,7 @@ func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight u
 	var r *sharedRead
 	var place int
 	// What might fail or wait on its own account must not take others with it.
-	alone := ref.Pair != nil || minHeight > g.feed.height()
+	alone := ref.Pair != nil || minHeight > g.feed.height() || g.mayBeSearchedFor(ref.Key)
 	if !alone {
 		r, place = g.share(ref)
 	}
@@ -58,6 +59,12 @@ func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight u
 		return nil, 0, unavailable("the ledger gave no record")
 	}
 	return r.res.Calls[place], r.res.Height, nil
+}
+
+// mayBeSearchedFor reports whether a key is dated so long ago that the ledger may read many old blocks for it.
+func (g *gateway) mayBeSearchedFor(key string) bool {
+	dateMs, dated := txn.KeyDate(key)
+	return dated && dateMs < g.feed.ledgerTimeMs()-txn.MaxKeyLag.Milliseconds()
 }
 
 // share returns a finished read that includes ref. The first to join a read makes it.

@@ -145,23 +145,28 @@ func (c *Calls) search(history History, latest uint64, service string, status *f
 			if b == nil || !txn.SettledNearDate(dateMs, b.timeMs) {
 				break
 			}
-			if outcome, found := b.find(service, status.GetKey()); found {
-				return c.status(b, &outcome), nil
+			if found, err := c.find(b, service, status.GetKey()); found != nil || err != nil {
+				return found, err
 			}
 		}
 	}
 	return status, failure
 }
 
-func (b *block) find(service, key string) (event.Outcome, bool) {
-	if bytes.Contains(b.outcomes, []byte(key)) {
-		for outcome := range event.Outcomes(b.outcomes) {
-			if outcome.Key == key && outcome.Pair.From == service {
-				return outcome, true
-			}
+// find returns nil if the block did not settle the key's call.
+func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error) {
+	if !bytes.Contains(b.outcomes, []byte(key)) {
+		return nil, nil
+	}
+	for outcome, err := range event.Outcomes(b.outcomes) {
+		if err != nil {
+			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
+		}
+		if outcome.Key == key && outcome.Pair.From == service {
+			return c.status(b, &outcome), nil
 		}
 	}
-	return event.Outcome{}, false
+	return nil, nil
 }
 
 func (c *Calls) status(b *block, o *event.Outcome) *ferryv1.CallStatus {
