@@ -138,7 +138,11 @@ func (m *machine) stop() {
 	m.running.Wait()
 }
 
+// tell drops what a stopping machine has to say, such as that consensus has ended.
 func (m *machine) tell(output any) {
+	if m.ctx.Err() != nil {
+		return
+	}
 	select {
 	case m.outputs <- output:
 	case <-m.ctx.Done():
