@@ -15,6 +15,9 @@ import (
 // the header's own (4 each), all big-endian.
 const frameHeaderBytes = 24
 
+// compressedBit is set in the length of a compressed body.
+const compressedBit = 1 << 63
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // salt is drawn for each data directory and starts every checksum in it. A frame from another
@@ -30,9 +33,9 @@ func (s salt) checksum(parts ...[]byte) uint32 {
 }
 
 // putHeader fills in the header of a frame whose body is the parts, joined.
-func (s salt) putHeader(header []byte, height uint64, parts ...[]byte) {
+func (s salt) putHeader(header []byte, height, flags uint64, parts ...[]byte) {
 	binary.BigEndian.PutUint64(header, height)
-	binary.BigEndian.PutUint64(header[8:], uint64(sizeOf(parts)))
+	binary.BigEndian.PutUint64(header[8:], uint64(sizeOf(parts))|flags)
 	binary.BigEndian.PutUint32(header[16:], s.checksum(parts...))
 	binary.BigEndian.PutUint32(header[20:], s.checksum(header[:20]))
 }
@@ -42,18 +45,22 @@ func (s salt) header(data []byte) (height, length uint64, ok bool) {
 	if len(data) < frameHeaderBytes {
 		return 0, 0, false
 	}
-	height, length = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
+	height, length = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])&^compressedBit
 	return height, length, height != 0 && binary.BigEndian.Uint32(data[20:]) == s.checksum(data[:20])
 }
 
-// body reports whether data starts with the intact frame of a height, and returns its body.
-func (s salt) body(data []byte, height uint64) (body []byte, ok bool) {
+// body reports whether data starts with the intact frame of a height, and returns its plain body and what follows it.
+func (s salt) body(data []byte, height uint64) (body, rest []byte, ok bool) {
 	got, length, ok := s.header(data)
 	if !ok || got != height || length > uint64(len(data)-frameHeaderBytes) {
-		return nil, false
+		return nil, nil, false
 	}
-	body = data[frameHeaderBytes:][:length:length]
-	return body, binary.BigEndian.Uint32(data[16:]) == s.checksum(body)
+	body, rest = data[frameHeaderBytes:][:length:length], data[frameHeaderBytes+length:]
+	ok = binary.BigEndian.Uint32(data[16:]) == s.checksum(body)
+	if ok && binary.BigEndian.Uint64(data[8:])&compressedBit != 0 {
+		body, ok = decompress(body)
+	}
+	return body, rest, ok
 }
 
 // encoder encodes records without copying their large sections.

@@ -35,6 +35,11 @@ const (
 	directBytes       = 1 << 20
 	directBufferBytes = 2 << 20
 	pageBytes         = 64 << 10
+	// compressedBytes is the size from which a frame is compressed, in pieces of up to pieceBytes.
+	// A piece stays plain unless it shrinks by one part in leastSaving.
+	compressedBytes = 1 << 10
+	pieceBytes      = 256 << 10
+	leastSaving     = 16
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 

@@ -55,7 +55,7 @@ func (l *blockLog) start(first uint64) error {
 	return l.dir.sync()
 }
 
-// append writes and syncs one block, and returns the size of its frame.
+// append writes and syncs one block, and returns its plain size.
 func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) {
 	const recordAt = frameHeaderBytes + 4
 	parts, err := l.encoder.encode(recordAt, record)
@@ -63,12 +63,14 @@ func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) 
 		return 0, err
 	}
 	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt))
-	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), append(parts, writes...))
+	parts = append(parts, writes...)
+	plain := sizeOf(parts)
+	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), parts)
 	if err != nil {
 		return 0, err
 	}
 	l.size += int64(size)
-	return size, l.file.SyncData()
+	return plain, l.file.SyncData()
 }
 
 func (l *blockLog) close() error {
@@ -126,7 +128,7 @@ func (l *blockLog) read(firsts []uint64) ([]loggedBlock, error) {
 			return nil, err
 		}
 		for ; last || height < firsts[i+1]; height++ {
-			body, ok := l.salt.body(data, height)
+			body, rest, ok := l.salt.body(data, height)
 			if !ok {
 				if last && l.torn(data) {
 					break
@@ -134,7 +136,7 @@ func (l *blockLog) read(firsts []uint64) ([]loggedBlock, error) {
 				return nil, fmt.Errorf("%w: block %d in %s is damaged or missing", ErrCorrupt, height, name)
 			}
 			blocks = append(blocks, splitLogged(height, body))
-			data = data[frameHeaderBytes+len(body):]
+			data = rest
 		}
 	}
 	return blocks, nil

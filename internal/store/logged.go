@@ -75,7 +75,7 @@ func (l *blockLog) changes(first, last uint64, maxBytes int) (changes []Change, 
 			if err != nil {
 				return nil, err
 			}
-			changes, maxBytes = append(changes, change), maxBytes-size
+			changes, maxBytes = append(changes, change), maxBytes-len(change.Writes)-proto.Size(change.Record)
 		}
 		at += int64(size)
 	}
@@ -87,7 +87,7 @@ func (l *blockLog) readChange(file vfs.File, at int64, size int, height uint64) 
 	if err := readAt(file, frame, at); err != nil {
 		return Change{}, err
 	}
-	body, ok := l.salt.body(frame, height)
+	body, _, ok := l.salt.body(frame, height)
 	if !ok {
 		return Change{}, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, height)
 	}

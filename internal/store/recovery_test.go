@@ -189,14 +189,14 @@ func TestTornTailIsCut(t *testing.T) {
 		"zeros":          func(frame []byte) []byte { return make([]byte, len(frame)) },
 		"a lost header":  func(frame []byte) []byte { clear(frame[:512]); return frame },
 		"a lost sector":  func(frame []byte) []byte { clear(frame[512:1024]); return frame },
-		"a forged frame": func(frame []byte) []byte { clear(frame[:512]); salt(0).putHeader(frame[512:], 99); return frame },
+		"a forged frame": func(frame []byte) []byte { clear(frame[:512]); salt(0).putHeader(frame[512:], 99, 0); return frame },
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, lastLog, height := filled(t)
 			salt, err := directory{vfs.Default, dir}.format()
 			must(t, err)
 			frame := []byte(strings.Repeat("x", frameHeaderBytes+body))
-			salt.putHeader(frame, height+1, frame[frameHeaderBytes:])
+			salt.putHeader(frame, height+1, 0, frame[frameHeaderBytes:])
 			edit(t, filepath.Join(dir, lastLog), func(log []byte) []byte { return append(log, tear(frame)...) })
 			for more := range uint64(2) {
 				s := mustOpen(t, dir, Options{})

@@ -75,14 +75,14 @@ func (r *run) extend() error {
 		return err
 	}
 	for {
-		body, ok := r.salt.body(tail, r.height.Load()+1)
+		_, rest, ok := r.salt.body(tail, r.height.Load()+1)
 		if !ok {
 			return nil
 		}
-		if err := r.advance(frameHeaderBytes + len(body)); err != nil {
+		if err := r.advance(len(tail) - len(rest)); err != nil {
 			return err
 		}
-		tail = tail[frameHeaderBytes+len(body):]
+		tail = rest
 	}
 }
 
@@ -131,7 +131,7 @@ func (r *run) read(height uint64) (*ledgerv1.Block, error) {
 	if err := readAt(r.frames, frame, start); err != nil {
 		return nil, err
 	}
-	body, ok := r.salt.body(frame, height)
+	body, _, ok := r.salt.body(frame, height)
 	if !ok {
 		return nil, fmt.Errorf("%w: block %d in %s fails its checksum", ErrCorrupt, height, r.name)
 	}

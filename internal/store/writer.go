@@ -11,15 +11,22 @@ import (
 
 // writer writes frames to one file at a time.
 type writer struct {
-	dir     directory
-	salt    salt
-	buffer  []byte
-	encoder encoder
+	dir        directory
+	salt       salt
+	buffer     []byte
+	encoder    encoder
+	compressor compressor
 }
 
 // write writes the frame whose header is to be the start of the first part, and returns its size. It does not sync.
 func (w *writer) write(name string, file vfs.File, at int64, height uint64, parts [][]byte) (int, error) {
-	w.salt.putHeader(parts[0], height, append([][]byte{parts[0][frameHeaderBytes:]}, parts[1:]...)...)
+	header, body := parts[0][:frameHeaderBytes], append([][]byte{parts[0][frameHeaderBytes:]}, parts[1:]...)
+	var flags uint64
+	if sizeOf(body) >= compressedBytes {
+		body, flags = w.compressor.compress(body), compressedBit
+		parts = append([][]byte{header}, body...)
+	}
+	w.salt.putHeader(header, height, flags, body...)
 	size := sizeOf(parts)
 	if size >= directBytes && w.dir.fs == vfs.Default {
 		if direct, err := openDirect(w.dir.join(name)); err == nil {

@@ -16,6 +16,8 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 	noise := func(size int) []byte {
 		data := make([]byte, size)
 		_, _ = random.Read(data)
+		// Some pieces shrink and some do not.
+		clear(data[:size/3])
 		return data
 	}
 	largeKey := func(i int) []byte { return []byte{byte(i)} }
