@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
@@ -51,7 +52,9 @@ type Config struct {
 	GenesisRoot route.TrustRoot
 	// RegistryOf reads the registry in the state after a block.
 	RegistryOf func(kv.Reader) *registry.Registry
-	Logger     *slog.Logger
+	// Kept, if set, returns the statements of a block with a rotation, which the store may have forgotten.
+	Kept   func(height uint64) (*ledgerv1.Block, error)
+	Logger *slog.Logger
 
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/store/disktest"
 )
 
@@ -176,5 +178,22 @@ func TestPowerCutAtEveryWriteOfCatchingUp(t *testing.T) {
 		}
 		node.catchUp(0)
 		node.check(60)
+	}
+}
+
+func TestRootOfAForgottenRotationComesFromTheKeptBlock(t *testing.T) {
+	c := newChain()
+	nodes := newLedger(t, c, 2)
+	advance(100, nodes[1])
+	node := nodes[0]
+	must(t, node.Level(t.Context(), 0))
+	must(t, node.store.Forget(90))
+	// A later rotation makes the present root of no use for block 95.
+	node.Node.config.RegistryOf = func(kv.Reader) *registry.Registry {
+		return &registry.Registry{Root: c.root(0), Rotations: []uint64{rotationHeight, 98}}
+	}
+	node.Node.config.Kept = nodes[1].store.Block
+	if root, err := node.rootAt(95); err != nil || !root.Equal(c.root(1)) {
+		t.Fatalf("got %v, %v", root, err)
 	}
 }

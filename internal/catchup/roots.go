@@ -2,11 +2,13 @@ package catchup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/store"
 )
 
 // rootAt returns the trust root that attests a block, up to the one after the store's last.
@@ -25,6 +27,9 @@ func (n *Node) rootAt(height uint64) (route.TrustRoot, error) {
 		return n.config.GenesisRoot, nil
 	}
 	rotation, err := n.record(registered.Rotations[earlier-1])
+	if errors.Is(err, store.ErrNoBlock) && n.config.Kept != nil {
+		rotation, err = n.config.Kept(registered.Rotations[earlier-1])
+	}
 	if err != nil {
 		return route.TrustRoot{}, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/route"
 )
@@ -123,3 +124,7 @@ func (h *Host) admitAnnouncement(raw []byte) error {
 	h.counts.announcements[h.admit(raw, origin{client: true}).Admission].Add(1)
 	return nil
 }
+
+// Kept returns the statements and attestation of a block with a rotation or a new encryption key, even after
+// it has gone to the archive. It works before Start.
+func (h *Host) Kept(height uint64) (*ledgerv1.Block, error) { return h.history.Keep(height) }

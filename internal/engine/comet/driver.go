@@ -93,7 +93,7 @@ func (n *node) advance() error {
 		}
 	}
 	n.setAnswering()
-	if b := n.ballot; !b.opened.IsZero() && n.standing.tooFarBehind() {
+	if b := n.ballot; n.standing.tooFarBehind() {
 		n.level()
 		return nil
 	} else if !b.opened.IsZero() && b.decision == nil {

@@ -143,7 +143,7 @@ func (n *node) openCatchup() (err error) {
 	config := catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers, GenesisRoot: cfg.Genesis.Root,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
-		Logger:     cfg.Logger,
+		Kept:       n.host.Kept, Logger: cfg.Logger,
 	}
 	for _, other := range cfg.others() {
 		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})

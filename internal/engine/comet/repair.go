@@ -91,7 +91,7 @@ func (n *node) level() {
 	n.ballot, n.signing, n.whole, n.chain.started = nil, false, false, false
 	n.setAnswering()
 	n.host.Unload()
-	atLeast := uint64(n.chain.height() + 1)
+	atLeast := uint64(n.chain.attested() + 1)
 	n.workers.Go(func() {
 		err := n.catchup.Level(n.ctx, atLeast)
 		n.post(n.ctx, func() error {
