@@ -93,10 +93,11 @@ func (n *node) advance() error {
 		}
 	}
 	n.setAnswering()
-	if b := n.ballot; n.standing.tooFarBehind() {
+	if n.standing.tooFarBehind() {
 		n.level()
 		return nil
-	} else if !b.opened.IsZero() && b.decision == nil {
+	}
+	if b := n.ballot; !b.opened.IsZero() && b.decision == nil {
 		if err := n.steer(); err != nil {
 			return err
 		}
