@@ -71,6 +71,8 @@ type Client struct {
 	stay atomic.Pointer[stay]
 	// doubts has a value when Compare has been called.
 	doubts chan struct{}
+	// opened has a value when a stream has been opened.
+	opened chan struct{}
 	// streams counts the open streams, and heard is set whenever one brings a message.
 	streams atomic.Int32
 	heard   atomic.Bool
@@ -80,6 +82,8 @@ type node struct {
 	Node
 	link    *rpc.Client
 	service ledgerv1connect.LedgerServiceClient
+	// left is when the client last moved away from it, if it has.
+	left *atomic.Pointer[time.Time]
 }
 
 // A stay is one period of using one node. Its end breaks the streams that were opened during it.
@@ -95,7 +99,7 @@ func Dial(config Config) (*Client, error) {
 		return nil, fmt.Errorf("ledger %s has no nodes", config.Name)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	c := &Client{config: config, doubts: make(chan struct{}, 1)}
+	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
 	// Each client has an order of its own, so the clients of a failed node spread over all the others.
 	for _, at := range rand.Perm(len(config.Nodes)) {
 		n := config.Nodes[at]
@@ -103,12 +107,13 @@ func Dial(config Config) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
 		}
-		c.nodes = append(c.nodes, node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client)})
+		c.nodes = append(c.nodes, node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))
 	if len(c.nodes) > 1 {
 		c.watcher.Go(c.watch)
+		c.watcher.Go(c.approach)
 	}
 	return c, nil
 }
@@ -149,6 +154,7 @@ func (c *Client) moveTo(from *stay, index int, why error) {
 		next.end()
 		return
 	}
+	c.nodes[from.index].left.Store(new(time.Now()))
 	from.end()
 	c.config.Logger.Debug("moving to another node", "ledger", c.config.Name,
 		"from", c.nodes[from.index].Name, "to", c.nodes[index].Name, "reason", why)

@@ -45,13 +45,15 @@ func dial(t *testing.T, world *ledgertest.World, nodes ...ledger.Node) (context.
 type proxy struct {
 	ledger.Node
 	silent atomic.Bool
+	// delay is added in each direction.
+	delay atomic.Int64
 }
 
 func (p *proxy) pipe(to io.Writer, from io.Reader) {
 	buffer := make([]byte, 4096)
 	for {
 		n, err := from.Read(buffer)
-		if !p.silent.Load() {
+		if time.Sleep(time.Duration(p.delay.Load())); !p.silent.Load() {
 			_, _ = to.Write(buffer[:n])
 		}
 		if err != nil {
@@ -144,6 +146,24 @@ func TestAClientLeavesABadNode(t *testing.T) {
 				t.Errorf("the answer is from height %d, and the client is on %v", info.GetHeight(), client.Node())
 			}
 		})
+	}
+}
+
+func TestAStreamMovesToTheNearNode(t *testing.T) {
+	world := ledgertest.NewWorld("peer")
+	world.Admin = world.Relays["peer"] // the key that dial uses
+	a, b := newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40), newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40)
+	ctx, client := dial(t, world, a.Node, b.Node)
+	far := map[ledger.Node]*proxy{a.Node: a, b.Node: b}[client.Node()]
+	far.delay.Store(int64(80 * time.Millisecond))
+	stream, err := client.Carry(ctx)
+	must(t, err)
+	defer stream.Close()
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	if must(t, ctx.Err()); client.Node() == far.Node {
+		t.Errorf("the stream ended with %v, and the client is still on the far node", err)
 	}
 }
 

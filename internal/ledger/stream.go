@@ -37,6 +37,7 @@ func (c *Client) lease(caller context.Context) *lease {
 	ctx, cancel := context.WithCancel(caller)
 	untie := context.AfterFunc(stay.ctx, cancel)
 	c.streams.Add(1)
+	raise(c.opened)
 	return &lease{c, stay, caller, ctx, sync.OnceFunc(func() {
 		untie()
 		cancel()

@@ -22,9 +22,11 @@ const (
 var errSilent = errors.New("no answer")
 
 // Compare has the client ask every node for its height, and move if its own is silent or behind. It does not block.
-func (c *Client) Compare() {
+func (c *Client) Compare() { raise(c.doubts) }
+
+func raise(signal chan<- struct{}) {
 	select {
-	case c.doubts <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }

@@ -83,10 +83,15 @@ func TestARelayLeavesABadNode(t *testing.T) {
 
 func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
 	n, r := newReplicatedNetwork(t)
-	n.await("the relay has swept three times", func() bool { return n.metric(r, "sweeps_total", "") >= 3 })
-	n.do(func() {
-		if asked := n.ledgers["a"].infos + n.ledgers["b"].infos; asked != 0 {
-			t.Errorf("the nodes were asked for their heights %d times", asked)
-		}
-	})
+	askedBySweep := func(sweep float64) (asked int) {
+		n.await("the relay has swept", func() bool {
+			asked = n.ledgers["a"].infos + n.ledgers["b"].infos
+			return n.metric(r, "sweeps_total", "") >= sweep
+		})
+		return asked
+	}
+	// A new stream measures the distance to its node. Sweeps are a second apart.
+	if settled, later := askedBySweep(4), askedBySweep(7); later != settled {
+		t.Errorf("the nodes were asked for their heights %d more times", later-settled)
+	}
 }

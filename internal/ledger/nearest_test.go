@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNearest(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name      string
+		distances []time.Duration
+		unsound   int
+		want      int
+	}{
+		{"all about as far", []time.Duration{90 * ms, 80 * ms, 70 * ms, 85 * ms}, -1, 0},
+		{"one is beside the client", []time.Duration{80 * ms, 80 * ms, ms, 80 * ms}, -1, 2},
+		{"the first of two near ones", []time.Duration{80 * ms, 3 * ms, ms, 80 * ms}, -1, 1},
+		{"the near one is behind", []time.Duration{80 * ms, 80 * ms, ms, 80 * ms}, 2, 0},
+		{"the next nearest", []time.Duration{200 * ms, 200 * ms, ms, 30 * ms}, 2, 3},
+		{"one has never answered", []time.Duration{80 * ms, unmeasured, 80 * ms, 80 * ms}, -1, 0},
+		{"none has answered", []time.Duration{unmeasured, unmeasured}, -1, 0},
+	} {
+		if got := nearest(0, c.distances, func(index int) bool { return index != c.unsound }); got != c.want {
+			t.Errorf("%s: chose node %d, want %d", c.name, got, c.want)
+		}
+	}
+}
