@@ -72,16 +72,17 @@ func (s *Store) checkpointIfDue() {
 	s.checkpointing, s.unsaved = done, false
 	go func() {
 		defer close(done)
-		if err := s.checkpoint(e.previous, e.active); err != nil {
+		if err := s.checkpoint(e); err != nil {
 			_ = s.fail(fmt.Errorf("checkpoint at block %d: %w", e.previous.height(), err))
 		}
 	}()
 }
 
-// checkpoint moves a generation into the tables, less the keys that the next has written again:
+// checkpoint moves the previous generation into the tables, less the keys that the next has written again:
 // hot records, and the segments of calls that have since settled. Nobody can miss those, because the
 // next generation is durable in the log, and stands in front of these tables for every reader.
-func (s *Store) checkpoint(g, next *generation) error {
+func (s *Store) checkpoint(e *epoch) error {
+	g, next := e.previous, e.active
 	attested, err := s.history.sync()
 	if err != nil {
 		return err
@@ -93,8 +94,17 @@ func (s *Store) checkpoint(g, next *generation) error {
 	}
 	whole = max(whole, g.height())
 	staged := s.tables.stage()
-	for key, value := range g.sortedWithout(next, whole) {
-		staged.add(key, value)
+	defer staged.abandon()
+	err = e.tables.read(func(c *cursor) {
+		for key, value := range g.sortedWithout(next, whole) {
+			// Most deleted keys never reached the tables, and need no tombstone there.
+			if value != nil || c.get(key) != nil {
+				staged.add(key, value)
+			}
+		}
+	})
+	if err != nil {
+		return err
 	}
 	if err := staged.apply(mark{height: g.height(), whole: whole}); err != nil {
 		return err

@@ -64,6 +64,9 @@ const (
 
 	// tableBytes keeps each table's bloom filter, which is read whole, near 100 KiB.
 	tableBytes = 4 << 20
+	// A checkpoint ends a table before each of up to maxStretches parts of the old state that it leaves alone.
+	maxStretches    = 32
+	minStretchBytes = 1 << 20
 	// tableBlockBytes is what one read of an old key takes from the disk.
 	tableBlockBytes = 8 << 10
 	// levelZeroThreshold makes Pebble compact after about eight checkpoints.

@@ -19,12 +19,18 @@ type staged struct {
 	paths  []string
 	table  *sstable.Writer
 	keys   *newKeyFile
-	stored []byte
-	sizes  [256]int
-	err    error
+	// stored is the last key as Pebble has it, and spare a buffer for the next.
+	stored, spare []byte
+	stretches     stretches
+	sizes         [256]int
+	err           error
 }
 
-func (t *tables) stage() *staged { return &staged{tables: t, stored: []byte{statePrefix, 0}} }
+func (t *tables) stage() *staged {
+	s := &staged{tables: t, stored: []byte{statePrefix, 0}, spare: []byte{statePrefix}}
+	s.stretches, s.err = findStretches(t.db)
+	return s
+}
 
 func (s *staged) nextTable() {
 	if s.closeTable(); s.err != nil {
@@ -56,13 +62,15 @@ func (s *staged) add(key, value []byte) {
 	}
 	last, kind := kindOf(s.stored[1:]), kindOf(key)
 	s.sizes[kind] += len(key) + len(value)
+	s.stored, s.spare = append(s.spare[:1], key...), s.stored
 	// In tables of its own, a kind whose keys rise overlaps nothing, and is never compacted.
-	if s.table == nil || s.table.Raw().EstimatedSize() >= tableBytes || kind != last && (s.tables.large[kind] || s.tables.large[last]) {
+	apart := s.stretches.between(s.spare, s.stored) || kind != last && (s.tables.large[kind] || s.tables.large[last])
+	if apart || s.table == nil || s.table.Raw().EstimatedSize() >= tableBytes {
 		if s.nextTable(); s.err != nil {
 			return
 		}
 	}
-	if s.stored = append(s.stored[:1], key...); value == nil {
+	if value == nil {
 		s.err = s.table.Delete(s.stored)
 	} else {
 		s.err = s.table.Set(s.stored, value)
@@ -81,7 +89,6 @@ func (s *staged) addPermanent(key, value []byte) {
 
 // apply adds the keys and their mark to the tables, durably and all at once. With an import they replace all else.
 func (s *staged) apply(m mark) error {
-	defer s.abandon()
 	t := s.tables
 	var added *indexFile
 	if m.keyFiles = t.keys.counted(); m.imported != nil {
@@ -114,7 +121,7 @@ func (s *staged) apply(m mark) error {
 
 // addMark ends the last table.
 func (s *staged) addMark(m mark) {
-	if s.table == nil || s.tables.large[kindOf(s.stored[1:])] {
+	if s.table == nil || s.tables.large[kindOf(s.stored[1:])] || s.stretches.between(s.stored, []byte(markKey)) {
 		s.nextTable()
 	}
 	if s.err == nil {
@@ -123,7 +130,7 @@ func (s *staged) addMark(m mark) {
 	s.closeTable()
 }
 
-// abandon frees the disk of what was not applied. Open deletes whatever it cannot.
+// abandon must come last, and frees the disk of what was not applied. Open deletes whatever it cannot.
 func (s *staged) abandon() {
 	s.closeTable()
 	for _, path := range s.paths {
