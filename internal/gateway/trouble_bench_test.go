@@ -62,15 +62,17 @@ func BenchmarkLosingEachNode(b *testing.B) {
 			}
 			n.Check(send())
 			time.Sleep(3 * time.Second)
-			var silence atomic.Int64
+			var silence, lag atomic.Int64
 			go func() {
 				last := time.Now()
-				for _, err := range port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true}) {
+				for res, err := range port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true}) {
 					if err != nil {
 						return
 					}
 					silence.Store(max(silence.Load(), int64(time.Since(last))))
-					last = time.Now()
+					if last = time.Now(); res.Height > 0 {
+						lag.Store(max(lag.Load(), int64(last.Sub(time.UnixMilli(res.TimeUnixMs)))))
+					}
 				}
 			}()
 			took := steadily(b, 2*time.Millisecond, send, func() {
@@ -96,6 +98,7 @@ func BenchmarkLosingEachNode(b *testing.B) {
 			reportMs(b, sum/time.Duration(len(took)), "mean-ms")
 			reportMs(b, took[len(took)-1], "slowest-ms")
 			reportMs(b, time.Duration(silence.Load()), "silence-ms")
+			reportMs(b, time.Duration(lag.Load()), "after-block-ms")
 		})
 	}
 }
