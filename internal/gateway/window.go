@@ -15,6 +15,8 @@ type window struct {
 	interval time.Duration
 
 	size int
+	// lastRan is when a block was last seen to have run a batch.
+	lastRan time.Time
 	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
 	waiting       []offer
 	first         uint64
@@ -65,29 +67,30 @@ func (w *window) add(o offer) {
 
 // ran notes that blocks have run the batches before a sequence, and fits the window to what they took.
 func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Duration) {
-	taken, last := 0, aim{}
+	taken := 0
 	for ; w.first < sequence && len(w.waiting) > 0; w.first++ {
 		o := w.waiting[0]
-		w.waiting, w.bytes, taken, last = w.waiting[1:], w.bytes-o.bytes, taken+o.weight, o.aim
+		w.waiting, w.bytes, taken = w.waiting[1:], w.bytes-o.bytes, taken+o.weight
 	}
 	w.weight -= taken
 	if taken == 0 || w.interval == 0 {
 		return
 	}
-	// A busy ledger cuts a block about when the last has run, so the batches of two must be waiting.
+	// A busy or slow ledger cuts a block about when the last has run, so the batches of two must be waiting.
 	blocks := 1
-	if backlog && busy > w.interval*2/3 {
+	if slow := now.Sub(w.lastRan) > w.interval*4/3; backlog && !w.lastRan.IsZero() && (slow || busy > w.interval*2/3) {
 		blocks = mempoolBlocks
 	}
+	w.lastRan = now
 	size := w.size * 3 / 2
-	if w.passedOver(last, now, backlog, busy) {
+	if w.passedOver(now, backlog, busy) {
 		size = max(taken*blocks+taken/4, w.size/4, w.least)
 	}
 	w.size = min(size, blocks*w.block)
 }
 
-// passedOver reports whether the block that ran the last batch left one that had come in good time.
-func (w *window) passedOver(last aim, now time.Time, backlog bool, busy time.Duration) bool {
+// passedOver reports whether the block that has just run left a batch that had come in good time.
+func (w *window) passedOver(now time.Time, backlog bool, busy time.Duration) bool {
 	if len(w.waiting) == 0 {
 		return false
 	}
@@ -99,6 +102,6 @@ func (w *window) passedOver(last aim, now time.Time, backlog bool, busy time.Dur
 		// With no plan, a backlog is signed as soon as the block before has run.
 		return backlog && age > w.interval/2
 	default:
-		return left.slack() > w.interval/8 && !last.before(left, w.interval)
+		return left.slack() > w.interval/8 && now.After(left.cut)
 	}
 }
