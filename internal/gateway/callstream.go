@@ -85,6 +85,14 @@ func (s *callStream) receive(ctx context.Context) error {
 	}
 }
 
+// plan is empty while there is a backlog. A call that its app held would then find its block taken.
+func (s *callStream) plan() *ferryv1.Plan {
+	if s.submitter.backlogSince.Load() != nil {
+		return &ferryv1.Plan{}
+	}
+	return s.queue.tell()
+}
+
 func (s *callStream) answer(ctx context.Context) error {
 	for answered := int64(0); answered != s.total.Load(); {
 		select {
@@ -93,7 +101,7 @@ func (s *callStream) answer(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if s.wantPlan.Swap(false) {
-			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.queue.tell()}); err != nil {
+			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.plan()}); err != nil {
 				return err
 			}
 		}
