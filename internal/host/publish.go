@@ -114,6 +114,7 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 		previews := h.feed.previewsOf(final.Block, commitment.Root())
 		for i, segment := range final.Segments {
 			next := h.newPush(segment, commitment.Prove(i, final.Block.GetAttestation()), previews[i])
+			next.bare.BusyMs = uint32(final.Block.GetBusyUs() / 1000)
 			p.heads[next.bare.GetPeer()], p.pushes = next.bare, append(p.pushes, next)
 		}
 	}

@@ -612,7 +612,9 @@ type Head struct {
 	// its size, and `delivery` its preview.
 	Upcoming uint64 `protobuf:"varint,6,opt,name=upcoming,proto3" json:"upcoming,omitempty"`
 	// In place of `delivery`, if a preview was sent.
-	Attestation   []byte `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation []byte `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// How long this node took to execute the segment's block; 0 if it has not pushed it since it started.
+	BusyMs        uint32 `protobuf:"varint,8,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *Head) GetAttestation() []byte {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *Head) GetBusyMs() uint32 {
+	if x != nil {
+		return x.BusyMs
+	}
+	return 0
 }
 
 // Cursor is the progress of an incoming route. It is sent whenever `pending` moves, in either
@@ -3016,7 +3025,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\bR\x05sweep\x12\"\n" +
-	"\fannouncement\x18\f \x01(\fR\fannouncement\"\xb8\x01\n" +
+	"\fannouncement\x18\f \x01(\fR\fannouncement\"\xd1\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
@@ -3024,7 +3033,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bdelivery\x18\x04 \x01(\fR\bdelivery\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\rR\x05bytes\x12\x1a\n" +
 	"\bupcoming\x18\x06 \x01(\x04R\bupcoming\x12 \n" +
-	"\vattestation\x18\a \x01(\fR\vattestation\"\xe4\x02\n" +
+	"\vattestation\x18\a \x01(\fR\vattestation\x12\x17\n" +
+	"\abusy_ms\x18\b \x01(\rR\x06busyMs\"\xe4\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x04R\apending\x12!\n" +
