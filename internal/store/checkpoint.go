@@ -23,6 +23,7 @@ func (s *Store) fullness() float64 {
 
 // rotateIfFull lets the active generation take the place of the previous, once that is checkpointed.
 func (s *Store) rotateIfFull() error {
+	s.checkpointIfDue() // in case the last block has not been attested
 	if s.fullness() < 1 {
 		return nil
 	}

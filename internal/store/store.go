@@ -124,7 +124,6 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	s.height = record.GetHeight()
 	s.pending = slices.Clone(s.pending[1:])
 	s.mu.Unlock()
-	s.checkpointIfDue()
 	return nil
 }
 
@@ -141,6 +140,7 @@ func (s *Store) Attest(record *ledgerv1.Block) error {
 	if err := s.history.append(record); err != nil {
 		return s.fail(fmt.Errorf("record block %d: %w", height, err))
 	}
+	s.checkpointIfDue()
 	return nil
 }
 
