@@ -130,6 +130,8 @@ func (b *Block) Apply(tx *txn.Tx) (err error) {
 		proofBytes, err = tx.Delivery.ProofBytes(), b.deliver(tx)
 	case tx.Announcement != nil:
 		proofBytes, err = len(tx.Raw), b.takeKey(tx)
+	case tx.Record != nil:
+		err = b.takeRecord(tx.Record)
 	default:
 		err = b.runBatch(tx.Batch)
 	}

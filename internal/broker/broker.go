@@ -98,6 +98,8 @@ type settings struct {
 	peers    map[string]*registry.Peer
 	services map[string]*service
 	gateways map[registry.Key]bool
+	// closed says why no new call is saved to a peer.
+	closed map[string]string
 }
 
 type service struct {
@@ -130,6 +132,7 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 		Registry: decoded, versions: decoded.InForce(),
 		peers: map[string]*registry.Peer{}, services: map[string]*service{}, gateways: map[registry.Key]bool{},
 	}
+	s.closed = closures(b.config.Ledger, decoded)
 	s.runnable = b.build.Lacks(s.versions).Empty()
 	for i, peer := range decoded.Peers {
 		s.peers[peer.Name] = &decoded.Peers[i]

@@ -25,6 +25,7 @@ const (
 	codePayloadTooLarge = "payload_too_large"
 	codeWindowFull      = "window_full"
 	codePeerFrozen      = "peer_frozen"
+	codePeerClosed      = "peer_closed"
 )
 
 // sendError is what a handler hears when its call is refused.
@@ -36,6 +37,8 @@ func sendError(refusal event.Result) error {
 		return fmt.Errorf("%w: %s", contract.ErrNotReady, codeWindowFull)
 	case refusal.Code == event.UnknownPeer:
 		return errors.New(codeUnknownPeer)
+	case refusal.Code == event.PeerClosed:
+		return errors.New(codePeerClosed)
 	case refusal.Code == event.TooLarge:
 		return errors.New(codePayloadTooLarge)
 	}

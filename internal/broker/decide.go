@@ -80,7 +80,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ru
 		return ruling{reason: contract.Cancelled}
 	case service == nil:
 		return ruling{reason: contract.UnknownService}
-	case !service.Allows(p.routes.peer.Name, p.name.From):
+	case !service.admits(p):
 		return ruling{reason: contract.NotAllowed}
 	case service.isWorker():
 		return ruleByVote(p, call, m)

@@ -87,6 +87,8 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 		return contract.Call{}, refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	case size > routes.peer.Send.PayloadBytes:
 		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size, op.Peer.Ledger, routes.peer.Send.PayloadBytes)
+	case b.settings.closed[op.Peer.Ledger] != "":
+		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
 	case routes.frozen != "":
 		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}

@@ -156,7 +156,7 @@ func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.Pai
 		return nil, nil, fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
 	}
 	var calls []*ferryv1.WaitingCall
-	if service := v.settings.services[p.name.To]; service != nil && service.Allows(p.routes.peer.Name, p.name.From) {
+	if service := v.settings.services[p.name.To]; service != nil && service.admits(p) {
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit && size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
 				calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})

@@ -46,6 +46,8 @@ const (
 	Forgotten
 	// Postdated means that a key's date is too far ahead.
 	Postdated
+	// PeerClosed means that the peer is suspended, or that it or this ledger is leaving (R21).
+	PeerClosed
 )
 
 // Refusal reports whether the operation was refused.

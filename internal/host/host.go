@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/history"
@@ -66,6 +67,8 @@ type Config struct {
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery. It must not block or call the host.
 	Gossip func(raw []byte, carrier string)
+	// Validators, if set, lists the public halves of the validator keys that this node holds.
+	Validators func() ([][]byte, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
 	// Stuck, if set, gets the name of a handler's run that has not returned, and "" if it does after all.
@@ -159,9 +162,11 @@ func New(config Config) (*Host, error) {
 	return h, nil
 }
 
-// Register adds the LedgerService and the KeyringService to a server, whose handlers must learn the caller's key by rpc.Caller.
+// Register adds the LedgerService, the KeyringService and the MemberService to a server,
+// whose handlers must learn the caller's key by rpc.Caller.
 func (h *Host) Register(server *connect.Server) {
 	h.ring.Register(server)
+	memberv1connect.RegisterMemberServiceHandler(server, memberService{h})
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.

@@ -56,10 +56,18 @@ type roles struct {
 	registry *registry.Registry
 	byKey    map[registry.Key]Role
 	relays   map[registry.Key]string
+	// recordIDs are in the order of the registry's members.
+	recordIDs func() []uint64
 }
 
 func newRoles(current *registry.Registry) *roles {
-	r := &roles{current, map[registry.Key]Role{current.Admin: Admin}, map[registry.Key]string{}}
+	r := &roles{registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key]string{}}
+	r.recordIDs = sync.OnceValue(func() (ids []uint64) {
+		for _, record := range current.Members {
+			ids = append(ids, record.ID())
+		}
+		return ids
+	})
 	for _, gateway := range current.Gateways {
 		r.byKey[gateway.Key] |= Gateway
 	}

@@ -1,6 +1,10 @@
 package netfile
 
-import "tidewater.example/ferry/internal/registry"
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/registry"
+)
 
 // Terms are what a ledger accepts from each peer.
 type Terms = registry.Terms
@@ -37,4 +41,21 @@ func fill[T comparable](filled *[]string, field string, value *T, usual T) {
 	if *value == zero {
 		*value, *filled = usual, append(*filled, field)
 	}
+}
+
+// withDerivedRates leaves out each intake rate that is the ledger's capacity, so that it follows an edit of that.
+func (n *Network) withDerivedRates() *Network {
+	written := *n
+	written.Ledgers = slices.Clone(n.Ledgers)
+	for i := range written.Ledgers {
+		l := &written.Ledgers[i]
+		usual := registry.DefaultTerms(l.BlockSteps, l.BlockBytes(), l.Interval())
+		if l.Terms.IntakeMessages == usual.IntakeMessages {
+			l.Terms.IntakeMessages = 0
+		}
+		if l.Terms.IntakeBytes == usual.IntakeBytes {
+			l.Terms.IntakeBytes = 0
+		}
+	}
+	return &written
 }

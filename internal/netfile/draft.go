@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
-// Draft is a network file that is being given a new edition: ledgers and rotations may be appended,
+// Draft is a network file that is being given a new edition: ledgers, members and rotations may be appended,
 // and relays and gateways appended or removed.
 type Draft struct {
 	*Network
@@ -30,6 +30,9 @@ func Edit(path string) (*Draft, error) {
 	network, err := parse(path, text)
 	return &Draft{network, path, text}, err
 }
+
+// Current is the draft as Load would return it.
+func (d *Draft) Current() (*Network, error) { return d.withKept(d.path) }
 
 // Save puts the changes into the file's own text, all of which is kept, and replaces the file in one step.
 func (d *Draft) Save() error {
@@ -61,7 +64,8 @@ func (d *Draft) edited() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(patch(text, "relays", was.Relays, d.Relays), patch(text, "former_relays", was.FormerRelays, d.FormerRelays))
+	err = errors.Join(patch(text, "members", was.Members, d.Members),
+		patch(text, "relays", was.Relays, d.Relays), patch(text, "former_relays", was.FormerRelays, d.FormerRelays))
 	for i, l := range d.Ledgers {
 		if i >= len(was.Ledgers) {
 			err = errors.Join(err, text.Append("ledgers", l))

@@ -10,6 +10,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/member"
 )
 
 // Each change to the file of a running network starts a new edition, and takes nothing out of the
@@ -33,6 +34,9 @@ type Rotation struct {
 func (n *Network) NextEdition() int {
 	last := 0
 	formers := slices.Clone(n.FormerRelays)
+	for _, m := range n.Members {
+		last = max(last, m.Joined)
+	}
 	for _, relay := range n.Relays {
 		last = max(last, relay.Joined)
 	}
@@ -54,12 +58,20 @@ func (n *Network) NextEdition() int {
 
 // Add puts a member's ledgers and relays into the network as of an edition. Those that it has already
 // are left alone if they are the same, and are an error if they differ.
-func (n *Network) Add(member *Network, edition int) error {
-	if member.Name != n.Name {
-		return fmt.Errorf("it is for the network %q, not %q", member.Name, n.Name)
+func (n *Network) Add(part *Network, edition int) error {
+	if part.Name != n.Name {
+		return fmt.Errorf("it is for the network %q, not %q", part.Name, n.Name)
 	}
 	var conflicts []error
-	for _, l := range member.Ledgers {
+	for _, m := range part.Members {
+		if known := n.Member(m.Name); known == nil {
+			m.Joined = edition
+			n.Members = append(n.Members, m)
+		} else if known.Key != m.Key {
+			conflicts = append(conflicts, fmt.Errorf("the network has a member named %s with another record key", m.Name))
+		}
+	}
+	for _, l := range part.Ledgers {
 		if known := n.Ledger(l.Name); known == nil {
 			l.Joined = edition
 			n.Ledgers = append(n.Ledgers, l)
@@ -67,7 +79,7 @@ func (n *Network) Add(member *Network, edition int) error {
 			conflicts = append(conflicts, fmt.Errorf("the network has a different ledger named %s", l.Name))
 		}
 	}
-	for _, relay := range member.Relays {
+	for _, relay := range part.Relays {
 		if known := n.Relay(relay.Name); known == nil {
 			relay.Joined = edition
 			n.Relays = append(n.Relays, relay)
@@ -78,16 +90,26 @@ func (n *Network) Add(member *Network, edition int) error {
 	return errors.Join(conflicts...)
 }
 
-// Share is the part of the network whose keys are in layout, as it is now and with no history: a
-// member's file for a newcomer. It leaves out services and tokens, which no peer needs.
+// Share is the part of the network that belongs to whoever has the keys in layout, as it is now and with
+// no history: a member's file for a newcomer. It leaves out services and tokens, which no peer needs.
+//
+// A relay's key may have moved to its machine, so the share has every relay that is not named after another party.
 func (n *Network) Share(layout Layout) *Network {
 	held := func(path string) bool {
 		_, err := os.Stat(path)
 		return err == nil
 	}
-	share := &Network{Name: n.Name}
+	share, others := &Network{Name: n.Name}, []string{}
+	for _, m := range n.Members {
+		if m.Joined = 0; held(layout.RecordKey(m.Name)) || held(layout.AdminKey(m.Name)) {
+			share.Members = append(share.Members, m)
+		} else {
+			others = append(others, m.Name)
+		}
+	}
 	for _, l := range n.Ledgers {
 		if !held(layout.AdminKey(l.Name)) {
+			others = append(others, l.Name)
 			continue
 		}
 		if len(l.Rotations) > 0 {
@@ -100,8 +122,10 @@ func (n *Network) Share(layout Layout) *Network {
 		}
 		share.Ledgers = append(share.Ledgers, l)
 	}
+	administers := len(share.Members)+len(share.Ledgers) > 0
 	for _, relay := range n.Relays {
-		if relay.Joined = 0; held(layout.ProcessKey(relay.Name)) {
+		foreign := slices.ContainsFunc(others, func(other string) bool { return member.Owns(other, relay.Name) })
+		if relay.Joined = 0; administers && !foreign || held(layout.ProcessKey(relay.Name)) {
 			share.Relays = append(share.Relays, relay)
 		}
 	}

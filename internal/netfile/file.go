@@ -12,13 +12,26 @@ import (
 	"tidewater.example/ferry/internal/tomlfile"
 )
 
-// Load reads and validates a network file. An error gives the line and field of each mistake.
+// Load reads and validates a network file, and lays over it the members' records that are kept beside it.
+// An error gives the line and field of each mistake.
 func Load(path string) (*Network, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return parse(path, text)
+	network, err := parse(path, text)
+	if err != nil {
+		return nil, err
+	}
+	return network.withKept(path)
+}
+
+func (n *Network) withKept(path string) (*Network, error) {
+	records, err := readRecords(path)
+	if err != nil {
+		return nil, err
+	}
+	return n.With(records...), nil
 }
 
 func parse(path string, text []byte) (*Network, error) {
@@ -56,11 +69,19 @@ func (n *Network) Write(path string) error {
 	if err := n.Validate(); err != nil {
 		return err
 	}
-	text, err := toml.Marshal(n)
+	text, err := toml.Marshal(n.withDerivedRates())
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return writePublic(path, append([]byte(header), text...))
+}
+
+// Create is Write for a network that is new here. Records that an earlier one left behind are removed.
+func (n *Network) Create(path string) error {
+	if err := os.RemoveAll(recordsDir(path)); err != nil {
+		return err
+	}
+	return n.Write(path)
 }
 
 // writePublic keeps the mode and owner of a file that it replaces, and any symbolic link to it.

@@ -18,7 +18,9 @@ const AppToken = "app"
 
 // Plan is what Generate makes a network from.
 type Plan struct {
-	Name    string
+	Name string
+	// Member, if set, gets a record key.
+	Member  string
 	Ledgers []LedgerPlan
 	// Relays is how many to make, named RelayPrefix-0 and up.
 	Relays      int
@@ -58,6 +60,9 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{Name: plan.Name}
+	if plan.Member != "" {
+		network.Members = []Member{{Name: plan.Member, Key: s.key(layout.RecordKey(plan.Member))}}
+	}
 	for _, ledgerPlan := range plan.Ledgers {
 		ledger, err := s.ledger(ledgerPlan, hosts)
 		if err != nil {
@@ -84,7 +89,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	if err := s.write(network); err != nil {
 		return nil, err
 	}
-	return network, network.Write(layout.File)
+	return network, network.Create(layout.File)
 }
 
 func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 )
@@ -15,6 +16,8 @@ import (
 // Genesis is the registry with which a ledger starts: the network as it was when the ledger joined.
 // The order of peers, relays and gateways in the file does not matter.
 func (n *Network) Genesis(l *Ledger) registry.Genesis {
+	n = n.Written()
+	l = cmp.Or(n.Ledger(l.Name), l)
 	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators), KeyWindowS: l.KeyWindowS}
 	genesis.Versions = registry.Versions{Rules: l.Rules, Contracts: l.ContractVersions}
 	for i := range n.Ledgers {
@@ -23,6 +26,12 @@ func (n *Network) Genesis(l *Ledger) registry.Genesis {
 		}
 	}
 	slices.SortFunc(genesis.Peers, func(a, b registry.Peer) int { return cmp.Compare(a.Name, b.Name) })
+	for _, m := range n.Members {
+		if m.Joined <= l.Joined {
+			genesis.Members = append(genesis.Members, n.Record(m.Name))
+		}
+	}
+	slices.SortFunc(genesis.Members, func(a, b *member.Record) int { return cmp.Compare(a.Name, b.Name) })
 	relays, gateways := slices.Clone(n.FormerRelays), slices.Clone(l.FormerGateways)
 	for _, relay := range n.Relays {
 		relays = append(relays, Former{relay.Name, relay.Key, relay.Joined, math.MaxInt})

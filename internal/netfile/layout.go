@@ -25,6 +25,11 @@ func (l Layout) AdminKey(ledger string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "admin.key")
 }
 
+// RecordKey is the file of the key that signs a member's records.
+func (l Layout) RecordKey(member string) string {
+	return filepath.Join(l.Keys, "members", member, "record.key")
+}
+
 // ValidatorKeys is the directory of a simulated ledger's validator keys, past and present.
 func (l Layout) ValidatorKeys(ledger string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "validators")

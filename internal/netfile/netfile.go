@@ -3,8 +3,8 @@
 //
 // The file is public: names, addresses, public keys and token hashes. It gives each ledger its
 // genesis, and each process the addresses and pinned keys of the others. Once a ledger runs, its own
-// registry is the authority on everything but addresses. A Network that Load or Generate returns is
-// valid and has all its defaults filled in.
+// registry is the authority on everything but addresses, which members' records then change. A Network
+// that Load or Generate returns comes from a valid file and has all its defaults filled in.
 package netfile
 
 import (
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/member"
 )
 
 // The ledger engines.
@@ -24,9 +25,14 @@ const (
 // Network is the content of a network file.
 type Network struct {
 	Name         string   `toml:"name"`
+	Members      []Member `toml:"members,multiline,inline,omitempty"`
 	Relays       []Relay  `toml:"relays,multiline,inline,omitempty"`
 	FormerRelays []Former `toml:"former_relays,multiline,inline,omitempty"`
 	Ledgers      []Ledger `toml:"ledgers,omitempty"`
+
+	// written and records are set once records have been laid over the file.
+	written *Network
+	records map[string]*member.Record
 }
 
 // Ledger is one member's ledger, with the processes that serve it.
@@ -72,6 +78,9 @@ type Ledger struct {
 	Rotations      []Rotation           `toml:"rotations,multiline,inline,omitempty"`
 	FormerGateways []Former             `toml:"former_gateways,multiline,inline,omitempty"`
 	Terms          Terms                `toml:"terms"`
+
+	// Retired is set by the member's record. Nobody need reach the ledger any more.
+	Retired bool `toml:"-"`
 }
 
 // Node is a process that runs a ledger: the only one if simulated, or one validator on CometBFT.

@@ -79,6 +79,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 		}
 	}
 	c.formers("former_relays", n.FormerRelays)
+	c.members(n)
 	for i := range n.Ledgers {
 		at, l := fmt.Sprintf("ledgers[%d].", i), &n.Ledgers[i]
 		c.name(at+"name", "ledger", l.Name)

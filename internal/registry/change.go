@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/route"
 )
 
@@ -26,6 +27,8 @@ type Change struct {
 	SetGateway *Node    `json:"set_gateway,omitempty"`
 	SetToken   *Token   `json:"set_token,omitempty"`
 	SetAdmin   *Key     `json:"set_admin,omitempty"`
+	// SetMember approves a member and its record key, or enters a later record of it (R20).
+	SetMember *member.Record `json:"set_member,omitempty"`
 	// SetKeyWindowS changes Registry.KeyWindowS.
 	SetKeyWindowS int64  `json:"set_key_window_s,omitempty"`
 	RemoveRelay   string `json:"remove_relay,omitempty"`
@@ -120,6 +123,8 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Gateways, err = set(r.Gateways, *change.SetGateway, nil)
 	case change.SetToken != nil:
 		next.Tokens, err = set(r.Tokens, *change.SetToken, nil)
+	case change.SetMember != nil:
+		err = next.setMember(change.SetMember)
 	case change.SetAdmin != nil:
 		next.Admin = *change.SetAdmin
 	case change.SetKeyWindowS != 0:

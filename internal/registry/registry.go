@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -46,6 +47,8 @@ type Registry struct {
 	Relays    []Node          `json:"relays,omitempty"`
 	Gateways  []Node          `json:"gateways,omitempty"`
 	Tokens    []Token         `json:"tokens,omitempty"`
+	// Members holds the latest record of each member that the admin has approved, the ledger's own among them.
+	Members []*member.Record `json:"members,omitempty"`
 	// KeyWindowS is DefaultKeyWindowS if zero.
 	KeyWindowS int64 `json:"key_window_s,omitempty"`
 	// Versions are those that the genesis or an upgrade has named. InForce adds the rest.
@@ -66,6 +69,8 @@ type Peer struct {
 	// To raise a term, the receiving ledger raises Accept first.
 	Send   Terms `json:"send"`
 	Accept Terms `json:"accept"`
+	// Suspended stops new calls both ways (R21).
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // Service is an app on this ledger.
@@ -166,7 +171,7 @@ func (r *Registry) Validate() error {
 	if r.Admin == (Key{}) {
 		return errors.New("the ledger has no admin key")
 	}
-	return errors.Join(r.validateKeyWindow(), validateList("peer", r.Peers), validateList("service", r.Services),
+	return errors.Join(r.validateKeyWindow(), r.validateMembers(), validateList("peer", r.Peers), validateList("service", r.Services),
 		validateList("relay", r.Relays), validateList("gateway", r.Gateways), validateList("token", r.Tokens))
 }
 

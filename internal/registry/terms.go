@@ -32,8 +32,8 @@ type Terms struct {
 	RouteCalls uint64 `json:"route_calls" toml:"route_calls"`
 	RouteBytes uint64 `json:"route_bytes" toml:"route_bytes"`
 	// The intake rate bounds what the sender seals in a second (R9).
-	IntakeMessages uint64 `json:"intake_messages" toml:"intake_messages"`
-	IntakeBytes    uint64 `json:"intake_bytes" toml:"intake_bytes"`
+	IntakeMessages uint64 `json:"intake_messages" toml:"intake_messages,omitempty"`
+	IntakeBytes    uint64 `json:"intake_bytes" toml:"intake_bytes,omitempty"`
 }
 
 // DefaultTerms suits a ledger that makes blocks of this capacity at this interval, and whose

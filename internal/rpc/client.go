@@ -30,6 +30,8 @@ type ClientConfig struct {
 	Address string
 	// Server is the key that the server must hold.
 	Server identity.PublicKey
+	// AnyServer takes the place of Server in a mux client whose caller checks the answers in another way.
+	AnyServer bool
 	// Key is who the client is. It is nil for apps, which show a token.
 	Key ed25519.PrivateKey
 	// Ping is the silence after which the server's process is probed; one that stays silent as long
@@ -59,6 +61,9 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	tlsConfig.NextProtos = []string{mux.Protocol}
+	if config.AnyServer {
+		tlsConfig.VerifyConnection = nil
+	}
 	dial := func(ctx context.Context) (net.Conn, error) {
 		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
 		if err != nil {

@@ -1,6 +1,6 @@
 // Package txn is the format of a ledger's transactions.
 //
-// A transaction is a delivery or an announcement, which prove themselves, or a signed batch of operations.
+// A transaction is a delivery, an announcement or a member's record, which prove themselves, or a signed batch of operations.
 // A batch runs only as the next of its session, so it runs at most once and after all that its signer sent before.
 package txn
 
@@ -13,6 +13,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/route"
 )
 
@@ -73,11 +74,13 @@ func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
 	return append(out, ed25519.Sign(key, target.signedBytes(out))...)
 }
 
-// Tx is a parsed transaction: a Delivery, an Announcement or a Batch. It shares Raw's memory and must not be changed.
+// Tx is a parsed transaction: a Delivery, an Announcement, a Record or a Batch.
+// It shares Raw's memory and must not be changed.
 type Tx struct {
 	Raw          []byte
 	Delivery     *route.Delivery
 	Announcement *route.Announcement
+	Record       *member.Record
 	Batch        *Batch
 }
 
@@ -104,8 +107,8 @@ func readHead(r *codec.Reader) Batch {
 	return Batch{Session: ReadSession(r), Sequence: r.Uint()}
 }
 
-// Parse decodes a transaction, and checks a batch's operations and signature. It does not know
-// whether the signer is registered. A delivery or announcement is only decoded: route.Receiver checks it.
+// Parse decodes a transaction, and checks a batch's operations, and its or a record's signature. It does not
+// know whether the signer is registered. A delivery or announcement is only decoded: route.Receiver checks it.
 func Parse(target Target, raw []byte) (*Tx, error) {
 	if len(raw) > 0 && raw[0] == route.DeliveryTag {
 		delivery, err := route.DecodeDelivery(raw)
@@ -120,6 +123,16 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 			return nil, err
 		}
 		return &Tx{Raw: raw, Announcement: announcement}, nil
+	}
+	if len(raw) > 0 && raw[0] == member.Tag {
+		record, err := member.Decode(raw)
+		if err == nil {
+			err = record.Verify()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &Tx{Raw: raw, Record: record}, nil
 	}
 	r := codec.NewReader(raw)
 	batch := readHead(&r)

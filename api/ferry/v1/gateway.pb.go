@@ -113,6 +113,8 @@ const (
 	Cause_CAUSE_FORGOTTEN Cause = 20
 	// The answer is in an old block that the ledger's archive lacks, or has damaged.
 	Cause_CAUSE_HISTORY_LOST Cause = 21
+	// The destination is suspended, or it or this ledger is leaving the network.
+	Cause_CAUSE_CLOSED Cause = 22
 )
 
 // Enum value maps for Cause.
@@ -135,6 +137,7 @@ var (
 		14: "CAUSE_NOT_SETTLED",
 		20: "CAUSE_FORGOTTEN",
 		21: "CAUSE_HISTORY_LOST",
+		22: "CAUSE_CLOSED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -154,6 +157,7 @@ var (
 		"CAUSE_NOT_SETTLED":   14,
 		"CAUSE_FORGOTTEN":     20,
 		"CAUSE_HISTORY_LOST":  21,
+		"CAUSE_CLOSED":        22,
 	}
 )
 
@@ -3427,7 +3431,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
-	"\rENCODING_JSON\x10\x02*\xfc\x02\n" +
+	"\rENCODING_JSON\x10\x02*\x8e\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_INVALID\x10\x01\x12\x13\n" +
@@ -3446,7 +3450,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x10CAUSE_UNANSWERED\x10\r\x12\x15\n" +
 	"\x11CAUSE_NOT_SETTLED\x10\x0e\x12\x13\n" +
 	"\x0fCAUSE_FORGOTTEN\x10\x14\x12\x16\n" +
-	"\x12CAUSE_HISTORY_LOST\x10\x15*V\n" +
+	"\x12CAUSE_HISTORY_LOST\x10\x15\x12\x10\n" +
+	"\fCAUSE_CLOSED\x10\x16*V\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x12\n" +

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/catchup"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/store"
@@ -70,7 +71,7 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
 	// Each is parsed only in its turn, because that can take a hundred times its bytes.
-	for _, tag := range []byte{route.DeliveryTag, route.AnnouncementTag, txn.BatchTag} {
+	for _, tag := range []byte{route.DeliveryTag, route.AnnouncementTag, member.Tag, txn.BatchTag} {
 		for _, raw := range txs {
 			if len(raw) == 0 || raw[0] != tag {
 				continue

@@ -127,7 +127,8 @@ func (n *node) openHost() (err error) {
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: cfg.History,
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger, Metrics: cfg.Metrics,
-		Cuts: func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
+		Validators: func() ([][]byte, error) { return heldValidators(cfg.ValidatorKeys) },
+		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 	})
 	if err != nil {
 		return err

@@ -48,6 +48,16 @@ func (k *validatorKeys) refresh() error {
 	return err
 }
 
+// heldValidators lists the public halves of the keys in a directory.
+func heldValidators(dir string) (public [][]byte, err error) {
+	held := newValidatorKeys(dir)
+	err = held.refresh()
+	for _, key := range held.keys {
+		public = append(public, key.PubKey().Bytes())
+	}
+	return public, err
+}
+
 func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {
 	return k.keys[address(cmted25519.PubKey(public).Address())]
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -63,6 +64,8 @@ func (p *Pool) Screen(raw []byte) *Candidate {
 		if tx, err = txn.Parse(p.config.Target, raw); err == nil {
 			return p.ScreenDelivery(tx)
 		}
+	} else if len(raw) > 0 && raw[0] == member.Tag {
+		p.screenRecord(c)
 	} else if c.Session, c.sequence, err = txn.Peek(raw); err == nil {
 		p.placeBatch(c)
 	}
@@ -152,7 +155,11 @@ func (p *Pool) Add(c *Candidate) {
 	if c.Admission != 0 {
 		return
 	}
-	if c.entry.tx.Batch == nil {
+	if record := c.entry.tx.Record; record != nil {
+		if p.placeRecord(c, record); c.Admission == 0 {
+			p.records.push(c.entry)
+		}
+	} else if c.entry.tx.Batch == nil {
 		if l := p.placeDelivery(c); c.Admission == 0 {
 			if c.refuse(p.extend(l, c.entry)); c.Admission == 0 {
 				c.raw = l.entries[len(l.entries)-1].tx.Raw

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
@@ -59,6 +60,8 @@ type Pool struct {
 	signers  []*signer
 	byPeer   map[string]*lane
 	bySigner map[registry.Key]*signer
+	// records is the queue of other members' records.
+	records queue
 	// delivered is the load of all lanes.
 	delivered load
 	// crowded means that more steps waited for the last block than it holds.
@@ -193,6 +196,7 @@ func (p *Pool) adopt(state State) {
 // rebuild runs every queue on the state again, without the lost transactions.
 func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 	p.delivered = load{}
+	p.rebuildRecords(func(e entry) bool { return !lost[e.tx] })
 	for _, l := range p.lanes {
 		l.pending, l.frozen, _ = p.state.Receiver(l.peer)
 		l.included, l.rehearse, l.rehearsed = l.pending.Cursor.Segment, nil, 0
@@ -294,10 +298,11 @@ func (s *signer) extend(e entry) {
 }
 
 func (p *Pool) queues() []*queue {
-	queues := make([]*queue, 0, len(p.lanes)+len(p.signers))
+	queues := make([]*queue, 0, len(p.lanes)+1+len(p.signers))
 	for _, l := range p.lanes {
 		queues = append(queues, &l.queue)
 	}
+	queues = append(queues, &p.records)
 	for _, s := range p.signers {
 		queues = append(queues, &s.queue)
 	}
@@ -306,6 +311,9 @@ func (p *Pool) queues() []*queue {
 
 // queueOf returns the queue that an encoded transaction belongs in, or nil.
 func (p *Pool) queueOf(raw []byte) *queue {
+	if len(raw) > 0 && raw[0] == member.Tag {
+		return &p.records
+	}
 	if session, _, err := txn.Peek(raw); err == nil && p.bySigner[session.Signer] != nil {
 		return &p.bySigner[session.Signer].queue
 	}

@@ -1,0 +1,83 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/member"
+	"tidewater.example/ferry/internal/rpc"
+)
+
+// maxOffers bounds the signatures that one request from a stranger can have a node check.
+const maxOffers = 64
+
+// memberService serves the records of the members that the ledger has approved (R20).
+type memberService struct{ *Host }
+
+func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
+	if s.streams.paused.Load() {
+		return nil, s.unavailable()
+	}
+	if err := checkCount("offers", len(request.GetOffers()), maxOffers); err != nil {
+		return nil, err
+	}
+	if err := checkCount("held records", len(request.GetHeld()), maxReadItems); err != nil {
+		return nil, err
+	}
+	response := &memberv1.ExchangeResponse{Ledger: s.config.Ledger}
+	for _, raw := range request.GetOffers() {
+		if len(raw) == 0 || raw[0] != member.Tag {
+			return nil, connect.NewError(connect.CodeInvalidArgument, "Exchange takes only members' records")
+		}
+		if c := s.admit(raw, origin{client: true}); c.Admission == mempool.Invalid {
+			response.Refusal = c.Detail
+		}
+	}
+	return read(service(s), func(r reading) (*memberv1.ExchangeResponse, error) {
+		current := r.roles.registry
+		for i, id := range r.roles.recordIDs() {
+			if !slices.Contains(request.GetHeld(), id) {
+				response.Records = append(response.Records, current.Members[i].Encode())
+			}
+		}
+		if request.GetRoots() {
+			response.Roots = map[string][]byte{s.config.Ledger: current.Root.Encode()}
+			for _, peer := range current.Peers {
+				receiver, _, _ := r.Receiver(peer.Name)
+				response.Roots[peer.Name] = receiver.Root.Encode()
+			}
+		}
+		if name := request.GetRetiring(); name != "" {
+			caller, _ := rpc.Caller(ctx)
+			_, _, isPeer := r.Receiver(name)
+			record := current.Member(name)
+			response.Drained = (!isPeer || record != nil && record.Key == caller) && r.Drained(name)
+		}
+		return response, nil
+	})
+}
+
+func (s memberService) OpenPairs(ctx context.Context, request *memberv1.OpenPairsRequest) (*memberv1.OpenPairsResponse, error) {
+	if err := s.Authorize(ctx, Member); err != nil {
+		return nil, err
+	}
+	return read(service(s), func(r reading) (*memberv1.OpenPairsResponse, error) {
+		pairs, next := r.OpenPairs(request.GetPeer(), request.GetAfter())
+		return &memberv1.OpenPairsResponse{Pairs: pairs, Next: next}, nil
+	})
+}
+
+func (s memberService) Validators(ctx context.Context, _ *memberv1.ValidatorsRequest) (*memberv1.ValidatorsResponse, error) {
+	if err := s.Authorize(ctx, Admin); err != nil {
+		return nil, err
+	}
+	if s.config.Validators == nil {
+		return nil, connect.Errorf(connect.CodeUnimplemented, "the one node of ledger %s holds all its validator keys", s.config.Ledger)
+	}
+	keys, err := s.config.Validators()
+	return &memberv1.ValidatorsResponse{Keys: keys}, err
+}
