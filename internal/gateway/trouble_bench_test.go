@@ -104,7 +104,7 @@ func BenchmarkLosingEachNode(b *testing.B) {
 }
 
 // BenchmarkQuietServiceBesideAFlood offers 40,000 calls/s for 30 s to ledgers that settle 10,000, and times
-// another token's calls from sending to outcome. Run it with -benchtime 1x.
+// another token's calls until they are saved. The rest depends on the ledgers' phases. Run it with -benchtime 1x.
 func BenchmarkQuietServiceBesideAFlood(b *testing.B) {
 	for _, services := range []int{0, 1, 8} {
 		b.Run(fmt.Sprint(services, "services"), func(b *testing.B) {
@@ -126,7 +126,7 @@ func BenchmarkQuietServiceBesideAFlood(b *testing.B) {
 				go flood(ctx, port, services, &saved)
 			}
 			took := steadily(b, 10*time.Millisecond, func() error {
-				_, err := quiet.Call(n.Ctx, client.Call{To: "bank/echo"})
+				_, err := quiet.Send(n.Ctx, client.Call{To: "bank/echo"})
 				return err
 			}, func() { <-ctx.Done() })
 			reportMs(b, took[len(took)/2], "p50-ms")
