@@ -88,6 +88,8 @@ func BenchmarkFind(b *testing.B) {
 	for name, spans := range map[string]uint64{"hour": 3600 / SpanBlocks, "month": 30 * 86400 / SpanBlocks} {
 		b.Run(name, func(b *testing.B) {
 			n := start(b, Config{IndexDir: b.TempDir()}, &disk{blocks: blocks[:1]})
+			n.halt()
+			n.latest.Store(&ledgerv1.Block{Height: spans * SpanBlocks})
 			for range spans {
 				must(b, n.closeSpan(whole))
 			}
@@ -107,10 +109,17 @@ func BenchmarkIndex(b *testing.B) {
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 	}
 	n := start(b, Config{IndexDir: b.TempDir()}, &disk{blocks: []*ledgerv1.Block{nil}})
+	n.halt()
 	b.ResetTimer()
 	for i := 0; i < b.N; i += 1000 {
 		if must(b, n.extendSpan(block)); len(n.open.timesMs) == SpanBlocks {
 			must(b, n.closeSpan(n.open))
 		}
 	}
+}
+
+// halt ends the background work, so that a benchmark can do it.
+func (n *node) halt() {
+	n.History.stop()
+	n.workers.Wait()
 }

@@ -49,6 +49,8 @@ func openIndex(dir string, logger *slog.Logger) (index, error) {
 			logger.Error("the index of the history is failing: stop the node and delete it, and it is made again", "dir", dir, "error", err)
 		})
 		options.CacheSize, options.MemTableSize = indexMemoryBytes, indexMemoryBytes
+		// Each flush is small and covers every key, so it must not have much to be merged with.
+		options.LBaseMaxBytes = indexMemoryBytes
 		return pebble.Open(dir, options)
 	}
 	db, err := open()
@@ -82,10 +84,7 @@ func (x index) add(span uint64, s *summary) error {
 	if err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	return x.flush()
+	return batch.Commit(pebble.NoSync)
 }
 
 func (x index) pin(span uint64, manifest archive.Manifest) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/archive"
 	"tidewater.example/ferry/internal/store"
 )
 
@@ -34,7 +35,9 @@ func (h *History) indexPublished(ctx context.Context) error {
 				err = h.closeSpan(whole)
 			}
 		}
-		if err != nil {
+		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, archive.ErrMissing) {
+			return nil // The node is still fetching these blocks from its peers.
+		} else if err != nil {
 			return err
 		}
 	}
@@ -50,6 +53,12 @@ func (h *History) extendSpan(block *ledgerv1.Block) error {
 func (h *History) closeSpan(whole *summary) error {
 	if err := h.index.add(h.indexed, whole); err != nil {
 		return err
+	}
+	// In a backlog, spans gather in memory until they fill a table.
+	if h.latest.Load().GetHeight() < firstOf(h.indexed+2) {
+		if err := h.index.flush(); err != nil {
+			return err
+		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
