@@ -3,7 +3,6 @@ package broker
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/registry"
@@ -116,13 +115,9 @@ func (b *Block) rotate(root route.TrustRoot) error {
 			return err
 		}
 	}
-	next := *b.settings.Registry
-	next.Root, next.Rotations = root, append(slices.Clip(next.Rotations), b.env.Height)
-	b.setRegistry(&next, "rotate")
-	b.rotation = &root
+	b.Rotate(root)
 	// Those who leave know the old secret, and a peer that has followed the rotation cannot check the old key.
 	b.retireKey()
-	b.notice(event.Rotated, "", "this ledger has new validators")
 	return nil
 }
 

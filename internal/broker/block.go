@@ -45,6 +45,9 @@ type Env struct {
 	Allow func(service string) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
+	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
+	// state which is not the broker's.
+	AfterRun func(kept bool)
 }
 
 // Stats counts what a block did.

@@ -63,10 +63,14 @@ func (b *Block) adoptKey() {
 		return
 	}
 	if old := b.ownKey(); proposed != old.Public {
-		b.adopted = &route.Key{Number: max(old.Number+1, uint64(max(b.nowMs, 0))), Public: proposed}
-		b.setOwnKey(OwnKey{Key: *b.adopted, Height: b.env.Height})
+		b.stateKey(old, proposed, false)
 		b.notice(event.KeyReplaced, "", proposed.String())
 	}
+}
+
+func (b *Block) stateKey(old OwnKey, public route.PublicKey, retired bool) {
+	b.adopted = &route.Key{Number: max(old.Number+1, uint64(max(b.nowMs, 0))), Public: public}
+	b.setOwnKey(OwnKey{Key: *b.adopted, Height: b.env.Height, Retired: retired})
 }
 
 func (b *Block) retireKey() {
@@ -103,7 +107,7 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 		return ErrTooLarge
 	}
 	receiver := b.receiver(r)
-	receiver.Key = b.peerKey(r)
+	receiver.Key, receiver.NowMs = b.peerKey(r), b.nowMs
 	key, err := receiver.CheckKey(b.broker.config.Verifier, tx.Announcement)
 	if err == nil {
 		b.setPeerKey(r, key)

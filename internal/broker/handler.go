@@ -127,6 +127,9 @@ func (h *handlerContext) run(handler func() error) *failure {
 	} else {
 		h.commit()
 	}
+	if afterRun := h.block.env.AfterRun; afterRun != nil {
+		afterRun(failed == nil)
+	}
 	return failed
 }
 

@@ -140,7 +140,7 @@ func New(config Config) (*Host, error) {
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},
 		announcer: announcer{boxes: map[*outbox]struct{}{}},
 	}
-	h.intake.senders = &h.senders
+	h.intake.senders, h.limits.NowMs = &h.senders, h.chain.timeMs
 	if config.Stuck == nil {
 		config.Stuck = func(string) {}
 	}

@@ -197,6 +197,14 @@ func (c *chain) advance(p *Publication, faults *Faults) (last *Publication, expi
 	return c.latest.Swap(p), expired
 }
 
+// timeMs is the time of the last published block, or zero.
+func (c *chain) timeMs() int64 {
+	if latest := c.latest.Load(); latest != nil {
+		return latest.block.GetTimeUnixMs()
+	}
+	return 0
+}
+
 // hold returns the block to read from, for the caller to release, or nil before Start and after Close.
 func (c *chain) hold(staleShare float64) *Publication {
 	c.mu.Lock()

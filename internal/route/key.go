@@ -108,6 +108,9 @@ func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldK
 	if err := untrusted.Place(r.Key); err != nil {
 		return HeldKey{}, err
 	}
+	if err := verifiers.CheckExpiry(r.Root, r.NowMs); err != nil {
+		return HeldKey{}, err
+	}
 	trusted := Trust{Network: r.Network, Ledger: r.Source, Root: r.Root}
 	if _, err := trusted.Follow(verifiers, untrusted.rotations, KeyTopic, untrusted.proof); err != nil {
 		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)

@@ -23,6 +23,8 @@ type Receiver struct {
 	Root TrustRoot
 	// Key is the last encryption key that the source announced.
 	Key HeldKey
+	// NowMs is the destination's block time, by which Root may have expired (R20).
+	NowMs int64
 }
 
 // Intake is what an accepted delivery brings.
@@ -54,6 +56,9 @@ func (r Receiver) Place(untrusted *Heading) error {
 // that Root attests, and ErrFork if it does but has another link at the cursor.
 func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, error) {
 	if err := r.Place(&untrusted.Heading); err != nil {
+		return Intake{}, err
+	}
+	if err := verifiers.CheckExpiry(r.Root, r.NowMs); err != nil {
 		return Intake{}, err
 	}
 	attested, err := untrusted.checkProof(verifiers, r.Root)

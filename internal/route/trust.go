@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"tidewater.example/ferry/internal/codec"
 )
@@ -18,7 +19,7 @@ const (
 	MaxProofBytes = 64 << 10
 )
 
-// TrustRoot says whose attestations speak for a ledger. It does not expire (R14).
+// TrustRoot says whose attestations speak for a ledger. It expires only if its Verifier is an Expirer.
 type TrustRoot struct {
 	// Kind chooses the Verifier, which alone reads Data.
 	Kind string `json:"kind"`
@@ -59,6 +60,12 @@ type Verifier interface {
 	Verify(trustedRoot, untrustedAttestation []byte) (Attested, error)
 }
 
+// An Expirer is a Verifier whose validators can leave with their stake, and could then sign anything for free (R20).
+type Expirer interface {
+	// ExpiresMs is the last time, in Unix milliseconds, at which a ledger may take a proof on the root's word.
+	ExpiresMs(trustedRoot []byte) int64
+}
+
 // rememberedHeaders is the size of one generation of the cache: over 20 s of 60 ledgers' blocks.
 const rememberedHeaders = 1024
 
@@ -84,6 +91,16 @@ func (v *Verifiers) CheckRoot(root TrustRoot) error {
 		return fmt.Errorf("trust root is over %d bytes", MaxRootBytes)
 	}
 	return verifier.CheckRoot(root.Data)
+}
+
+// CheckExpiry returns an error that wraps ErrProof if the root has expired at a time.
+func (v *Verifiers) CheckExpiry(root TrustRoot, nowMs int64) error {
+	expirer, expires := v.kinds[root.Kind].(Expirer)
+	if !expires || nowMs <= expirer.ExpiresMs(root.Data) {
+		return nil
+	}
+	at := time.UnixMilli(expirer.ExpiresMs(root.Data)).UTC().Format(time.RFC3339)
+	return fmt.Errorf("%w: the source's trust root expired at %s, and the destination's admin must trust it again", ErrProof, at)
 }
 
 // Check succeeds if a block that the root attests made the proof's statement. Its errors wrap ErrProof.

@@ -133,6 +133,9 @@ func (c *Candidate) Verify() {
 	if c.Admission != 0 {
 		return
 	}
+	if c.config.NowMs != nil {
+		c.receiver.NowMs = c.config.NowMs()
+	}
 	var err error
 	if c.entry.tx != nil && c.entry.tx.Announcement != nil {
 		_, err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)

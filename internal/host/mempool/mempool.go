@@ -32,6 +32,8 @@ type Config struct {
 	BlockSteps, BlockBytes int
 	// Accept, if set, may refuse a batch that is otherwise sound.
 	Accept func(*txn.Tx) error
+	// NowMs, if set, gives a recent block's time, so that a proof under an expired trust root is refused (R20).
+	NowMs func() int64
 }
 
 // State is the ledger's state after its last block, final or not: a *broker.View. It must not change
