@@ -65,6 +65,7 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 		case got := <-answers:
 			waiting--
 			if got.err == nil {
+				c.heard.Store(true)
 				c.moveTo(from, got.index, why)
 				return got.response, nil
 			}

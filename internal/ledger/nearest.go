@@ -14,10 +14,11 @@ import (
 const (
 	// nearby is a round trip within one site. A client whose node is that near measures no other.
 	nearby = 10 * time.Millisecond
-	// A distance is the least of so many round trips, since handshakes and busy machines only add.
-	distanceSamples = 3
-	sampleGap       = 100 * time.Millisecond
-	// unmeasured is the distance of a node that has never answered.
+	// A longer distance is believed once so many round trips agree on it. The gaps between them grow by sampleGap.
+	agreeing   = 3
+	maxSamples = 10
+	sampleGap  = 50 * time.Millisecond
+	// unmeasured is the distance of a node until then.
 	unmeasured = time.Duration(math.MaxInt64)
 	// approachEvery spaces the tries for a nearer node that is down or behind.
 	approachEvery = 10 * time.Second
@@ -37,7 +38,11 @@ func (c *Client) approach() {
 		case <-again:
 		}
 		from := c.stay.Load()
-		if again = nil; c.measure(from.index, distances) <= nearby {
+		distance := c.measure(from.index, distances)
+		if again = nil; distance == unmeasured {
+			again = time.After(approachEvery)
+		}
+		if distance == unmeasured || distance <= nearby {
 			continue
 		}
 		var others sync.WaitGroup
@@ -60,25 +65,33 @@ func (c *Client) approach() {
 	}
 }
 
-// measure returns a node's distance, and finds it out first if it is not known.
+// measure returns a node's distance, and tries to find it out first if it is not known.
 func (c *Client) measure(index int, distances []time.Duration) time.Duration {
-	if distances[index] != unmeasured {
-		return distances[index]
-	}
-	for sample := 0; sample < distanceSamples && distances[index] > nearby; sample++ {
-		// The first gap leaves the connection to the stream that has just opened it.
+	var samples []time.Duration
+	for distances[index] == unmeasured && len(samples) < maxSamples {
 		select {
 		case <-c.life.Done():
-		case <-time.After(sampleGap):
+		case <-time.After(time.Duration(len(samples)+1) * sampleGap):
 		}
 		ctx, cancel := context.WithTimeout(c.life, 2*patience)
 		sent := time.Now()
-		if _, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
-			distances[index] = min(distances[index], time.Since(sent))
+		_, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{})
+		if cancel(); err != nil {
+			break
 		}
-		cancel()
+		samples = append(samples, time.Since(sent))
+		distances[index] = distanceOf(samples)
 	}
 	return distances[index]
+}
+
+// distanceOf tells a long link from a busy machine. The first adds the same to every round trip, and the second does not.
+func distanceOf(samples []time.Duration) time.Duration {
+	slices.Sort(samples)
+	if least := samples[0]; least <= nearby || len(samples) >= agreeing && samples[agreeing-1] <= least+least/8 {
+		return least
+	}
+	return unmeasured
 }
 
 // asNear reports whether a node's distance differs too little from the least to matter.

@@ -26,3 +26,16 @@ func TestNearest(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRoundTripsThatAgreeAreADistance(t *testing.T) {
+	const ms = time.Millisecond
+	for want, samples := range map[time.Duration][]time.Duration{
+		2 * ms:     {300 * ms, 2 * ms},
+		80 * ms:    {240 * ms, 82 * ms, 80 * ms, 85 * ms},
+		unmeasured: {40 * ms, 300 * ms, 25 * ms, 90 * ms},
+	} {
+		if got := distanceOf(samples); got != want {
+			t.Errorf("%v: got %v", samples, got)
+		}
+	}
+}

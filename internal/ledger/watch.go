@@ -49,7 +49,11 @@ func (c *Client) watch() {
 			}
 		}
 		from := c.stay.Load()
+		c.heard.Store(false)
 		heights := c.probe(c.life)
+		if heights[from.index] < 0 && c.heard.Load() {
+			continue // The node is at work, and the probe is queued behind that.
+		}
 		c.moveTo(from, choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
 	}
 }

@@ -44,7 +44,11 @@ type link struct {
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
-	client, err := ledger.Dial(ledger.Config{Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger})
+	client, err := ledger.Dial(ledger.Config{
+		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
+		// A slow read is never sent to a second node: that would add to a busy machine or a full link.
+		Patience: fetchTimeout,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +71,12 @@ func (l *link) run() {
 	log := l.relay.config.Logger.With("ledger", l.name)
 	reported, tried := "", sync.OnceFunc(func() { close(l.tried) })
 	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
-		began := time.Now()
+		began, reached := time.Now(), false
 		err := l.serve(func() {
 			if reported != "" {
 				log.Info("ledger reached")
 			}
-			reported = ""
+			reported, reached = "", true
 			tried()
 		})
 		tried()
@@ -83,7 +87,9 @@ func (l *link) run() {
 		if ledger.Refusal(err) {
 			kind = "ledger refuses this relay; its admin must register the relay's name and key"
 		}
-		if kind != reported {
+		if reached && len(l.nodes) > 1 && !ledger.Refusal(err) {
+			log.Info("moving to another node", "reason", err)
+		} else if kind != reported {
 			log.Warn(kind, "error", err)
 			reported = kind
 		}

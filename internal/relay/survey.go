@@ -191,6 +191,7 @@ func (l *link) survey() (survey sweep.Survey, height uint64, ok bool) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
 	defer cancel()
+	defer time.AfterFunc(doubtSilence, l.doubt).Stop()
 	response, err := l.client.Survey(ctx, &ledgerv1.SurveyRequest{Brief: true})
 	if err == nil {
 		survey, err = readBrief(response.GetBrief())

@@ -21,6 +21,8 @@ type Head struct {
 	Link [32]byte
 	// Size is the length of that segment's delivery, if known.
 	Size int
+	// Busy is how long the source's node took to execute that segment's block, if known.
+	Busy time.Duration
 	// Delivery is the delivery of that one segment, if the source pushed it.
 	Delivery []byte
 	// Previewed means that Delivery is only the attestation of a preview that the caller has passed on.

@@ -38,7 +38,7 @@ func (r *Route) accuse(now time.Duration, fx *Effects) {
 		return
 	}
 	if behind && r.fork.dueAt == 0 && now >= r.doubtedUntil {
-		r.fork.dueAt = now + forkWait + r.roundTrips + r.allowance
+		r.fork.dueAt = now + forkWait + r.roundTrips + r.leeway()
 	}
 	if now >= r.fork.dueAt && !r.fetch.open && now >= r.retryAt {
 		r.fetchFrom(now, head.Segment-1, fx)

@@ -12,6 +12,9 @@ const (
 	lateHalfLife = 3 * time.Second
 	// maxAllowance bounds what a busy machine, or an owner that dawdles on purpose, adds to a takeover.
 	maxAllowance = 2 * time.Second
+	// The nodes of a busy ledger end a block at times that differ by up to busyFactor times its execution.
+	busyFactor    = 2
+	maxBusySpread = 5 * time.Second
 )
 
 // Lateness is how late a relay has recently seen other relays deliver, on any of its routes. When machines
@@ -31,6 +34,15 @@ func (l *Lateness) Observe(now, late time.Duration) {
 // Allowance returns the least wait that the recent past calls for.
 func (l *Lateness) Allowance(now time.Duration) time.Duration {
 	return min(lateFactor*l.faded(now), maxAllowance)
+}
+
+// leeway is what a wait allows for busy machines. The time that a block took shows an overload at once,
+// even if it makes the owner so late that the standby always wins, and so observes nothing.
+func (r *Route) leeway() time.Duration {
+	if r.spread == 0 {
+		return r.allowance
+	}
+	return max(r.allowance, min(busyFactor*r.head.Busy, maxBusySpread))
 }
 
 func (l *Lateness) faded(now time.Duration) time.Duration {

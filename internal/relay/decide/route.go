@@ -247,7 +247,7 @@ func (r *Route) timeout(bytes int) time.Duration {
 // wait is how long the first standby lets a delivery of this size take.
 func (r *Route) wait(now time.Duration, bytes int) time.Duration {
 	transfer := Wait(r.roundTrips, min(bytes, maxDeliveryBytes))
-	return max(r.role.patience(now)*transfer+r.spread, transfer-baseWait+r.allowance)
+	return max(r.role.patience(now)*transfer+r.spread, transfer-baseWait+r.leeway())
 }
 
 // nextBytes is what the next delivery has to move: the newest segment, or a piece of a backlog.

@@ -91,6 +91,7 @@ func (s *script) play(words []string) string {
 		s.route.DestinationConnected(has("up"))
 	case "head", "push":
 		head := decide.Head{Segment: uint64(s.number(args[0])), Link: link, Size: s.number(options["kib"]) << 10}
+		head.Busy = time.Duration(s.number(options["busy"])) * time.Millisecond
 		if verb == "push" {
 			head.Delivery = make([]byte, head.Size+1)
 		}
