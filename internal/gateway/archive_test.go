@@ -1,7 +1,7 @@
 package gateway_test
 
 import (
-	"bytes"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,11 +23,13 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: key, Payload: payload})
 		n.Check(err)
 	}
-	// The store frees whole files, so the results must fill the first one.
+	// The store frees whole files, and compresses them, so the results are noise that fills the first one.
 	const large = 80
 	call("first", []byte("hello"))
 	for i := range large {
-		call(fmt.Sprint("large", i), bytes.Repeat([]byte{1}, 256<<10))
+		noise := make([]byte, 256<<10)
+		_, _ = rand.Read(noise)
+		call(fmt.Sprint("large", i), noise)
 	}
 	n.Until("the node has freed its first blocks", func() bool {
 		_, err := os.Stat(filepath.Join(n.Layout.NodeData("port.node0"), "history"))
