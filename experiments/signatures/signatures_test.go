@@ -26,14 +26,22 @@ func each(verify func(v vote, message []byte) bool) func([]vote, []byte) bool {
 	}
 }
 
-func batch(add func(*voi.BatchVerifier, vote, []byte)) func([]vote, []byte) bool {
+// batch multiplies by the keys' precomputed tables only if told to.
+func batch(tables bool, add func(*voi.BatchVerifier, vote, []byte)) func([]vote, []byte) bool {
 	return func(votes []vote, message []byte) bool {
-		verifier := voi.NewBatchVerifierWithCapacity(len(votes)).ForceNoPublicKeyExpansion()
+		verifier := voi.NewBatchVerifierWithCapacity(len(votes))
+		if !tables {
+			verifier.ForceNoPublicKeyExpansion()
+		}
 		for _, v := range votes {
 			add(verifier, v, message)
 		}
 		return verifier.VerifyBatchOnly(rand.Reader)
 	}
+}
+
+func addExpanded(to *voi.BatchVerifier, v vote, message []byte) {
+	to.AddExpanded(v.expanded, message, v.signature)
 }
 
 func BenchmarkHeader(b *testing.B) {
@@ -44,11 +52,13 @@ func BenchmarkHeader(b *testing.B) {
 		{"standard", each(func(v vote, m []byte) bool { return ed25519.Verify(v.key, m, v.signature) })},
 		{"voi", each(func(v vote, m []byte) bool { return voi.Verify(v.key, m, v.signature) })},
 		{"voi-expanded", each(func(v vote, m []byte) bool { return voi.VerifyExpanded(v.expanded, m, v.signature) })},
-		{"voi-batch", batch(func(to *voi.BatchVerifier, v vote, m []byte) { to.Add(v.key, m, v.signature) })},
-		{"voi-batch-expanded", batch(func(to *voi.BatchVerifier, v vote, m []byte) { to.AddExpanded(v.expanded, m, v.signature) })},
+		{"voi-batch", batch(false, func(to *voi.BatchVerifier, v vote, m []byte) { to.Add(v.key, m, v.signature) })},
+		{"voi-batch-expanded", batch(false, addExpanded)},
+		{"voi-batch-tables", batch(true, addExpanded)},
 	}
 	message := make([]byte, 90)
-	for _, signers := range []int{3, 5, 67} {
+	// 42 signatures stand for 14 small headers in one batch.
+	for _, signers := range []int{3, 5, 42, 67} {
 		votes := make([]vote, signers)
 		for i := range votes {
 			public, private, _ := ed25519.GenerateKey(nil)

@@ -188,7 +188,7 @@ func (l *ledger) cut() {
 // workAhead makes every third block as a busy simulated ledger does.
 func workAhead(draft *broker.Block, env broker.Env) {
 	if env.Height%3 == 0 {
-		draft.WorkAhead()
+		draft.Work(env.Steps*3/8, env.Bytes/2)
 	}
 }
 

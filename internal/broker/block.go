@@ -93,8 +93,8 @@ type Block struct {
 	rehearsal bool
 	// produced counts the bytes of the results and payloads that handlers made.
 	produced int
-	// workedAhead counts the steps of queued work that were taken before End.
-	workedAhead int
+	// worked counts the steps of queued work that were taken before End.
+	worked int
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
 
@@ -122,7 +122,7 @@ func (b *Block) set(key, value []byte) {
 // Room is how many more operations the block takes. Waiting calls and receipts that can move have a
 // claim on up to half of it, so deliveries should be applied first.
 func (b *Block) Room() int {
-	return max(0, b.env.Steps-int(min(b.agenda.claim(), uint64(max(0, b.env.Steps/2-b.workedAhead))))-b.stats.Steps)
+	return max(0, b.env.Steps-int(min(b.agenda.claim(), uint64(max(0, b.env.Steps/2-b.worked))))-b.stats.Steps)
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.

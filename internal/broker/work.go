@@ -71,13 +71,13 @@ func (b *Block) workReady() {
 	}
 }
 
-// WorkAhead does queued work before End, for an engine that fills a block over time. It takes three quarters
-// of the work's claim on the block at most, so that what arrives last still has turns (R9).
-func (b *Block) WorkAhead() {
+// Work does some of the queued work that End would, until it has taken so many steps in all or the block's
+// handlers have produced so many bytes. Validators that run one block must call it at the same places.
+func (b *Block) Work(steps, bytes int) {
 	whole, before := b.env, b.stats.Steps
-	b.env.Steps, b.env.Bytes = min(whole.Steps, before+whole.Steps*3/8-b.workedAhead), whole.Bytes/2
+	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
 	b.workReady()
-	b.env, b.workedAhead = whole, b.workedAhead+b.stats.Steps-before
+	b.env, b.worked = whole, b.worked+b.stats.Steps-before
 }
 
 // inTurn goes round the routes for as long as they want turns and the block has them. It returns

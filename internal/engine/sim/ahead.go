@@ -55,7 +55,8 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 	}
 	began, o := time.Now(), c.blockFor(planned)
 	c.fill(o, c.BlockSteps/2, min(c.BlockBytes/2, c.BlockBytes-registry.MaxDeliveryBytes))
-	o.execution.WorkAhead()
+	// Queued work takes three quarters of its claim on the block, so what arrives last still has turns (R9).
+	o.execution.Work(c.BlockSteps*3/8, c.BlockBytes/2)
 	o.worked += time.Since(began)
 	return true
 }
