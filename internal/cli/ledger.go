@@ -31,6 +31,9 @@ func (a *app) ledgerCommand() *cobra.Command {
 		}
 		headroom.Limit()
 		return abandonIfStuck(ctx, p, func() error {
+			if p.Ledger.Traits().Attached {
+				return runAdapter(ctx, p, past, a.Options)
+			}
 			if p.Ledger.Engine == netfile.Comet {
 				return afterLedger(runComet(ctx, p, past, allowFaults, consensusListen))
 			}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/launch"
 	"tidewater.example/ferry/internal/netfile"
@@ -27,6 +28,9 @@ import (
 type Options struct {
 	// Contracts are hosted by its ledgers, beside the built-in ones.
 	Contracts map[string]contract.Contract
+	// Engines serve attached ledgers, and Verifiers check attestations by their kind. Both add to Ferry's own.
+	Engines   []chain.Engine
+	Verifiers map[string]chain.Verifier
 	// Commands inherit the global flags, --json among them.
 	Commands []*cobra.Command
 }

@@ -42,7 +42,7 @@ func (a *app) validateCommand() *cobra.Command {
 				fmt.Fprintf(w, "The network %s is valid.\n\nLEDGER\tENGINE\tBLOCK\tFINALITY\tVALIDATORS\tSERVICES\n", network.Name)
 				for _, l := range network.Ledgers {
 					finality := l.Finality().String()
-					if l.Engine == netfile.Comet {
+					if !l.Traits().Simulated {
 						finality = "1 block"
 					}
 					fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%d\t%d\n", l.Name, l.Engine, l.Interval(), finality, len(l.Validators), len(l.Services))

@@ -74,7 +74,8 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	}
 }
 
-func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) error {
+func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (err error) {
+	defer c.catchUnreadable(&err)
 	for c.stream.ctx.Err() == nil {
 		if c.outbox.congested() {
 			select {

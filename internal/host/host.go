@@ -55,6 +55,8 @@ type Config struct {
 	Verifiers *route.Verifiers
 	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
+	// MaxBatchBytes, if set, is the largest batch that the engine can order.
+	MaxBatchBytes int
 	// Blocks has each height up to the last prepared, unless it was forgotten or is yet to be fetched.
 	Blocks  history.Local
 	History history.Config
@@ -129,6 +131,7 @@ func New(config Config) (*Host, error) {
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,
 			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
+			BatchBytes: config.MaxBatchBytes,
 		},
 		started: time.Now(),
 		feed:    feed{watchers: watchers{}},
@@ -170,7 +173,8 @@ func (h *Host) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.
-	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+		defer h.catchUnreadable(&err)
 		if err := h.Authorize(ctx, allowedRoles[spec.Procedure]); err != nil {
 			return err
 		}
@@ -190,10 +194,7 @@ type service struct{ *Host }
 func (h *Host) Start(final Final, tip State) {
 	view := h.config.Broker.View(tip)
 	key := view.OwnKey()
-	h.intake.mu.Lock()
-	h.intake.tip, h.intake.pool = tip, mempool.New(h.limits, view)
-	h.intake.announceAll()
-	h.intake.mu.Unlock()
+	h.intake.start(tip, mempool.New(h.limits, view))
 
 	first := h.newPublication(final)
 	first.heads = headsIn(h.config.Broker.View(final.State))

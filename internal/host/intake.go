@@ -40,6 +40,13 @@ type intake struct {
 	senders *senders
 }
 
+func (in *intake) start(tip State, pool *mempool.Pool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.tip, in.pool = tip, pool
+	in.announceAll()
+}
+
 // with runs f under the lock, unless the host has not started or is closed.
 func (in *intake) with(f func(*mempool.Pool)) bool {
 	in.mu.Lock()

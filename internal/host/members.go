@@ -18,7 +18,8 @@ const maxOffers = 64
 // memberService serves the records of the members that the ledger has approved (R20).
 type memberService struct{ *Host }
 
-func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
+func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
+	defer s.catchUnreadable(&err)
 	if s.streams.paused.Load() {
 		return nil, s.unavailable()
 	}

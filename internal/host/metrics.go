@@ -42,6 +42,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ferry_ledger_"+name, help, nil, labels), kind, value)
 	}
+	defer c.catchUnreadable(new(error)) // The scrape then lacks the series that come from the state.
 	c.collectTraffic(emit)
 	c.collectDisk(emit)
 	if p := c.chain.hold(0); p != nil {

@@ -27,13 +27,7 @@ type Final struct {
 
 // Record returns the record of an executed block, for the engine to add the attestation to.
 func Record(height uint64, blockTime, cut time.Time, out broker.Output) *ledgerv1.Block {
-	return &ledgerv1.Block{
-		Height: height, TimeUnixMs: blockTime.UnixMilli(), CutUnixUs: cut.UnixMicro(),
-		Results: out.Events.Results, Outcomes: out.Events.Outcomes, Verdicts: out.Events.Verdicts,
-		Offers: out.Events.Offers, Logs: out.Events.Logs, Notices: out.Events.Notices,
-		Statements: out.Statements, Seed: out.Events.Seed,
-		Steps: uint64(out.Stats.Steps), TransactionBytes: uint64(out.Stats.TransactionBytes), ProofBytes: uint64(out.Stats.ProofBytes),
-	}
+	return out.Record(height, blockTime, cut)
 }
 
 // A Publication is a final block with all that clients will ask of it worked out.

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/kv"
 )
 
 const (
@@ -37,13 +38,27 @@ func (h *Host) reading(p *Publication) reading {
 	return reading{p, h.config.Broker.View(p.state), p.block.GetHeight()}
 }
 
-func read[Response any](s service, answer func(reading) (*Response, error)) (*Response, error) {
+func read[Response any](s service, answer func(reading) (*Response, error)) (_ *Response, err error) {
+	defer s.catchUnreadable(&err)
 	p := s.chain.hold(s.faults.Load().StaleShare)
 	if p == nil {
 		return nil, s.unavailable()
 	}
 	defer p.release()
 	return answer(s.reading(p))
+}
+
+// catchUnreadable answers Unavailable to a request that met a state which cannot be read, so that its
+// client turns to another node. It must be deferred.
+func (h *Host) catchUnreadable(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case kv.Failure:
+		h.config.Logger.Warn("a request met a state that cannot be read", "error", cause.Err)
+		*err = h.unavailable()
+	default:
+		panic(cause)
+	}
 }
 
 // each answers every item of a request, within the limits on their number and the answers' size.

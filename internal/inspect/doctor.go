@@ -139,7 +139,7 @@ func (v *visit) ledger(l *Ledger) {
 	}
 	for _, down := range l.Down {
 		// An unreachable ledger's finding says all there is to say of its only node, and of its gateways.
-		if l.Own && (l.Unreachable == "" || l.Engine == netfile.Comet && down.Role == netfile.RoleLedger) {
+		if l.Own && (l.Unreachable == "" || !netfile.TraitsOf(l.Engine).Simulated && down.Role == netfile.RoleLedger) {
 			v.add(Finding{
 				Kind: ProcessDown, Subject: down.Name, From: l.Name,
 				Problem: fmt.Sprintf("it does not answer at %s: %q", down.Address, down.Cause),

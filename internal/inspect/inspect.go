@@ -105,7 +105,7 @@ func explain(err error) string {
 
 // leg is the longest that a healthy ledger takes to put a transaction in a final block, with a margin.
 func leg(l *netfile.Ledger) time.Duration {
-	if l.Engine == netfile.Comet {
+	if !l.Traits().Simulated {
 		// A proposer that fails at its slot is waited for, and a node that has just started sits out two blocks.
 		return 4*l.Interval() + 3*time.Second
 	}

@@ -101,22 +101,21 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	if plan.ValidatorCount < 0 || plan.ValidatorCount > maxValidators || plan.GatewayCount < 0 {
 		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", maxValidators)
 	}
+	traits, nodes := l.Traits(), cmp.Or(plan.ValidatorCount, 4)
 	var validators []ed25519.PrivateKey
-	for range cmp.Or(plan.ValidatorCount, 4) {
+	for !traits.Attached && len(validators) < nodes {
 		key := identity.NewKey()
 		validators = append(validators, key)
 		l.Validators = append(l.Validators, identity.Public(key))
 	}
-
-	nodes := 1
-	if l.Engine == Comet {
-		nodes = len(l.Validators)
+	if traits.Simulated {
+		nodes = 1
 	}
 	gateways := cmp.Or(plan.GatewayCount, 1)
 	for i, host := range hosts.nextNodes(nodes, gateways) {
 		name := fmt.Sprintf("%s.node%d", l.Name, i)
 		node := Node{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))}
-		if l.Engine == Comet {
+		if traits.Consensus {
 			node.ConsensusAddress = hosts.address(host)
 		}
 		l.Nodes = append(l.Nodes, node)

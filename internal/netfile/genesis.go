@@ -71,16 +71,16 @@ func (n *Network) Peer(l, peer *Ledger) registry.Peer {
 	return registry.Peer{Name: peer.Name, Root: n.TrustRoot(peer, validators), Send: peer.Terms, Accept: l.Terms}
 }
 
-// TrustRoot is the trust root of a ledger when it has these validators.
+// TrustRoot is the trust root of a ledger when it has these validators. An attached ledger has the one in the file.
 func (n *Network) TrustRoot(l *Ledger, validators []identity.PublicKey) route.TrustRoot {
+	if l.TrustRoot != nil {
+		return route.TrustRoot{Kind: l.TrustRoot.Kind, Data: l.TrustRoot.Data}
+	}
 	keys := make([]ed25519.PublicKey, len(validators))
 	for i := range validators {
 		keys[i] = validators[i][:]
 	}
 	root := quorum.Root(keys)
-	if l.Engine == Comet {
-		// Both kinds list their keys alike. Asking the verifier would link CometBFT into every app.
-		root.Kind = Comet
-	}
+	root.Kind = l.Traits().rootKind
 	return root
 }

@@ -15,7 +15,7 @@ var ErrKeyElsewhere = errors.New("it runs elsewhere")
 // SigningKeys is the directory of the validator keys with which a ledger's node signs. A simulated
 // ledger's one node holds them all. A CometBFT node holds only its own, past and present.
 func (l Layout) SigningKeys(ledger *Ledger, node int) string {
-	if ledger.Engine == Comet {
+	if ledger.Traits().Consensus {
 		return filepath.Join(l.ProcessKeys(ledger.Nodes[node].Name), "validators")
 	}
 	return l.ValidatorKeys(ledger.Name)

@@ -161,7 +161,7 @@ func (n *Network) lay(record *member.Record) {
 	n.Relays = append(slices.DeleteFunc(n.Relays, func(r Relay) bool { return member.Owns(record.Name, r.Name) }), part.Relays...)
 	for _, published := range part.Ledgers {
 		if n.Ledger(record.Name) == nil {
-			published.Validators = nil
+			published.Validators, published.TrustRoot = nil, nil
 			n.Ledgers = append(n.Ledgers, published)
 		}
 		l := n.Ledger(record.Name)

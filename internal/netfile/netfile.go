@@ -16,12 +16,6 @@ import (
 	"tidewater.example/ferry/internal/member"
 )
 
-// The ledger engines.
-const (
-	Sim   = "sim"
-	Comet = "comet"
-)
-
 // Network is the content of a network file.
 type Network struct {
 	Name         string   `toml:"name"`
@@ -69,8 +63,10 @@ type Ledger struct {
 	ContractVersions map[string]uint32 `toml:"contract_versions,inline,omitempty"`
 
 	Admin identity.PublicKey `toml:"admin"`
+	// TrustRoot takes the place of Validators on an attached ledger.
+	TrustRoot *TrustRoot `toml:"trust_root,inline,omitempty"`
 	// Validators is the set at genesis. It stays as it is when they rotate.
-	Validators     []identity.PublicKey `toml:"validators,multiline"`
+	Validators     []identity.PublicKey `toml:"validators,multiline,omitempty"`
 	Nodes          []Node               `toml:"nodes,multiline,inline"`
 	Gateways       []Gateway            `toml:"gateways,multiline,inline,omitempty"`
 	Services       []Service            `toml:"services,multiline,inline,omitempty"`
@@ -83,13 +79,15 @@ type Ledger struct {
 	Retired bool `toml:"-"`
 }
 
-// Node is a process that runs a ledger: the only one if simulated, or one validator on CometBFT.
+// Node is a process that runs a ledger: the only one if simulated, a validator on CometBFT, or an adapter.
 type Node struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
 	// ConsensusAddress is where CometBFT validators reach each other.
 	ConsensusAddress string             `toml:"consensus_address,omitempty"`
 	Key              identity.PublicKey `toml:"key"`
+	// Chain tells an attached ledger's engine how to reach the chain's own node.
+	Chain map[string]string `toml:"chain,inline,omitempty"`
 }
 
 // Gateway is a ledger's front door for apps.

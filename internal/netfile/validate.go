@@ -100,12 +100,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 // blocks reports whether the parameters, from which default terms derive, are sound.
 func (c *checker) blocks(at string, l *Ledger) bool {
 	before := len(c.mistakes)
-	if l.Engine != Sim && l.Engine != Comet {
-		c.addf(at+"engine", "%.80q is not an engine: want %q or %q", l.Engine, Sim, Comet)
-	}
-	if l.Engine == Comet && l.Assist != nil {
-		c.addf(at+"assist", "is only for simulated ledgers")
-	}
+	c.engine(at, l)
 	if _, err := l.ArchiveURL(); err != nil {
 		c.addf(at+"archive", "%v", err)
 	}
@@ -136,6 +131,9 @@ func (c *checker) terms(at string, l *Ledger) {
 }
 
 func (c *checker) validators(at string, l *Ledger) {
+	if l.Traits().Attached {
+		return
+	}
 	count := func(field string, keys []identity.PublicKey) {
 		if len(keys) == 0 || len(keys) > maxValidators {
 			c.addf(field, "has %d keys: want 1 to %d", len(keys), maxValidators)
@@ -168,9 +166,13 @@ func (c *checker) formers(list string, formers []Former) {
 func (c *checker) processes(at string, l *Ledger) {
 	c.key(at+"admin", l.Admin)
 	c.formers(at+"former_gateways", l.FormerGateways)
-	if l.Engine == Sim && len(l.Nodes) != 1 {
+	traits := l.Traits()
+	switch {
+	case traits.Simulated && len(l.Nodes) != 1:
 		c.addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
-	} else if l.Engine == Comet && len(l.Nodes) < len(l.Validators) {
+	case traits.Attached && len(l.Nodes) == 0:
+		c.addf(at+"nodes", "is empty: an attached ledger needs an adapter")
+	case traits.Consensus && len(l.Nodes) < len(l.Validators):
 		c.addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes), len(l.Validators))
 	}
 	for i, node := range l.Nodes {
@@ -178,8 +180,11 @@ func (c *checker) processes(at string, l *Ledger) {
 		c.name(at+"name", "process", node.Name)
 		c.address(at+"address", node.Address)
 		c.key(at+"key", node.Key)
-		if l.Engine == Comet {
+		if traits.Consensus {
 			c.address(at+"consensus_address", node.ConsensusAddress)
+		}
+		if !traits.Attached && len(node.Chain) > 0 {
+			c.addf(at+"chain", "is only for a ledger with a trust_root")
 		}
 	}
 	for i, gateway := range l.Gateways {

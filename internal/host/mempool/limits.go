@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"cmp"
+
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -46,7 +48,7 @@ func (c Config) MaxBatchOps() int { return min(txn.MaxBatchOps, max(1, c.BlockSt
 
 // MaxBatchBytes is the half of a block that deliveries cannot claim, or what the largest payload needs.
 func (c Config) MaxBatchBytes() int {
-	return min(c.BlockBytes, registry.MaxDeliveryBytes, max(c.BlockBytes/2, txn.MaxPayloadBytes+1024))
+	return min(cmp.Or(c.BatchBytes, c.BlockBytes), c.BlockBytes, registry.MaxDeliveryBytes, max(c.BlockBytes/2, txn.MaxPayloadBytes+1024))
 }
 
 func (p *Pool) signerFull(s *signer) bool { return !s.below(p.config.share(queueBlocks, 1)) }

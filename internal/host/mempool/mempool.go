@@ -30,6 +30,8 @@ type Config struct {
 	Verifiers *route.Verifiers
 	// BlockSteps and BlockBytes are a block's capacity, from which all the pool's limits follow.
 	BlockSteps, BlockBytes int
+	// BatchBytes, if set, lowers MaxBatchBytes.
+	BatchBytes int
 	// Accept, if set, may refuse a batch that is otherwise sound.
 	Accept func(*txn.Tx) error
 	// NowMs, if set, gives a recent block's time, so that a proof under an expired trust root is refused (R20).

@@ -39,6 +39,10 @@ type Ledger struct {
 	NextRoot func() route.TrustRoot
 	// Restart stops every node and starts it again at the same address, on what it made durable.
 	Restart func()
+	// Rotate, if set, takes the place of NextRoot. It changes the validators by the ledger's own means.
+	Rotate func()
+	// VaryingAttestations says that two reads of one block may give different attestations.
+	VaryingAttestations bool
 }
 
 // An Engine starts a ledger, and stops it in the test's cleanup.
@@ -76,7 +80,10 @@ var (
 )
 
 // Run starts one ledger of the engine, and checks it.
-func Run(t *testing.T, engine Engine) {
+func Run(t *testing.T, engine Engine) { RunWith(t, attest.NewVerifiers(), engine) }
+
+// RunWith is Run for an engine that brings its own verifier.
+func RunWith(t *testing.T, verifiers *route.Verifiers, engine Engine) {
 	var peers []string
 	for _, checks := range [][]check{together, inTurn} {
 		for _, c := range checks {
@@ -84,6 +91,7 @@ func Run(t *testing.T, engine Engine) {
 		}
 	}
 	world := NewWorld(peers...)
+	world.Verifiers = verifiers
 	running := engine(t, world.Spec)
 	t.Run("together", func(t *testing.T) {
 		for _, c := range together {

@@ -178,14 +178,30 @@ func (s *session) blocks(from, to uint64, sections ...ledgerv1.Section) (blocks 
 	return blocks
 }
 
-func sameBlock(a, b *ledgerv1.Block) bool { return proto.Equal(a, b) }
+// sameBlock compares attestations that may vary by what they prove.
+func (s *session) sameBlock(a, b *ledgerv1.Block) bool {
+	if !s.running.VaryingAttestations {
+		return proto.Equal(a, b)
+	}
+	root := s.registry().Root
+	bare := func(block *ledgerv1.Block) *ledgerv1.Block {
+		attested, err := s.Verifiers.Attested(root, block.GetAttestation())
+		if err != nil || attested.Height != block.GetHeight() || attested.Commitment != route.Commit(block.GetStatements()).Root() {
+			s.Errorf("the attestation of block %d proves %+v, with error %v", block.GetHeight(), attested, err)
+		}
+		block = proto.CloneOf(block)
+		block.Attestation = nil
+		return block
+	}
+	return proto.Equal(bare(a), bare(b))
+}
 
 // checkFollow sees that history is what was shown live, and that every statement is attested (R11).
 func checkFollow(s *session) {
 	saved := s.send("call", 1, 10)
 	end := s.info().GetHeight() + 3
 	live := s.blocks(1, end, allSections...)
-	if uint64(len(live)) != end || !slices.EqualFunc(live, s.blocks(1, end, allSections...), sameBlock) {
+	if uint64(len(live)) != end || !slices.EqualFunc(live, s.blocks(1, end, allSections...), s.sameBlock) {
 		s.Fatalf("two readings of blocks 1 to %d differ", end)
 	}
 	root := s.registry().Root

@@ -153,8 +153,7 @@ func checkFork(s *session) {
 // checkRotation sees that a peer which trusts only the old validators can follow the route past them.
 func checkRotation(s *session) {
 	s.send("before", 1, 10)
-	root := s.running.NextRoot()
-	s.change(registry.Change{Rotate: &root})
+	root := s.rotate()
 	s.send("after", 1, 10)
 	s.send("later", 1, 10)
 	read, _ := s.drain()
@@ -169,6 +168,19 @@ func checkRotation(s *session) {
 	if s.drain(); s.peer.Receiver().Cursor.Segment != head+1 {
 		s.Errorf("after a restart the peer reached segment %d, want %d", s.peer.Receiver().Cursor.Segment, head+1)
 	}
+}
+
+// rotate returns the new trust root once it is final.
+func (s *session) rotate() route.TrustRoot {
+	if s.running.Rotate == nil {
+		root := s.running.NextRoot()
+		s.change(registry.Change{Rotate: &root})
+		return root
+	}
+	former := s.registry().Root
+	s.running.Rotate()
+	s.await("the trust root to follow the validators", func() bool { return !s.registry().Root.Equal(former) })
+	return s.registry().Root
 }
 
 // restart returns once the ledger answers again.
@@ -190,7 +202,7 @@ func checkRestart(s *session) {
 	if now := s.info().GetHeight(); now < height {
 		s.Fatalf("the node answers from block %d, and had shown %d", now, height)
 	}
-	if !slices.EqualFunc(history, s.blocks(1, height, allSections...), sameBlock) {
+	if !slices.EqualFunc(history, s.blocks(1, height, allSections...), s.sameBlock) {
 		s.Error("the history changed")
 	}
 	c := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)

@@ -1,0 +1,64 @@
+// Package chain is what a ledger must offer to join a Ferry network.
+//
+// Such a ledger runs package broker in its own blocks. Beside one of its nodes runs an adapter, which
+// serves relays, gateways and admins from a [Chain]. The adapter keeps the mempool, reports each route's
+// cursors from the chain's state, and builds the proof of a seal from the chain's blocks. Other ledgers
+// check that proof with a [Verifier].
+//
+// Register an [Engine] and its verifier through package node, and test both with package chaintest.
+// docs/engines.md goes through the steps.
+package chain
+
+import (
+	"context"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
+)
+
+// Chain is a connection to one node of a ledger. It must be safe for concurrent use.
+//
+// Heights are those that the ledger gives the broker in broker.Env. They count from 1 with no gaps, and
+// need not be the ledger's own.
+//
+// Any method may fail. After an error from Await, Block or a State, the adapter may stop answering, which
+// sends clients to another node. It then starts again from the newest final block.
+type Chain interface {
+	// Submit offers transactions for the next blocks, to run in this order. It promises nothing: the adapter
+	// offers a transaction again if it is still waiting three blocks later. The broker turns a repeat down.
+	Submit(ctx context.Context, txs []*broker.Tx) error
+	// Propose asks for a block with this broker.Env.Proposal. It is called only while the ledger needs a new
+	// encryption key, and never during Submit. The proposal's seed must stay among the ledger's own nodes.
+	Propose(ctx context.Context, proposal broker.Proposal) error
+	// Await waits until the node's progress is other than seen, and returns it. It must fail while the node
+	// is catching up or is cut off from the others, since the node's state may then be old.
+	Await(ctx context.Context, seen Progress) (Progress, error)
+	// Block returns the record of any final height, with its attestation. Two reads of one height may
+	// differ in the attestation's bytes, but in nothing else.
+	Block(ctx context.Context, height uint64) (*Block, error)
+	// State returns the broker's state after an executed block. The adapter asks only for recent ones.
+	State(ctx context.Context, height uint64) (State, error)
+}
+
+// Progress says how far a node has come.
+type Progress struct {
+	// Executed is the last block that has run and can never be undone.
+	Executed uint64
+	// Final is the last block that also has an attestation. It is at most Executed.
+	Final uint64
+}
+
+// State is the broker's state after one block. It must be safe for concurrent use.
+type State interface {
+	// Get returns nil if the key is absent. The adapter keeps the value, so it must never change.
+	Get(ctx context.Context, key []byte) ([]byte, error)
+}
+
+// Block is the record of one block: its events, its statements and its attestation.
+type Block = ledgerv1.Block
+
+// Record returns the record of an executed block, for the ledger to keep and to add the attestation to.
+func Record(height uint64, blockTime time.Time, out broker.Output) *Block {
+	return out.Record(height, blockTime, blockTime)
+}

@@ -1,0 +1,65 @@
+package chain
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+)
+
+// An Engine is one kind of ledger that `ferry ledger` can serve.
+type Engine struct {
+	// Name is a ledger's `engine` in the network file.
+	Name string
+	// Open connects to a node, which need not be up yet. The Chain is used until ctx ends.
+	// If it is an io.Closer, the process closes it before exiting.
+	Open func(ctx context.Context, config Config) (Chain, error)
+	// MaxBatchBytes, if set, is the largest batch that the chain can order. Gateways then make none larger.
+	// It must leave room for the largest payload in the ledger's terms. The terms also bound its deliveries.
+	MaxBatchBytes int
+}
+
+// Config describes the node that an Engine is to open.
+type Config struct {
+	Spec
+	// Nodes are all of the ledger's, in the order of the network file. The one to open is at Index, and has Key.
+	Nodes []Node
+	Index int
+	Key   ed25519.PrivateKey
+	// KeysDir is the node's directory of secrets, and DataDir its directory for everything else.
+	KeysDir, DataDir string
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
+}
+
+// Node is a ledger's node in the network file.
+type Node struct {
+	Name string
+	Key  ed25519.PublicKey
+	// Settings is the node's `chain` table, which only its engine reads.
+	Settings map[string]string
+}
+
+// Spec is what must be the same on every node of a ledger.
+type Spec struct {
+	Network, Ledger string
+	Genesis         broker.Genesis
+	Contracts       map[string]contract.Contract
+	Verifiers       *broker.Verifiers
+	// Interval is the usual time between blocks.
+	Interval time.Duration
+	// EmptyBlocks asks for a block in each interval, even with nothing to put in it.
+	EmptyBlocks bool
+	// BlockSteps and BlockBytes are a block's capacity.
+	BlockSteps, BlockBytes int
+}
+
+// NewBroker returns the ledger's broker.
+func (s *Spec) NewBroker() *broker.Broker {
+	return broker.New(broker.Config{Network: s.Network, Ledger: s.Ledger, Contracts: s.Contracts, Verifier: s.Verifiers})
+}
