@@ -12,9 +12,6 @@ import (
 	"tidewater.example/ferry/internal/rpc"
 )
 
-// maxOffers bounds the signatures that one request from a stranger can have a node check.
-const maxOffers = 64
-
 // memberService serves the records of the members that the ledger has approved (R20).
 type memberService struct{ *Host }
 
@@ -23,7 +20,7 @@ func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeR
 	if s.streams.paused.Load() {
 		return nil, s.unavailable()
 	}
-	if err := checkCount("offers", len(request.GetOffers()), maxOffers); err != nil {
+	if err := checkCount("offers", len(request.GetOffers()), member.MaxOffers); err != nil {
 		return nil, err
 	}
 	if err := checkCount("held records", len(request.GetHeld()), maxReadItems); err != nil {

@@ -27,6 +27,8 @@ const (
 	MaxRelays = 16
 	// MaxBytes bounds an encoded record. It has room for about 200 nodes.
 	MaxBytes = 64 << 10
+	// MaxOffers bounds the records in one request, and so the signatures that a stranger can have a node check.
+	MaxOffers = 64
 
 	domain = "ferry/member/v1"
 )
