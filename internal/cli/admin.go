@@ -22,7 +22,8 @@ import (
 // session is one run of an admin's command.
 type session struct {
 	*app
-	cmd     *cobra.Command
+	cmd *cobra.Command
+	// network has the members' records laid over draft, which is the file.
 	network *netfile.Network
 	draft   *netfile.Draft
 	result  adminResult
@@ -50,7 +51,9 @@ func (a *app) adminCommand() *cobra.Command {
 		group("service", "Add services and set their stall limits", a.serviceAddCommand(), a.serviceSetCommand()),
 		group("caller", "Say who may call a service", a.callerAddCommand(), a.callerRemoveCommand()),
 		group("token", "Let apps act as services", a.tokenCreateCommand(), a.tokenRemoveCommand()),
-		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(), a.peerResealCommand()),
+		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(), a.peerResealCommand(),
+			a.peerSuspendCommand(), a.peerResumeCommand(), a.peerCallsCommand()),
+		group("node", "Change a ledger's nodes", a.nodeAddCommand(), a.nodeMoveCommand(), a.nodeRemoveCommand()),
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
 		a.upgradeCommand(),
@@ -115,9 +118,13 @@ func (a *app) changeCommand(cmd *cobra.Command, run func(ctx context.Context, s 
 		if err != nil {
 			return a.unloaded(err)
 		}
+		network, err := draft.Current()
+		if err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		s := &session{a, cmd, draft.Network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
+		s := &session{a, cmd, network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
 		if err = run(ctx, s, args); err != nil {
 			if len(s.result.Changes) == 0 {
 				return err
@@ -217,12 +224,13 @@ func (s *session) chosen() (ledgers []*netfile.Ledger, err error) {
 }
 
 // save writes the network file, which the command has changed.
-func (s *session) save() error {
+func (s *session) save() (err error) {
 	if err := s.draft.Save(); err != nil {
 		return WithNext(err, "this command has not changed the network file: put the cause right and run it again")
 	}
 	s.result.Details["updated"] = s.layout().File
-	return nil
+	s.network, err = s.draft.Current()
+	return err
 }
 
 func (s *session) noAdminKey() error {

@@ -49,10 +49,15 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 		}); err != nil {
 			return err
 		}
-		l := s.network.Ledger(args[0])
-		l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.network.NextEdition(), Validators: validators})
-		s.result.Details["validators"] = validators
 		s.result.Next = "back up the new keys"
-		return s.save()
+		return s.noteRotation(args[0], validators)
 	})
+}
+
+// noteRotation puts a ledger's new validators in the network file, for those who join later and for proofs.
+func (s *session) noteRotation(ledger string, validators []identity.PublicKey) error {
+	l := s.draft.Ledger(ledger)
+	l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.draft.NextEdition(), Validators: validators})
+	s.result.Details["validators"] = validators
+	return s.save()
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/inspect"
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/registry"
 )
 
@@ -62,9 +63,15 @@ func writeRegistry(w io.Writer, r *registry.Registry) {
 	for _, t := range r.Tokens {
 		fmt.Fprintf(w, "%s\t%s\n", t.Name, strings.Join(t.Services, " "))
 	}
-	fmt.Fprintln(w, "\nPEER\tTRUST ROOT\tPAIR CALLS OUT/IN\tROUTE CALLS OUT/IN")
+	fmt.Fprintln(w, "\nPEER\tTRUST ROOT\tPAIR CALLS OUT/IN\tROUTE CALLS OUT/IN\tSTANDING")
 	for _, p := range r.Peers {
-		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d/%d\n", p.Name, p.Root.Kind, p.Send.PairCalls, p.Accept.PairCalls, p.Send.RouteCalls, p.Accept.RouteCalls)
+		standing := member.Active.String()
+		if p.Suspended {
+			standing = "suspended"
+		} else if record := r.Member(p.Name); record != nil {
+			standing = record.Standing.String()
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d/%d\t%s\n", p.Name, p.Root.Kind, p.Send.PairCalls, p.Accept.PairCalls, p.Send.RouteCalls, p.Accept.RouteCalls, standing)
 	}
 	writeNodes(w, "GATEWAY", r.Gateways)
 	writeNodes(w, "RELAY", r.Relays)

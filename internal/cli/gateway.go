@@ -26,6 +26,9 @@ func (a *app) gatewayCommand() *cobra.Command {
 func runGateway(ctx context.Context, p *process, config gateway.Config) error {
 	go threads.Fit(ctx)
 	l := p.Ledger
+	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
+		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)
+	}
 	config.Network, config.Ledger, config.Nodes = p.Network.Name, l.Name, ledger.NodesOf(l)
 	config.Key, config.Listener, config.Host = p.PrivateKey, p.Listener, p.Host
 	config.Limits = gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality())

@@ -20,7 +20,8 @@ import (
 
 func (a *app) memberCommand() *cobra.Command {
 	cmd := group("member", "Form a network from members that share only public files",
-		a.memberInitCommand(), a.memberAssembleCommand(), a.memberAddCommand(), a.memberExportCommand(), a.memberKeyCommand())
+		a.memberInitCommand(), a.memberAssembleCommand(), a.memberListCommand(), a.memberJoinCommand(), a.memberApproveCommand(),
+		a.memberFetchCommand(), a.memberKeyCommand(), a.memberPublishCommand(), a.memberRetireCommand(), a.memberAddCommand(), a.memberExportCommand())
 	cmd.GroupID = GroupAdmin
 	return cmd
 }
@@ -37,9 +38,6 @@ That file is public, and is all that the other members need. Edit its parameters
 		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000",
 		Args:    Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := netfile.CheckName(args[0]); err != nil {
-				return usageError{err}
-			}
 			ledgers := args
 			if relaysOnly {
 				if flags.plan.Relays == 0 || len(flags.services) > 0 {
@@ -47,16 +45,11 @@ That file is public, and is all that the other members need. Edit its parameters
 				}
 				ledgers = nil
 			}
-			plan, err := a.buildPlan(&flags, ledgers, nil)
-			if err != nil {
+			if err := a.initMember(&flags, args[0], ledgers); err != nil {
 				return err
 			}
-			plan.RelayPrefix = args[0] + ".relay"
 			layout := a.layout()
-			layout.File = filepath.Join(layout.Dir, args[0]+".member.toml")
-			if _, err := generate(layout, plan); err != nil {
-				return err
-			}
+			layout.File = a.memberFile(args[0])
 			return Print(cmd, map[string]string{"member": layout.File, "keys": layout.Keys}, func(w io.Writer) {
 				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n", layout.File, layout.Keys)
 				fmt.Fprintf(w, "Swap files with the other members, and give all of them, yours too, to:\tferry member assemble%s FILE...\n", a.pathFlags())
@@ -66,6 +59,26 @@ That file is public, and is all that the other members need. Edit its parameters
 	flags.register(cmd, 2)
 	cmd.Flags().BoolVar(&relaysOnly, "relays-only", false, "the member runs no ledger")
 	return cmd
+}
+
+func (a *app) memberFile(name string) string {
+	return filepath.Join(a.layout().Dir, name+".member.toml")
+}
+
+// initMember makes a member's keys and its public file.
+func (a *app) initMember(flags *planFlags, name string, ledgers []string) error {
+	if err := netfile.CheckName(name); err != nil {
+		return usageError{err}
+	}
+	plan, err := a.buildPlan(flags, ledgers, nil)
+	if err != nil {
+		return err
+	}
+	plan.Member, plan.RelayPrefix = name, name+".relay"
+	layout := a.layout()
+	layout.File = a.memberFile(name)
+	_, err = generate(layout, plan)
+	return err
 }
 
 func (a *app) memberAssembleCommand() *cobra.Command {
@@ -86,8 +99,9 @@ func (a *app) memberAssembleCommand() *cobra.Command {
 				}
 			}
 			slices.SortFunc(network.Ledgers, func(a, b netfile.Ledger) int { return cmp.Compare(a.Name, b.Name) })
+			slices.SortFunc(network.Members, func(a, b netfile.Member) int { return cmp.Compare(a.Name, b.Name) })
 			slices.SortFunc(network.Relays, func(a, b netfile.Relay) int { return cmp.Compare(a.Name, b.Name) })
-			if err := network.Write(path); err != nil {
+			if err := network.Create(path); err != nil {
 				return WithNext(err, "have the members that clash change their files")
 			}
 			return Print(cmd, map[string]any{"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays)}, func(w io.Writer) {
@@ -112,14 +126,14 @@ func addMember(network *netfile.Network, file string, edition int) (*netfile.Net
 func (a *app) memberAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add FILE",
-		Short: "Add a member to a running network",
+		Short: "Add a member to a running network, from its file",
 		Long: `Add a member's ledger and relays to the network file, and register them on your own ledgers.
 
 Each present member runs this on its own copy of the network file. It is safe to run again.`,
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
-		member, err := addMember(s.network, args[0], s.network.NextEdition())
+		member, err := addMember(s.draft.Network, args[0], s.draft.NextEdition())
 		if err != nil {
 			return err
 		}
@@ -141,6 +155,9 @@ Each present member runs this on its own copy of the network file. It is safe to
 		}
 		for _, relay := range member.Relays {
 			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
+		}
+		for _, m := range member.Members {
+			failures = append(failures, s.onEach(ledgers, "approve "+m.Name, func(client *admin.Admin) (uint64, error) { return client.Approve(ctx, s.network.Record(m.Name)) }))
 		}
 		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes", a.pathFlags())
 		return errors.Join(failures...)
@@ -178,13 +195,15 @@ Do not rotate validators between "ferry member add" and this: your route to the 
 }
 
 func (a *app) memberKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	var newNode bool
+	cmd := &cobra.Command{
 		Use:   "key NAME",
 		Short: "Make a key on this machine and print its public half",
 		Long: `Make a key on this machine and print its public half, for an admin who works elsewhere.
 
 If NAME is a ledger's node, it is a new validator key for "ferry admin rotate". Otherwise it is the key of a
-new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`,
+new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add", or with --node of
+a new node, for "ferry admin node add".`,
 		Args: Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			network, err := a.network()
@@ -193,7 +212,14 @@ new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`
 			}
 			var key identity.PublicKey
 			use := "the key of a relay or gateway named " + args[0]
-			if node, notNode := findProcess(network, netfile.RoleLedger, args[0]); notNode == nil {
+			if node, notNode := findProcess(network, netfile.RoleLedger, args[0]); newNode {
+				l := network.Ledger(network.Owner(args[0]))
+				if l == nil {
+					return usageError{errors.New("a node's name is that of a member's ledger, a dot, and more")}
+				}
+				use = "the key of a node named " + args[0]
+				key, err = a.nodeKeys(l, args[0])
+			} else if notNode == nil {
 				use = "a new validator key of " + node.Name
 				key, err = a.layout().NewValidator(node.Ledger, node.Index)
 			} else {
@@ -208,4 +234,6 @@ new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add".`
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&newNode, "node", false, "NAME is a new node, which gets a validator key too")
+	return cmd
 }

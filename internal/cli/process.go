@@ -4,29 +4,31 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/directory"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/launch"
 	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/rpc"
 	"tidewater.example/ferry/internal/telemetry"
 )
 
 // process is what a ledger node, a gateway or a relay is given to run with.
 type process struct {
 	netfile.Process
+	// Network is as it was when this run began.
 	Network    *netfile.Network
+	Latest     *latest
 	Layout     netfile.Layout
 	PrivateKey ed25519.PrivateKey
 	// Listener is open on the process's address. A relay has none.
@@ -67,29 +69,22 @@ func (a *app) processCommand(role netfile.Role, short string, run func(context.C
 }
 
 func (a *app) runProcess(ctx context.Context, role netfile.Role, name string, flags processFlags, run func(context.Context, *process) error) (err error) {
-	p := &process{Layout: a.layout(), Contracts: a.Contracts}
+	p := &process{Layout: a.layout(), Contracts: a.Contracts, Latest: new(latest)}
+	// The stamp is taken before the file is read, so no change can fall between.
+	stamp := netfile.Stamp(p.Layout.File)
 	if p.Network, err = a.network(); err != nil {
 		return err
 	}
-	if p.Process, err = findProcess(p.Network, role, name); err != nil {
+	if err := p.identify(role, name); err != nil {
 		return err
 	}
 	if p.Logger, err = a.logger(flags.logLevel); err != nil {
 		return err
 	}
 	p.Logger = p.Logger.With("process", p.Name)
-	if p.PrivateKey, err = identity.LoadKeyFor(p.Layout.ProcessKey(p.Name), p.Key); err != nil {
-		return WithNext(err, "run %s on the machine that made its key, or name the keys directory with --keys", p.Name)
-	}
-	if role != netfile.RoleRelay {
-		if p.Listener, err = rpc.Listen(ctx, cmp.Or(flags.listen, p.Address)); err != nil {
-			return WithNext(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
-		}
-		defer p.Listener.Close()
-	}
 	server, err := telemetry.Start(flags.metrics)
 	if err != nil {
-		return WithNext(err, "give --metrics a free address")
+		return WithNext(err, "%s may be running already; if not, give --metrics a free address", p.Name)
 	}
 	defer server.Close()
 	if flags.cpuProfile != "" {
@@ -116,11 +111,39 @@ func (a *app) runProcess(ctx context.Context, role netfile.Role, name string, fl
 		}
 	}
 	p.Logger.Info("starting", "network", p.Network.Name, "address", p.Address, "metrics", server.Address(), "pid", os.Getpid())
-	if err := run(ctx, p); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+	p.Latest.set(p.Network)
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	following.Go(func() {
+		directory.Follow(ctx, directory.Config{
+			File: p.Layout.File, Network: p.Network, Stamp: stamp, Name: p.Name, Key: p.PrivateKey, Listen: flags.listen,
+			Relay: role == netfile.RoleRelay, Logger: p.Logger, Changed: p.Latest.set,
+		})
+	})
+	if err := p.follow(ctx, flags.listen, run); err != nil {
 		return err
 	}
 	p.Logger.Info("stopped")
 	return nil
+}
+
+// identify finds the process and loads its key. A member's process whose key is here need not be listed yet,
+// since its record may be on the way.
+func (p *process) identify(role netfile.Role, name string) (err error) {
+	if p.Process, err = findProcess(p.Network, role, name); err == nil {
+		name = p.Name
+		p.PrivateKey, err = identity.LoadKeyFor(p.Layout.ProcessKey(name), p.Key)
+		err = WithNext(err, "run %s on the machine that made its key, or name the keys directory with --keys", name)
+	}
+	otherRole := slices.ContainsFunc(p.Network.Processes(), func(other netfile.Process) bool { return other.Name == name && other.Role != role })
+	if err != nil && !otherRole && netfile.CheckName(name) == nil && p.Network.Owner(name) != "" {
+		if key, keyErr := identity.LoadKey(p.Layout.ProcessKey(name)); keyErr == nil {
+			p.Process, p.PrivateKey, err = netfile.Process{Role: role, Name: name}, key, nil
+		}
+	}
+	return err
 }
 
 // findProcess finds a process by its own name, or by its ledger's if that has only one of the role.

@@ -113,6 +113,9 @@ func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][
 		}
 		return [][]identity.PublicKey{validators}, nil
 	}
+	if len(ledger.Validators) == 0 {
+		return nil, WithNext(fmt.Errorf("the network file lacks the validators of %s, which joined later", ledger.Name), "give --%s, or use your admin's copy of the file", flag)
+	}
 	sets := [][]identity.PublicKey{ledger.Validators}
 	for _, rotation := range ledger.Rotations {
 		sets = append(sets, rotation.Validators)

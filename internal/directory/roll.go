@@ -29,8 +29,9 @@ type Entry struct {
 
 // Roll is every member that one ledger has approved, by name.
 type Roll struct {
-	Ledger  string
-	Entries []Entry
+	// Ledger is the one whose node at Address gave it.
+	Ledger, Address string
+	Entries         []Entry
 }
 
 // Fingerprint is short enough to read out, and covers all that an approval takes on trust.
@@ -38,6 +39,14 @@ func (e Entry) Fingerprint() string { return fingerprint("ferry/member-fingerpri
 
 // Fingerprint covers every entry. Ledgers that know the same members alike have the same one.
 func (r *Roll) Fingerprint() string { return fingerprint("ferry/roll-fingerprint/v1", r.Entries...) }
+
+// Records lists the entries' records.
+func (r *Roll) Records() (records []*member.Record) {
+	for _, e := range r.Entries {
+		records = append(records, e.Record)
+	}
+	return records
+}
 
 func fingerprint(domain string, entries ...Entry) string {
 	content := []byte(domain)
@@ -62,7 +71,7 @@ func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey)
 	if at < 0 {
 		return nil, err
 	}
-	roll := &Roll{Ledger: answers[at].GetLedger()}
+	roll := &Roll{Ledger: answers[at].GetLedger(), Address: nodes[at].Address}
 	for _, record := range (Answers{answers[at : at+1], 1}).Records() {
 		entry := Entry{Record: record}
 		if encoded := answers[at].GetRoots()[record.Name]; encoded != nil {

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -28,6 +29,16 @@ func (l Layout) NewValidator(ledger *Ledger, node int) (identity.PublicKey, erro
 	return public, identity.WriteKey(keyFile(l.SigningKeys(ledger, node), public), key)
 }
 
+// FirstValidator makes a validator key for a CometBFT node that the ledger is yet to list, unless it has one.
+func (l Layout) FirstValidator(ledger *Ledger, node string) error {
+	alone := &Ledger{Name: ledger.Name, Engine: Comet, Nodes: []Node{{Name: node}}}
+	if held, _ := os.ReadDir(l.SigningKeys(alone, 0)); len(held) > 0 {
+		return nil
+	}
+	_, err := l.NewValidator(alone, 0)
+	return err
+}
+
 // Successor is NewValidator for the node on this machine that holds the old key.
 func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.PublicKey, error) {
 	for node := range ledger.Nodes {
@@ -42,7 +53,7 @@ func keyFile(dir string, key identity.PublicKey) string {
 	return filepath.Join(dir, key.String()+".key")
 }
 
-// WriteCertificate writes the certificate of a gateway whose key is here.
+// WriteCertificate writes the certificate of a gateway whose key is here, unless that is here too.
 func (l Layout) WriteCertificate(gateway Gateway) error {
 	key, err := identity.LoadKeyFor(l.ProcessKey(gateway.Name), gateway.Key)
 	if err != nil {
@@ -51,6 +62,9 @@ func (l Layout) WriteCertificate(gateway Gateway) error {
 	certificate, err := identity.CertificatePEM(key, hostOf(gateway.Address))
 	if err != nil {
 		return err
+	}
+	if present, _ := os.ReadFile(l.Certificate(gateway.Name)); bytes.Equal(present, certificate) {
+		return nil
 	}
 	return writePublic(l.Certificate(gateway.Name), certificate)
 }

@@ -1,17 +1,16 @@
-package cli
+package directory_test
 
 import (
 	"context"
 	"log/slog"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"tidewater.example/ferry/internal/directory"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/relay"
 )
 
 type lineWriter chan string
@@ -29,24 +28,23 @@ func TestRelayFollowsTheNetworkFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	version, err := os.Stat(layout.File)
-	if err != nil {
-		t.Fatal(err)
+	log, changes := make(lineWriter, 8), make(chan *netfile.Network, 8)
+	config := directory.Config{
+		File: layout.File, Network: &netfile.Network{Name: network.Name}, Stamp: netfile.Stamp(layout.File), Name: "relay-0", Relay: true,
+		Logger: slog.New(slog.NewTextHandler(log, nil)), Changed: func(network *netfile.Network) { changes <- network },
 	}
-	log, changes := make(lineWriter, 8), make(chan relay.Topology)
-	p := &process{Network: &netfile.Network{Name: network.Name}, Layout: layout, Logger: slog.New(slog.NewTextHandler(log, nil))}
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
+	var follower sync.WaitGroup
+	defer follower.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	watcher.Go(func() { watchTopology(ctx, p, version, changes) })
+	follower.Go(func() { directory.Follow(ctx, config) })
 
 	if err := os.WriteFile(layout.File, []byte("name = "), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	select {
-	case topology := <-changes:
-		t.Fatalf("a broken file gave %v", topology)
+	case changed := <-changes:
+		t.Fatalf("a broken file gave %v", changed)
 	case line := <-log:
 		if !strings.Contains(line, "ignoring") {
 			t.Fatalf("logged %s", line)
@@ -57,7 +55,7 @@ func TestRelayFollowsTheNetworkFile(t *testing.T) {
 	if err := network.Write(layout.File); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-changes; !slices.Equal(got.Roster, []string{"relay-0", "newcomer"}) || len(got.Ledgers["port"]) != 1 {
+	if got := <-changes; len(got.Relays) != 2 || got.Relays[0].Name != "relay-0" || got.Relays[1].Name != "newcomer" || len(got.Ledger("port").Nodes) != 1 {
 		t.Errorf("got %v", got)
 	}
 }
