@@ -110,7 +110,7 @@ func (f *follower) reload() error {
 
 func (f *follower) rebuild() {
 	network := f.Network.With(sorted(f.approved)...)
-	maps.DeleteFunc(f.heard, func(name string, record *member.Record) bool { return !follows(network, record) })
+	maps.DeleteFunc(f.heard, func(_ string, record *member.Record) bool { return !follows(network, record) })
 	f.move(network.With(sorted(f.heard)...))
 }
 
