@@ -35,8 +35,8 @@ that node, which need not be running. If it is cut short, run it again.`,
 		}
 		node := netfile.Node{Name: args[1], Address: args[2], ConsensusAddress: *consensus}
 		switch {
-		case l.Engine != netfile.Comet:
-			return WithNext(errors.New("a simulated ledger is one node"), "move it with `ferry admin node move`")
+		case !l.Traits().Consensus:
+			return WithNext(errors.New("only a CometBFT ledger can be given nodes"), "move one with `ferry admin node move`")
 		case !member.Owns(l.Name, node.Name) || *old == node.Name || *consensus == "":
 			return usageError{fmt.Errorf("give --consensus, and a new name that starts with %q", l.Name+".")}
 		case *old != "" && nodeAt(l, *old) < 0 && nodeAt(l, node.Name) < 0:
@@ -48,7 +48,7 @@ that node, which need not be running. If it is cut short, run it again.`,
 			}
 		}
 		if err := s.publish(ctx, l.Name, "add node "+node.Name, func(next *draftRecord) error {
-			if l := &next.Ledgers[0]; !slices.Contains(l.Nodes, node) {
+			if l := &next.Ledgers[0]; !slices.ContainsFunc(l.Nodes, node.Same) {
 				l.Nodes = append(l.Nodes, node)
 			}
 			return nil

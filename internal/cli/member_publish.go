@@ -169,7 +169,7 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 		return nil
 	}
 	l := *s.network.With(record).Ledger(record.Name)
-	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes), func(old netfile.Node) bool { return slices.Contains(l.Nodes, old) }))
+	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes), func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
 		return client.Set(ctx, registry.Change{SetMember: record})
 	})

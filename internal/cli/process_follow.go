@@ -67,7 +67,7 @@ func (p *process) in(network *netfile.Network) (netfile.Process, bool) {
 // every change as it runs, and hands its routes over when it is taken off the roster.
 func (p *process) staysIn(network *netfile.Network) bool {
 	now, listed := p.in(network)
-	return p.Role == netfile.RoleRelay || listed && now.Address == p.Address && slices.Equal(now.Ledger.Nodes, p.Ledger.Nodes)
+	return p.Role == netfile.RoleRelay || listed && now.Address == p.Address && slices.EqualFunc(now.Ledger.Nodes, p.Ledger.Nodes, netfile.Node.Same)
 }
 
 // follow runs the process whenever the network lists it, and starts it afresh when its address or its

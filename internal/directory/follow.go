@@ -10,6 +10,7 @@ import (
 	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/netfile"
 )
@@ -41,6 +42,11 @@ type Config struct {
 	Changed func(*netfile.Network)
 }
 
+type endpoint struct {
+	address string
+	key     identity.PublicKey
+}
+
 type follower struct {
 	Config
 	// current is Network with the two kinds of record laid over it.
@@ -49,7 +55,7 @@ type follower struct {
 	approved, heard map[string]*member.Record
 	// ids are those of current's records.
 	ids   []uint64
-	links map[netfile.Node]*Link
+	links map[endpoint]*Link
 	// complaints holds the last failure of each task, so that one which lasts is logged once.
 	complaints map[string]string
 }
@@ -58,7 +64,7 @@ type follower struct {
 func Follow(ctx context.Context, config Config) {
 	f := &follower{
 		Config: config, current: config.Network, approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
-		links: map[netfile.Node]*Link{}, complaints: map[string]string{},
+		links: map[endpoint]*Link{}, complaints: map[string]string{},
 	}
 	defer f.closeLinks(nil)
 	ticker := time.NewTicker(pollEvery)
@@ -179,12 +185,12 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 }
 
 func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
-	link := f.links[node]
+	link := f.links[endpoint{node.Address, node.Key}]
 	if link == nil {
 		if link, err = Dial(node, f.Key); err != nil {
 			return nil, err
 		}
-		f.links[node] = link
+		f.links[endpoint{node.Address, node.Key}] = link
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -192,10 +198,10 @@ func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1
 }
 
 func (f *follower) closeLinks(except []netfile.Node) {
-	for node, link := range f.links {
-		if !slices.Contains(except, node) {
+	for to, link := range f.links {
+		if !slices.ContainsFunc(except, func(n netfile.Node) bool { return to == endpoint{n.Address, n.Key} }) {
 			link.Close()
-			delete(f.links, node)
+			delete(f.links, to)
 		}
 	}
 }

@@ -95,8 +95,12 @@ func (e Entry) Part() (*netfile.Network, error) {
 	for i := range part.Ledgers {
 		l := &part.Ledgers[i]
 		l.Validators, part.Members[0].Joined = nil, l.Joined
-		for _, key := range quorum.Validators(e.Root.Data) {
-			l.Validators = append(l.Validators, identity.PublicKey(key))
+		if l.TrustRoot != nil {
+			l.TrustRoot.Data = e.Root.Data
+		} else {
+			for _, key := range quorum.Validators(e.Root.Data) {
+				l.Validators = append(l.Validators, identity.PublicKey(key))
+			}
 		}
 		if !part.TrustRoot(l, l.Validators).Equal(e.Root) {
 			return nil, fmt.Errorf("the ledger that %s describes is not one whose trust root is registered", l.Name)

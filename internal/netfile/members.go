@@ -64,6 +64,9 @@ func (n *Network) Part(name string) *Network {
 		l := *found
 		l.Rotations, l.FormerGateways, l.Services, l.Tokens = nil, nil, nil, nil
 		l.Nodes, l.Gateways = slices.Clone(l.Nodes), nil
+		for i := range l.Nodes {
+			l.Nodes[i].Chain = nil
+		}
 		for _, gateway := range found.Gateways {
 			if gateway.Joined = 0; member.Owns(name, gateway.Name) {
 				l.Gateways = append(l.Gateways, gateway)
@@ -123,7 +126,7 @@ func (n *Network) CheckPart(name string) error {
 // With returns the network with approved records laid over it, and leaves n as it is. A record under the
 // member's present key must be later than the one that stands, and one under another key replaces that.
 //
-// A record changes a member's machines and nothing else: a ledger that the file lacks gets no validators.
+// A record changes a member's machines and nothing else: a ledger that the file lacks gets no trust root.
 func (n *Network) With(records ...*member.Record) *Network {
 	next := n
 	for _, record := range records {
@@ -165,10 +168,20 @@ func (n *Network) lay(record *member.Record) {
 			n.Ledgers = append(n.Ledgers, published)
 		}
 		l := n.Ledger(record.Name)
+		for i, node := range published.Nodes {
+			if at := slices.IndexFunc(l.Nodes, func(old Node) bool { return old.Name == node.Name }); at >= 0 {
+				published.Nodes[i].Chain = l.Nodes[at].Chain
+			}
+		}
 		byHand := slices.DeleteFunc(slices.Clone(l.Gateways), func(g Gateway) bool { return member.Owns(record.Name, g.Name) })
 		l.Nodes, l.Gateways, l.Site = published.Nodes, append(published.Gateways, byHand...), published.Site
 		l.Retired = record.Standing == member.Retired
 	}
+}
+
+// Same reports whether two entries give a node the same name, addresses and key.
+func (n Node) Same(other Node) bool {
+	return n.Name == other.Name && n.Address == other.Address && n.ConsensusAddress == other.ConsensusAddress && n.Key == other.Key
 }
 
 func (c *checker) members(n *Network) {
