@@ -3,7 +3,7 @@ package broker
 
 import "tidewater.example/ferry/internal/broker"
 
-// The state machine's types.
+//nolint:revive // They are documented where they are declared.
 type (
 	Broker    = broker.Broker
 	Config    = broker.Config

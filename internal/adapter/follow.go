@@ -156,8 +156,8 @@ func (f *follower) state(height uint64) (*state, error) {
 // bodies are in the state after it, since no peer can have acked them yet.
 func segmentsOf(block *chain.Block, after *broker.View) (segments []broker.Sealed, err error) {
 	for _, statement := range block.GetStatements() {
-		seal, notSeal := route.DecodeSeal(statement)
-		if notSeal != nil || seal.Resealed {
+		seal, cutNow := newSeal(statement)
+		if !cutNow {
 			break
 		}
 		segment, kept := after.Segment(seal.Destination, seal.Head.Segment)
@@ -167,4 +167,10 @@ func segmentsOf(block *chain.Block, after *broker.View) (segments []broker.Seale
 		segments = append(segments, broker.Sealed{Seal: seal, Previous: segment.Previous, Body: segment.Body})
 	}
 	return segments, nil
+}
+
+// newSeal returns false for a claim, and for an older segment's seal that was made again.
+func newSeal(statement []byte) (route.Seal, bool) {
+	seal, err := route.DecodeSeal(statement)
+	return seal, err == nil && !seal.Resealed
 }

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -73,19 +72,22 @@ type Config struct {
 	Validators func() ([][]byte, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
+	// Reads is nil unless some reads are to come from other blocks than the latest.
+	Reads Reads
 	// Stuck, if set, gets the name of a handler's run that has not returned, and "" if it does after all.
 	Stuck   func(run string)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
-// Faults are what a simulated ledger does wrong on request. The zero value is none.
-type Faults struct {
-	// StaleShare of reads come from StaleBlocks earlier, or from when the fault began if that is later.
-	StaleShare  float64
-	StaleBlocks int
-	// DropShare of the transactions that are offered to a block vanish.
-	DropShare float64
+// Reads lets an engine choose the published block from which each read is answered.
+type Reads interface {
+	// Published is given each block in turn, and may Retain it.
+	Published(*Publication)
+	// Unloaded must release every block that was retained.
+	Unloaded()
+	// Choose returns a block that it has retained for the caller, or nil for the latest.
+	Choose() *Publication
 }
 
 // Host is the ledger interface of one node. It is safe for concurrent use.
@@ -94,7 +96,6 @@ type Host struct {
 	history *history.History
 	limits  mempool.Config
 	started time.Time
-	faults  atomic.Pointer[Faults]
 	counts  counts
 
 	// Each has a lock of its own, so that publishing never waits for admission.
@@ -149,7 +150,6 @@ func New(config Config) (*Host, error) {
 	}
 	h.handlers = handlers{share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, services: map[string]*timing{}}
 	config.Broker.Watch(&h.handlers)
-	h.faults.Store(&Faults{})
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {
 			return nil, err
@@ -210,11 +210,8 @@ func (h *Host) SetServing(serving bool) {
 	h.review()
 }
 
-// SetFaults replaces the faults in force.
-func (h *Host) SetFaults(faults Faults) { h.faults.Store(&faults) }
-
 // Close unloads the host for good. The engine calls it last, after its server has returned, and
-// releases any Publication that it did not publish with Discard.
+// releases any Publication that it did not publish with Release.
 func (h *Host) Close() {
 	h.SetServing(false)
 	h.stopRing()
@@ -228,6 +225,9 @@ func (h *Host) Close() {
 func (h *Host) Unload() {
 	h.SetServing(false)
 	h.chain.close()
+	if h.config.Reads != nil {
+		h.config.Reads.Unloaded()
+	}
 	h.intake.mu.Lock()
 	defer h.intake.mu.Unlock()
 	if h.intake.tip != nil {

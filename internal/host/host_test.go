@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/rpc"
 )
@@ -39,7 +39,7 @@ func TestNothingShowsBeforePublish_R11(t *testing.T) {
 func TestWatchersHearACursorFallBack_R12(t *testing.T) {
 	losses := map[string]func(*fixture){
 		"reorg":   func(f *fixture) { f.Execute(); f.Undo(false) },
-		"dropped": func(f *fixture) { f.Host.SetFaults(host.Faults{DropShare: 1}); f.Step() },
+		"dropped": func(f *fixture) { f.Faults.Set(fault.Faults{DropShare: 1}); f.Step() },
 	}
 	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
@@ -159,12 +159,12 @@ func TestDeadStreamsDoNotLockARelayOut(t *testing.T) {
 
 func TestStaleReads(t *testing.T) {
 	f := newFixture(t)
-	f.Host.SetFaults(host.Faults{StaleShare: 1, StaleBlocks: 3})
+	f.Faults.Set(fault.Faults{StaleShare: 1, StaleBlocks: 3})
 	for range 5 {
 		f.Step()
 	}
 	stale := f.height()
-	f.Host.SetFaults(host.Faults{})
+	f.Faults.Set(fault.Faults{})
 	if fresh := f.height(); stale != 2 || fresh != 5 {
 		t.Errorf("the heights are %d during the fault and %d after it, want 2 and 5", stale, fresh)
 	}

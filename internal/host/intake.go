@@ -2,7 +2,6 @@ package host
 
 import (
 	"errors"
-	"math/rand/v2"
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -65,14 +64,7 @@ func (h *Host) Fill(take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
 		return
 	}
-	take = h.budget.bound(take)
-	dropShare := h.faults.Load().DropShare
-	failed := plan.Fill(func(tx *txn.Tx) Fate {
-		if rand.Float64() < dropShare {
-			return Failed
-		}
-		return take(tx)
-	})
+	failed := plan.Fill(h.budget.bound(take))
 	if len(failed) > 0 {
 		h.counts.dropped.Add(uint64(len(failed)))
 		h.intake.with(func(pool *mempool.Pool) {

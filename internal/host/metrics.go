@@ -45,8 +45,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	defer c.catchUnreadable(new(error)) // The scrape then lacks the series that come from the state.
 	c.collectTraffic(emit)
 	c.collectDisk(emit)
-	if p := c.chain.hold(0); p != nil {
-		defer p.release()
+	if p := c.chain.retain(); p != nil {
+		defer p.Release()
 		c.collectState(c.reading(p), emit)
 	}
 }

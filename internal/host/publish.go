@@ -3,7 +3,6 @@ package host
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,6 @@ import (
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/route"
 )
-
-// maxStaleBlocks bounds the states that the stale_reads fault keeps.
-const maxStaleBlocks = 256
 
 // Final is a block that is final, durable and attested.
 type Final struct {
@@ -120,7 +116,10 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 // in order of height.
 func (h *Host) Publish(p *Publication) {
 	// The state goes first, so that whoever hears of the block can read it.
-	last, expired := h.chain.advance(p, h.faults.Load())
+	last, expired := h.chain.advance(p)
+	if h.config.Reads != nil {
+		h.config.Reads.Published(p)
+	}
 	if last == nil || last.roles != p.roles {
 		h.review()
 	}
@@ -133,15 +132,19 @@ func (h *Host) Publish(p *Publication) {
 	if last != nil {
 		close(last.superseded)
 	}
-	for _, old := range expired {
-		old.release()
+	if expired != nil {
+		expired.Release()
 	}
 }
 
-// Discard frees a publication that will never be published, because the engine is stopping.
-func (p *Publication) Discard() { p.release() }
+// Retain keeps a publication's state until one more Release. Its caller must have it retained already.
+func (p *Publication) Retain() *Publication {
+	p.holders.Add(1)
+	return p
+}
 
-func (p *Publication) release() {
+// Release undoes a Retain, or frees a publication that will never be published because the engine is stopping.
+func (p *Publication) Release() {
 	if p.holders.Add(-1) == 0 {
 		p.state.Release()
 	}
@@ -166,7 +169,7 @@ func headsIn(view *broker.View) map[string]*ledgerv1.Head {
 	return heads
 }
 
-// chain is the published blocks whose states are still held.
+// chain is the last prepared and the last published block.
 type chain struct {
 	// prepared belongs to the goroutine that calls Prepare.
 	prepared *Publication
@@ -174,20 +177,15 @@ type chain struct {
 	latest atomic.Pointer[Publication]
 
 	mu sync.Mutex
-	// held is the latest alone, unless reads are to be stale.
-	held []*Publication
+	// readable is the latest while the host is loaded, and otherwise nil.
+	readable *Publication
 }
 
-func (c *chain) advance(p *Publication, faults *Faults) (last *Publication, expired []*Publication) {
-	keep := 1
-	if faults.StaleShare > 0 {
-		keep += min(max(faults.StaleBlocks, 0), maxStaleBlocks)
-	}
+// advance returns the block before, and that block again if the caller must release it.
+func (c *chain) advance(p *Publication) (last, expired *Publication) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held = append(c.held, p)
-	cut := max(0, len(c.held)-keep)
-	expired, c.held = c.held[:cut], slices.Clone(c.held[cut:])
+	expired, c.readable = c.readable, p
 	return c.latest.Swap(p), expired
 }
 
@@ -199,26 +197,21 @@ func (c *chain) timeMs() int64 {
 	return 0
 }
 
-// hold returns the block to read from, for the caller to release, or nil before Start and after Close.
-func (c *chain) hold(staleShare float64) *Publication {
+// retain returns the latest block, for the caller to release, or nil before Start and after Close.
+func (c *chain) retain() *Publication {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held) == 0 {
+	if c.readable == nil {
 		return nil
 	}
-	p := c.held[len(c.held)-1]
-	if rand.Float64() < staleShare {
-		p = c.held[0]
-	}
-	p.holders.Add(1)
-	return p
+	return c.readable.Retain()
 }
 
 func (c *chain) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, p := range c.held {
-		p.release()
+	if c.readable != nil {
+		c.readable.Release()
 	}
-	c.held = nil
+	c.readable = nil
 }

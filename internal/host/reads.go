@@ -38,13 +38,23 @@ func (h *Host) reading(p *Publication) reading {
 	return reading{p, h.config.Broker.View(p.state), p.block.GetHeight()}
 }
 
+// blockToRead returns a block for the caller to release, or nil if the host is not loaded.
+func (h *Host) blockToRead() *Publication {
+	if h.config.Reads != nil {
+		if chosen := h.config.Reads.Choose(); chosen != nil {
+			return chosen
+		}
+	}
+	return h.chain.retain()
+}
+
 func read[Response any](s service, answer func(reading) (*Response, error)) (_ *Response, err error) {
 	defer s.catchUnreadable(&err)
-	p := s.chain.hold(s.faults.Load().StaleShare)
+	p := s.blockToRead()
 	if p == nil {
 		return nil, s.unavailable()
 	}
-	defer p.release()
+	defer p.Release()
 	return answer(s.reading(p))
 }
 

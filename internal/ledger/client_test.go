@@ -14,8 +14,8 @@ import (
 	"go.uber.org/goleak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/ledger/ledgertest"
@@ -244,12 +244,12 @@ func TestAdminOutlastsALostTransaction(t *testing.T) {
 	var blocks sync.WaitGroup
 	t.Cleanup(blocks.Wait)
 	blocks.Go(func() {
-		for faults := (host.Faults{DropShare: 1}); ; faults = (host.Faults{}) {
+		for faults := (fault.Faults{DropShare: 1}); ; faults = (fault.Faults{}) {
 			select {
 			case <-ctx.Done():
 				return
 			case <-node.Host.Arrived():
-				node.Host.SetFaults(faults)
+				node.Faults.Set(faults)
 				node.Step()
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 )
 
@@ -18,11 +19,12 @@ const maxSkew = 7 * 24 * time.Hour
 // with Config.AllowFaults. A halt needs no help from inside: pause a third of the validators.
 type faults struct {
 	simv1connect.UnimplementedControlServiceHandler
-	host  *host.Host
-	clock *clock
+	host     *host.Host
+	clock    *clock
+	injector *fault.Injector
 
 	mu      sync.Mutex
-	inForce host.Faults
+	inForce fault.Faults
 }
 
 // set makes a change for the admin alone.
@@ -36,7 +38,7 @@ func (f *faults) set(ctx context.Context, share float64, change func()) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
-	f.host.SetFaults(f.inForce)
+	f.injector.Set(f.inForce)
 	return nil
 }
 

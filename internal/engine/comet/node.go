@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/catchup"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/registry"
@@ -21,14 +22,16 @@ import (
 
 // node is the running process.
 type node struct {
-	ctx       context.Context
-	cfg       *Config
-	log       logger
-	metrics   *metrics
-	disk      *disk
-	host      *host.Host
-	catchup   *catchup.Node
-	clock     *clock
+	ctx     context.Context
+	cfg     *Config
+	log     logger
+	metrics *metrics
+	disk    *disk
+	host    *host.Host
+	catchup *catchup.Node
+	clock   *clock
+	// injector is nil unless the node allows faults.
+	injector  *fault.Injector
 	forwarder *forwarder
 	// events are run by the driver. workers are the goroutines that it has started, apart from a ballot's.
 	events  chan func() error
@@ -123,12 +126,18 @@ func (n *node) start() (err error) {
 func (n *node) openHost() (err error) {
 	cfg, executor := n.cfg, newExecutor(n.cfg)
 	n.forwarder = &forwarder{bodies: newBodies(cfg.waitingBytes()), recent: n.disk.recent, feeds: map[int]*feed{}}
+	var reads host.Reads
+	if cfg.AllowFaults {
+		n.injector = new(fault.Injector)
+		reads = n.injector
+	}
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: cfg.History,
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger, Metrics: cfg.Metrics,
 		Validators: func() ([][]byte, error) { return heldValidators(cfg.ValidatorKeys) },
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
+		Reads:      reads,
 	})
 	if err != nil {
 		return err
@@ -158,7 +167,7 @@ func (n *node) serveClients() error {
 	n.host.Register(services)
 	n.catchup.Register(services)
 	if n.cfg.AllowFaults {
-		simv1connect.RegisterControlServiceHandler(services, &faults{host: n.host, clock: n.clock})
+		simv1connect.RegisterControlServiceHandler(services, &faults{host: n.host, clock: n.clock, injector: n.injector})
 	}
 	return rpc.Serve(n.ctx, n.cfg.Listener, services, rpc.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
 }

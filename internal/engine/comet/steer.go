@@ -202,7 +202,7 @@ func (n *node) cut() (_ *manifest, bodies [][]byte) {
 	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
 	room := n.cfg.BlockSteps - int(min(n.chain.backlog, uint64(n.cfg.BlockSteps/2)))
 	stamp, spread := n.clock.now(), n.forwarder.spread(len(n.cfg.Nodes))
-	n.host.Fill(func(tx *txn.Tx) host.Fate {
+	n.host.Fill(n.injector.Drop(func(tx *txn.Tx) host.Fate {
 		if tx.Steps() > room || len(ids) == maxBlockTransactions {
 			return host.NoRoom
 		}
@@ -216,6 +216,6 @@ func (n *node) cut() (_ *manifest, bodies [][]byte) {
 		}
 		bodies, ids, room = append(bodies, tx.Raw), append(ids, id), room-tx.Steps()
 		return host.Taken
-	})
+	}))
 	return newManifest(n.ballot.height, stamp, n.host.Proposal(), n.host.Limits(), ids), bodies
 }

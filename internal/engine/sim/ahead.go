@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/store"
@@ -83,7 +84,7 @@ func (c *chain) fill(o *opened, steps, bytes int) {
 		o.txs, o.has[tx] = append(o.txs, tx), true
 		o.steps, o.bytes = o.steps+tx.Steps(), o.bytes+len(tx.Raw)
 	})
-	c.host.Fill(func(tx *txn.Tx) host.Fate {
+	c.host.Fill(c.faults.Drop(func(tx *txn.Tx) host.Fate {
 		switch {
 		case o.has[tx]:
 			return host.Taken
@@ -91,7 +92,7 @@ func (c *chain) fill(o *opened, steps, bytes int) {
 			return host.NoRoom
 		}
 		return apply(tx)
-	})
+	}))
 }
 
 // abandonNext forgets the open block, if there is one.
@@ -110,9 +111,9 @@ func (c *chain) disturb(change func()) {
 	change()
 }
 
-func (c *chain) setFaults(faults host.Faults) {
+func (c *chain) setFaults(faults fault.Faults) {
 	c.disturb(func() {
 		c.dropping = faults.DropShare > 0
-		c.host.SetFaults(faults)
+		c.faults.Set(faults)
 	})
 }

@@ -8,8 +8,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/broker/brokertest"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -63,7 +63,7 @@ func TestOpenBlockGivesWayToFaults(t *testing.T) {
 			return slot
 		}, 2, 0, 0},
 		"dropped transactions": {func(c *chain, slot time.Time) time.Time {
-			c.setFaults(host.Faults{DropShare: 1})
+			c.setFaults(fault.Faults{DropShare: 1})
 			return slot
 		}, 2, 0, 0},
 	} {

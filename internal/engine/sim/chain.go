@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/keyring"
 	"tidewater.example/ferry/internal/route"
@@ -23,6 +24,7 @@ type chain struct {
 	signer  *signer
 	host    *host.Host
 	metrics metrics
+	faults  fault.Injector
 
 	// making is held to cut or discard blocks, and guards what they change.
 	making sync.Mutex
@@ -80,7 +82,7 @@ func (c *chain) open() (err error) {
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger, Keyring: keyring.Config{Dir: c.DecryptionKeys},
-		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck,
+		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
 	if err != nil {
 		return err

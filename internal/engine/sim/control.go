@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 )
 
@@ -21,7 +22,7 @@ type control struct {
 	chain *chain
 
 	mu     sync.Mutex
-	faults host.Faults
+	faults fault.Faults
 }
 
 // permit refuses any caller but the admin, and shares that are not from 0 to 1.
@@ -76,7 +77,7 @@ func (c *control) StaleReads(ctx context.Context, request *simv1.StaleReadsReque
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.faults.StaleShare, c.faults.StaleBlocks = request.GetShare(), int(request.GetBlocks())
-	c.chain.host.SetFaults(c.faults)
+	c.chain.faults.Set(c.faults)
 	c.chain.Logger.Info("fault: stale reads", "share", request.GetShare(), "blocks", request.GetBlocks())
 	return &simv1.StaleReadsResponse{}, nil
 }

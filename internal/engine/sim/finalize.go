@@ -62,7 +62,7 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 
 		// The block is irreversible, so even a ledger that is stopping publishes it.
 		if err := alarm.wait(b.finalAt); err != nil {
-			prepared.Discard()
+			prepared.Release()
 			return fmt.Errorf("wait for the finality of block %d: %w", b.record.GetHeight(), err)
 		}
 		c.host.Publish(prepared)

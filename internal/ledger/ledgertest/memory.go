@@ -16,6 +16,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/keyring"
@@ -36,6 +37,7 @@ type Memory struct {
 	Node    ledger.Node
 	Host    *host.Host
 	Metrics *prometheus.Registry
+	Faults  fault.Injector
 
 	t          *testing.T
 	spec       Spec
@@ -81,6 +83,7 @@ func (m *Memory) Start() {
 	m.Host, err = host.New(host.Config{
 		Network: m.spec.Network, Ledger: m.spec.Ledger, Engine: "memory", Broker: m.broker, Verifiers: m.spec.Verifiers,
 		BlockSteps: m.spec.BlockSteps, BlockBytes: m.spec.BlockBytes, Blocks: m, Metrics: m.Metrics, Keyring: m.keyring,
+		Reads: &m.Faults,
 	})
 	must(m.t, err)
 	if genesis := &m.blocks[0]; genesis.record.GetAttestation() == nil {
@@ -125,7 +128,7 @@ func (m *Memory) Execute() {
 	now := time.UnixMilli(max(cmp.Or(m.Now, time.Now()).UnixMilli(), last.record.GetTimeUnixMs()))
 	next := memoryBlock{state: maps.Clone(last.state)}
 	block := m.broker.Begin(next.state, m.env(height, now))
-	m.Host.Fill(host.Into(block, func(tx *txn.Tx) { next.txs = append(next.txs, tx) }))
+	m.Host.Fill(m.Faults.Drop(host.Into(block, func(tx *txn.Tx) { next.txs = append(next.txs, tx) })))
 	out := block.End()
 	next.record, next.segments = host.Record(height, now, now, out), out.Segments
 	m.mu.Lock()
