@@ -10,12 +10,12 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/bench"
 	"tidewater.example/ferry/harness/check"
-	"tidewater.example/ferry/internal/cli"
 	"tidewater.example/ferry/internal/demo"
+	"tidewater.example/ferry/node"
 )
 
 func main() {
 	contracts := trade.Contracts()
 	contracts[app.Name] = app.Contract()
-	cli.Main(cli.Options{Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()}})
+	node.Run(node.Options{Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()}})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
@@ -191,7 +192,7 @@ func (a *app) withAdmin(network *netfile.Network, l *netfile.Ledger, use func(*a
 	defer client.Close()
 	err = use(client)
 	switch {
-	case errors.As(err, new(nextError)) || errors.As(err, new(usageError)):
+	case hint.Of(err) != "" || errors.As(err, new(usageError)):
 		return err
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
 		return WithNext(err, "a change may still take effect, once at most: check with `ferry admin show%s %s`", a.pathFlags(), l.Name)

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/process"
 )
 
 func (a *app) memberCommand() *cobra.Command {
@@ -212,7 +213,7 @@ a new node, for "ferry admin node add".`,
 			}
 			var key identity.PublicKey
 			use := "the key of a relay or gateway named " + args[0]
-			if node, notNode := findProcess(network, netfile.RoleLedger, args[0]); newNode {
+			if node, notNode := process.Find(network, netfile.RoleLedger, args[0]); newNode {
 				l := network.Ledger(network.Owner(args[0]))
 				if l == nil {
 					return usageError{errors.New("a node's name is that of a member's ledger, a dot, and more")}

@@ -1,22 +1,19 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/hint"
 )
 
 // Exit codes.
@@ -31,21 +28,8 @@ var ErrReported = errors.New("see the result")
 // usageError is a mistake in the command line.
 type usageError struct{ error }
 
-// nextError is a failure that comes with something to try.
-type nextError struct {
-	error
-	next string
-}
-
-func (e nextError) Unwrap() error { return e.error }
-
-// WithNext adds what to try next to err, unless that is nil.
-func WithNext(err error, format string, args ...any) error {
-	if err == nil {
-		return nil
-	}
-	return nextError{err, fmt.Sprintf(format, args...)}
-}
+// WithNext is hint.Next.
+func WithNext(err error, format string, args ...any) error { return hint.Next(err, format, args...) }
 
 // Arguments accepts between least and most positional arguments.
 func Arguments(least, most int) cobra.PositionalArgs {
@@ -92,9 +76,7 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	if errors.Is(err, context.Canceled) {
 		failure.Error = strings.ReplaceAll(failure.Error, context.Canceled.Error(), "interrupted")
 	}
-	if hinted, ok := errors.AsType[nextError](err); ok {
-		failure.Next = hinted.next
-	}
+	failure.Next = hint.Of(err)
 	// The root runs nothing itself, so its errors are unknown commands.
 	if errors.As(err, new(usageError)) || !cmd.HasParent() {
 		failure.Next, code = fmt.Sprintf("see `%s --help`", cmd.CommandPath()), exitUsage
@@ -110,28 +92,9 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	return code
 }
 
-var plainWord = regexp.MustCompile(`^[\w./:@=+,-]+$`)
+func quote(text string) string { return hint.Quote(text) }
 
-// quote writes text as one word of a suggested command, so that pasting it runs nothing else.
-func quote(text string) string {
-	switch {
-	case plainWord.MatchString(text):
-		return text
-	case utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
-		return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
-	}
-	escaped := strconv.Quote(text)
-	return "$'" + strings.ReplaceAll(escaped[1:len(escaped)-1], "'", `\'`) + "'"
-}
-
-// some lists the first few names.
-func some(names []string) string {
-	const most = 8
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return cmp.Or(strings.Join(names, ", "), "(none)")
-}
+func some(names []string) string { return hint.Some(names) }
 
 // count writes a number with its noun.
 func count[N int | uint64](n N, noun string) string {

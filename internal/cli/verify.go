@@ -12,7 +12,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
@@ -71,13 +70,13 @@ func (a *app) verifyCommand() *cobra.Command {
 			if withPayload {
 				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
 			}
-			return verifyEvidence(cmd, network, source, sets, encoded)
+			return a.verifyEvidence(cmd, network, source, sets, encoded)
 		}
 		if cmd.Flags().Changed("frozen-by-validators") {
 			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the proof of a call")}
 		}
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
-		proven, err := proof.Verify(attest.NewVerifiers(), trusted, &untrusted)
+		proven, err := proof.Verify(a.verifiers(), trusted, &untrusted)
 		if err != nil {
 			return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/proof"
@@ -45,7 +44,7 @@ func linkedAt(c route.Cursor) linked { return linked{c.Segment, hex.EncodeToStri
 func (l linked) String() string { return fmt.Sprintf("segment %d, link %.64s", l.Segment, l.Link) }
 
 // verifyEvidence tries each set of validators, since evidence does not say which was in office.
-func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte) error {
+func (a *app) verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte) error {
 	var untrusted proof.Evidence
 	if err := json.Unmarshal(encoded, &untrusted); err != nil {
 		return WithNext(fmt.Errorf("the file is not evidence: %w", err), "make it with `ferry admin evidence`")
@@ -53,12 +52,12 @@ func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfil
 	var failure error
 	for _, validators := range sets {
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
-		sealed, err := proof.VerifySeal(attest.NewVerifiers(), trusted, &untrusted)
+		sealed, err := proof.VerifySeal(a.verifiers(), trusted, &untrusted)
 		if failure = err; err != nil {
 			continue
 		}
 		seal, block := &sealed.Seal, sealed.Block
-		freeze, height, err := verifyFreeze(cmd, network, seal, &untrusted)
+		freeze, height, err := a.verifyFreeze(cmd, network, seal, &untrusted)
 		if err != nil {
 			return err
 		}
@@ -75,7 +74,7 @@ func verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfil
 	return WithNext(fmt.Errorf("NOT proven: %w", failure), "if %s has had validators that this network file lacks, give them with --validators", source.Name)
 }
 
-func verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence) (route.Freeze, uint64, error) {
+func (a *app) verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence) (route.Freeze, uint64, error) {
 	by := seal.Destination
 	destination := network.Ledger(by)
 	if destination == nil {
@@ -86,7 +85,7 @@ func verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal
 		return route.Freeze{}, 0, err
 	}
 	trusted := proof.Trust{Network: network.Name, Ledger: destination.Name, Root: network.TrustRoot(destination, sets[0])}
-	freeze, height, err := proof.VerifyFreeze(attest.NewVerifiers(), trusted, seal, untrusted)
+	freeze, height, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
 	if err != nil {
 		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w", untrusted.Ledger, err)
 		return route.Freeze{}, 0, WithNext(err, "do not act on it; ask the admin of %s to export the evidence again", by)

@@ -1,4 +1,4 @@
-package cli
+package process
 
 import (
 	"cmp"
@@ -7,16 +7,16 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/history"
 )
 
-func runComet(ctx context.Context, p *process, past history.Config, allowFaults bool, listen string) error {
+func runComet(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
-	consensus, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(listen, l.Nodes[p.Index].ConsensusAddress))
+	consensus, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
 	if err != nil {
-		return WithNext(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
+		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
 	}
 	var nodes []comet.Node
 	for _, node := range l.Nodes {
@@ -35,12 +35,12 @@ func runComet(ctx context.Context, p *process, past history.Config, allowFaults 
 	}
 	return comet.Run(ctx, comet.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
+		Contracts: p.Contracts, Verifiers: p.Verifiers,
 		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
 		Keyring: keyringOf(p), History: past,
-		AllowFaults: allowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
+		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,
 	})

@@ -1,26 +1,25 @@
-package cli
+package process
 
 import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/history"
 )
 
-func runAdapter(ctx context.Context, p *process, past history.Config, options Options) error {
-	l := p.Ledger
-	at := slices.IndexFunc(options.Engines, func(e chain.Engine) bool { return e.Name == l.Engine })
-	if at < 0 {
-		return WithNext(fmt.Errorf("this binary has no engine %q, which ledger %s needs", l.Engine, l.Name),
-			"run the node with the binary that registers that engine; see docs/engines.md")
+func adapterFor(attached chain.Engine) engine {
+	return func(ctx context.Context, p *process, past history.Config) error {
+		return runAdapter(ctx, p, past, attached)
 	}
-	engine := options.Engines[at]
+}
+
+func runAdapter(ctx context.Context, p *process, past history.Config, engine chain.Engine) error {
+	l := p.Ledger
 	config := chain.Config{
-		Spec:  adapter.SpecOf(p.Network, l, p.Contracts, chain.NewVerifiers(options.Verifiers)),
+		Spec:  adapter.SpecOf(p.Network, l, p.Contracts, p.Verifiers),
 		Index: p.Index, Key: p.PrivateKey, KeysDir: p.Layout.ProcessKeys(p.Name), DataDir: p.Layout.NodeData(p.Name),
 		Logger: p.Logger, Metrics: p.Metrics,
 	}
@@ -31,7 +30,7 @@ func runAdapter(ctx context.Context, p *process, past history.Config, options Op
 	defer cancel()
 	opened, err := engine.Open(ctx, config)
 	if err != nil {
-		return WithNext(fmt.Errorf("ledger %s: %w", l.Name, err), "check the node's `chain` table in %s", p.Layout.File)
+		return fmt.Errorf("ledger %s cannot open its chain: %w", l.Name, err)
 	}
 	if closer, ok := opened.(io.Closer); ok {
 		defer closer.Close()

@@ -1,4 +1,4 @@
-package cli
+package process
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
 	"tidewater.example/ferry/internal/history"
@@ -18,7 +17,7 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
 	return sim.Run(ctx, sim.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
-		Contracts: p.Contracts, Verifiers: attest.NewVerifiers(),
+		Contracts: p.Contracts, Verifiers: p.Verifiers,
 		Schedule: schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()},
 		Finality: l.Finality(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Assist:         l.Assists(),

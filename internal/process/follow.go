@@ -1,4 +1,4 @@
-package cli
+package process
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/rpc"
@@ -71,8 +72,8 @@ func (p *process) staysIn(network *netfile.Network) bool {
 }
 
 // follow runs the process whenever the network lists it, and starts it afresh when its address or its
-// ledger's nodes change. listen overrides its address.
-func (p *process) follow(ctx context.Context, listen string, run func(context.Context, *process) error) error {
+// ledger's nodes change.
+func (p *process) follow(ctx context.Context, run runner) error {
 	metrics := new(runMetrics)
 	p.Metrics.MustRegister(metrics)
 	var seen *netfile.Network
@@ -92,12 +93,12 @@ func (p *process) follow(ctx context.Context, listen string, run func(context.Co
 		next.Process, next.Network, waiting = place, seen, false
 		if p.Role != netfile.RoleRelay {
 			var err error
-			if next.Listener, err = rpc.Listen(ctx, cmp.Or(listen, place.Address)); err != nil && bound != "" {
+			if next.Listener, err = rpc.Listen(ctx, cmp.Or(p.Listen, place.Address)); err != nil && bound != "" {
 				p.Logger.Warn("staying on the former address, until this process is moved to its new one", "error", err)
 				next.Listener, err = rpc.Listen(ctx, bound)
 			}
 			if err != nil {
-				return WithNext(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
+				return hint.Next(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
 			}
 			bound = next.Listener.Addr().String()
 		}
@@ -114,7 +115,7 @@ func (p *process) follow(ctx context.Context, listen string, run func(context.Co
 }
 
 // runOnce runs the process until it ends, or is replaced.
-func (p *process) runOnce(ctx context.Context, run func(context.Context, *process) error) (replaced bool, err error) {
+func (p *process) runOnce(ctx context.Context, run runner) (replaced bool, err error) {
 	if p.Listener != nil {
 		defer p.Listener.Close()
 	}

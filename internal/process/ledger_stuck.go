@@ -1,9 +1,11 @@
-package cli
+package process
 
 import (
 	"context"
 	"fmt"
 	"sync/atomic"
+
+	"tidewater.example/ferry/internal/hint"
 )
 
 // abandonIfStuck runs a node, but does not wait for it to stop while a handler has not returned. Nothing can
@@ -30,7 +32,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		case <-changed:
 		}
 		if run, _ := stuck.Load().(string); run != "" && ctx.Err() != nil {
-			return WithNext(fmt.Errorf("stopped without waiting for %s", run), "see \"Stuck handler\" in docs/runbook.md")
+			return hint.Next(fmt.Errorf("stopped without waiting for %s", run), "see \"Stuck handler\" in docs/runbook.md")
 		}
 	}
 }
