@@ -7,7 +7,7 @@ import (
 )
 
 // The filter is a Bloom filter in lines of 64 bytes, each with its own checksum. The first half of a key chooses
-// its line, in key order, and the second half its bits. About one absent key in 900 passes.
+// its line, in key order, and the second half its bits. About one absent key in a thousand passes.
 const (
 	lineBytes   = 64
 	lineBits    = 8 * (lineBytes - 4)
