@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"sync"
@@ -155,7 +156,7 @@ func (l *mockLedger) tell(full, bare *ledgerv1.Head) {
 
 // prepare seals a segment and sends its preview. Until publish is called, it is no part of the route.
 func (l *mockLedger) prepare(peer string) (publish func(spoil func(attestation []byte))) {
-	l.seal(peer, []byte("large"))
+	l.seal(peer, []byte("large "+rand.Text()))
 	full, bare := l.head(peer), l.head(peer)
 	preview, sealed := l.delivery(peer, full.GetSegment()), l.outgoing[peer]
 	l.outgoing[peer] = sealed[:len(sealed)-1]

@@ -23,11 +23,12 @@ func TestPreviews(t *testing.T) {
 	for _, c := range []struct {
 		name          string
 		spoil         func(attestation []byte)
-		lose          bool
+		lose, reorg   bool
 		wantPreviewed int
 	}{
 		{name: "completed", wantPreviewed: 1},
 		{name: "forged attestation", spoil: func(attestation []byte) { attestation[len(attestation)-1]++ }},
+		{name: "sent again after a reorg", reorg: true, wantPreviewed: 1},
 		{name: "lost by the destination", lose: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -38,6 +39,9 @@ func TestPreviews(t *testing.T) {
 			var publish func(func([]byte))
 			n.do(func() { publish = a.prepare("b") })
 			n.awaitPreview()
+			if c.reorg {
+				n.do(func() { publish = a.prepare("b") })
+			}
 			n.do(func() {
 				for s := range b.streams {
 					if c.lose {
