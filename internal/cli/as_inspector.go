@@ -12,11 +12,13 @@ import (
 // inspectCommand completes a command that reads ledgers with the admin keys that are here.
 func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error) *cobra.Command {
 	cmd.GroupID = GroupInspect
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, err := a.network()
 		if err != nil {
 			return err
 		}
+		network, stop := a.followRecords(cmd.Context(), network)
+		defer stop()
 		in, err := inspect.Open(network, a.layout())
 		if err == nil {
 			defer in.Close()

@@ -92,10 +92,8 @@ func until(ctx context.Context, try func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-ctx.Done():
+		if !pause(ctx, retryEvery) {
 			return errors.New(last.Error()) // The caller has its own next step.
-		case <-time.After(retryEvery):
 		}
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,7 +64,15 @@ func (a *app) upCommand() *cobra.Command {
 				if err := a.printStarted(cmd, &group, processes, consoleURL); err != nil {
 					return err
 				}
-				group.Supervise(ctx, restart, func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) })
+				report := func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) }
+				var later sync.WaitGroup
+				later.Go(func() {
+					for spec := range a.newcomers(ctx, host, processes) {
+						later.Go(func() { group.Join(ctx, spec, restart, report) })
+					}
+				})
+				group.Supervise(ctx, restart, report)
+				later.Wait()
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), "Stopping.")
 			return nil
@@ -72,6 +82,32 @@ func (a *app) upCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
 	cmd.Flags().Uint16Var(&consolePort, "console-port", 0, "the web console's `port` on loopback (default any free one)")
 	return cmd
+}
+
+// newcomers yields each process that comes to be this machine's to run, until ctx ends.
+func (a *app) newcomers(ctx context.Context, host string, running []netfile.Process) iter.Seq[launch.Spec] {
+	return func(yield func(launch.Spec) bool) {
+		for seen := ""; pause(ctx, followEvery); {
+			stamp := netfile.Stamp(a.layout().File)
+			if stamp == seen {
+				continue
+			}
+			network, err := a.network()
+			if err != nil {
+				continue // Each process logs what is wrong with the file.
+			}
+			seen = stamp
+			mine, _ := a.share(network, host) // It fails only when there are none.
+			for i, spec := range launch.Specs(a.layout(), mine) {
+				if slices.ContainsFunc(running, func(p netfile.Process) bool { return p.Name == spec.Name }) {
+					continue
+				}
+				if running = append(running, mine[i]); !yield(spec) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // share lists the processes that this machine is to run.

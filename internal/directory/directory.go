@@ -131,7 +131,7 @@ func Keep(file string, network *netfile.Network, records []*member.Record) error
 // Push offers a record to every other ledger at once, and returns those that neither have it nor took it.
 // Relays bring it to them later.
 func Push(ctx context.Context, network *netfile.Network, record *member.Record, key ed25519.PrivateKey) (missed []string) {
-	request := &memberv1.ExchangeRequest{Offers: [][]byte{record.Encode()}, Held: held(network)}
+	request := &memberv1.ExchangeRequest{Offers: [][]byte{record.Encode()}, Held: Held(network)}
 	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool { return answer.GetRefusal() == "" })
 }
 
@@ -155,8 +155,8 @@ func Survey(ctx context.Context, network *netfile.Network, own string, key ed255
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-// held lists the IDs of a network's records.
-func held(network *netfile.Network) (ids []uint64) {
+// Held lists the IDs of a network's records.
+func Held(network *netfile.Network) (ids []uint64) {
 	for _, m := range network.Members {
 		ids = append(ids, network.Record(m.Name).ID())
 	}

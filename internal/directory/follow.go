@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -49,8 +50,8 @@ type endpoint struct {
 
 type follower struct {
 	Config
-	// current is Network with the two kinds of record laid over it.
-	current *netfile.Network
+	// trusted is Network with the approved records laid over it, and current has those that were heard too.
+	trusted, current *netfile.Network
 	// approved are the records of the process's own ledger, and heard the later ones that others had.
 	approved, heard map[string]*member.Record
 	// ids are those of current's records.
@@ -63,7 +64,8 @@ type follower struct {
 // Follow tells of every change to the network until ctx ends. What it cannot read changes nothing, and is tried again.
 func Follow(ctx context.Context, config Config) {
 	f := &follower{
-		Config: config, current: config.Network, approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
+		Config: config, trusted: config.Network, current: config.Network,
+		approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
 		links: map[endpoint]*Link{}, complaints: map[string]string{},
 	}
 	defer f.closeLinks(nil)
@@ -115,13 +117,9 @@ func (f *follower) reload() error {
 }
 
 func (f *follower) rebuild() {
-	network := f.Network.With(sorted(f.approved)...)
-	maps.DeleteFunc(f.heard, func(_ string, record *member.Record) bool { return !follows(network, record) })
-	f.move(network.With(sorted(f.heard)...))
-}
-
-func (f *follower) move(network *netfile.Network) {
-	if network != f.current {
+	f.trusted = f.Network.With(sorted(f.approved)...)
+	maps.DeleteFunc(f.heard, func(_ string, record *member.Record) bool { return !follows(f.trusted, record) })
+	if network := f.trusted.With(sorted(f.heard)...); network != f.current {
 		f.current, f.ids = network, nil
 		f.Changed(network)
 	}
@@ -141,9 +139,9 @@ func follows(network *netfile.Network, record *member.Record) bool {
 
 func (f *follower) keep() error { return Keep(f.File, f.Network, sorted(f.approved)) }
 
-// home lists the nodes of the process's own ledger, if it has one.
-func (f *follower) home() []netfile.Node {
-	for _, l := range f.current.Ledgers {
+// home lists the nodes of the process's own ledger in a network, if it has one.
+func (f *follower) home(network *netfile.Network) []netfile.Node {
+	for _, l := range network.Ledgers {
 		serves := slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return g.Name == f.Name })
 		if !serves && !member.Owns(l.Name, f.Name) {
 			continue
@@ -157,31 +155,40 @@ func (f *follower) home() []netfile.Node {
 	return nil
 }
 
-// askHome asks one node in turn whether anything is new, and all of them only if so.
+// askHome turns to nodes that a relay has only heard of when those that it knew are gone. A thief with the
+// record key could otherwise keep it from ever hearing of the next key.
 func (f *follower) askHome(ctx context.Context, turn int) {
-	nodes := f.home()
-	if f.closeLinks(nodes); len(nodes) == 0 {
-		return
+	known, heard := f.home(f.trusted), f.home(f.current)
+	f.closeLinks(slices.Concat(known, heard))
+	if len(known) > 0 && !f.askNodes(ctx, known, turn) && !slices.EqualFunc(known, heard, netfile.Node.Same) {
+		f.askNodes(ctx, heard, turn)
 	}
+}
+
+// askNodes asks one node in turn whether anything is new, and all of them only if so. It reports whether they answered.
+func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int) bool {
 	request := new(memberv1.ExchangeRequest)
 	for _, record := range f.approved {
 		request.Held = append(request.Held, record.ID())
 	}
 	if answer, err := f.ask(ctx, nodes[turn%len(nodes)], request); err == nil && len(answer.GetRecords()) == 0 {
-		return
+		return true
 	}
 	answers, err := Exchange(ctx, nodes, f.Key, request)
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
-		return
+		return false
 	}
 	records := answers.Records()
 	for _, record := range records {
-		f.approved[record.Name] = record
+		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
+			f.approved[record.Name] = record
+		}
 	}
-	if f.current.With(records...) != f.current {
+	if f.trusted.With(records...) != f.trusted {
 		f.rebuild()
 	}
+	return true
 }
 
 func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {

@@ -19,9 +19,9 @@ func (f *follower) gossip(ctx context.Context) {
 	}
 	l := ledgers[rand.IntN(len(ledgers))]
 	node := l.Nodes[rand.IntN(len(l.Nodes))]
-	defer f.closeLinks(f.home())
+	defer f.closeLinks(f.home(f.trusted))
 	if f.ids == nil {
-		f.ids = held(f.current)
+		f.ids = Held(f.current)
 	}
 	answer, err := f.ask(ctx, node, &memberv1.ExchangeRequest{Held: f.ids})
 	if err != nil {

@@ -24,6 +24,17 @@ func (g *Group) Supervise(ctx context.Context, restart bool, report func(event s
 	watchers.Wait()
 }
 
+// Join starts one more process, and supervises it as Supervise does until ctx ends.
+func (g *Group) Join(ctx context.Context, spec Spec, restart bool, report func(event string)) {
+	p, err := g.Start(spec)
+	if err != nil {
+		report(err.Error())
+		return
+	}
+	report(fmt.Sprintf("%s started with pid %d", p.Name, p.Pid()))
+	g.supervise(ctx, p, restart, report)
+}
+
 func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report func(string)) {
 	for wait := firstRestartWait; ; wait = min(2*wait, lastRestartWait) {
 		began := time.Now()

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/admin"
+	"tidewater.example/ferry/internal/directory"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// followEvery is how often a command that goes on running looks for changes to the network.
+const followEvery = 2 * time.Second
+
+// followRecords returns the network with the records that the admin's own ledger has now, and keeps this machine's
+// copies up to date until stop is called. No process may run here to do that.
+func (a *app) followRecords(ctx context.Context, network *netfile.Network) (current *netfile.Network, stop func()) {
+	held := admin.Held(network, a.layout())
+	if len(held) == 0 || len(network.Members) == 0 {
+		return network, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	refresh := func(network *netfile.Network) *netfile.Network {
+		ctx, cancel := context.WithTimeout(ctx, followEvery/2)
+		defer cancel()
+		request := &memberv1.ExchangeRequest{Held: directory.Held(network)}
+		// The command reports a ledger that does not answer, and needs no copy to read one that does.
+		answers, _ := directory.Exchange(ctx, network.Ledger(held[0].Name).Nodes, nil, request)
+		_ = directory.Keep(a.layout().File, network, answers.Records())
+		return network.With(answers.Records()...)
+	}
+	current = refresh(network)
+	var following sync.WaitGroup
+	following.Go(func() {
+		for latest := current; pause(ctx, followEvery); {
+			latest = refresh(latest)
+		}
+	})
+	return current, func() { cancel(); following.Wait() }
+}
+
+// pause reports whether the whole time passed before ctx ended.
+func pause(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(length):
+		return true
+	}
+}
