@@ -2,23 +2,18 @@
 package runaway_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/netfile"
 )
 
 // With this variable set, a process is the build in which the contract has been corrected.
@@ -27,13 +22,22 @@ const corrected = "FERRY_TEST_CORRECTED"
 var engines = []string{"sim", "comet"}
 
 func TestMain(m *testing.M) {
-	clitest.MainWith(m, map[string]contract.Contract{"unruly": {Execute: execute}})
+	clitest.MainWith(m, map[string]contract.Contract{"unruly": {Send: lock, Execute: execute}})
+}
+
+func lock(_ contract.Context, call contract.Call) error {
+	if string(call.Payload) == "dawdle" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return nil
 }
 
 func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	switch order := string(call.Payload); {
 	case order == "dawdle":
 		time.Sleep(10 * time.Millisecond)
+	case order == "linger":
+		time.Sleep(time.Second)
 	case order == "behave":
 	case os.Getenv(corrected) != "":
 		return nil, fmt.Errorf("will not %s", order)
@@ -56,60 +60,11 @@ func onEachEngine(t *testing.T, test func(o *clitest.Operator)) {
 	t.Parallel()
 	for _, engine := range engines {
 		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, "--engine", engine, "--block-ms", "200", "--service", "customs/desk=unruly")
+			o := clitest.Running(t, "--engine", engine, "--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
 			t.Cleanup(o.LogOnFailure)
 			test(o)
 		})
 	}
-}
-
-// R9
-func TestSlowHandlersAreSpreadOverBlocks(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
-		token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))
-		o.Must(err)
-		c, err := client.Open(o.Layout.File, "port", token)
-		o.Must(err)
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(o.Context(), 2*time.Minute)
-		defer cancel()
-
-		const calls = 300
-		saved := make([]client.Saved, calls)
-		var sending sync.WaitGroup
-		for i := range saved {
-			sending.Go(func() {
-				var err error
-				if saved[i], err = c.Send(ctx, client.Call{From: "echo", To: "customs/desk", Payload: []byte("dawdle")}); err != nil {
-					o.Error(err)
-				}
-			})
-		}
-		sending.Wait()
-		other, err := c.Call(ctx, client.Call{From: "echo", To: "customs/echo"})
-		o.Must(err)
-
-		inBlock, lastSettled := map[string]int{}, uint64(0)
-		for _, call := range saved {
-			status, err := c.Await(ctx, "echo", call)
-			o.Must(err)
-			inBlock[string(status.Result)]++
-			lastSettled = max(lastSettled, status.SettledHeight)
-		}
-		// Half an interval holds ten runs. A replicated ledger gives a service that it has never timed a trial of 64.
-		long := 0
-		for _, runs := range inBlock {
-			if runs > 11 {
-				long++
-			}
-			if runs > 64 || long > 1 {
-				o.Fatalf("the runs by block are %v", inBlock)
-			}
-		}
-		if other.SettledHeight >= lastSettled {
-			o.Errorf("a call to another service settled in block %d, and the last slow one in %d", other.SettledHeight, lastSettled)
-		}
-	})
 }
 
 const culprit = "Execute of service desk, for index 2 of port/echo -> customs/desk lane 0"

@@ -39,10 +39,10 @@ type Env struct {
 	Steps, Bytes int
 	// Proposal comes from the node that proposed the block, and must be the same on all.
 	Proposal Proposal
-	// Limits bounds the queued work of slow services. It too comes from the proposer, and any bytes are safe.
+	// Limits bounds the runs of slow services. It too comes from the proposer, and any bytes are safe.
 	Limits []byte
 	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
-	Allow func(service string) Allowance
+	Allow func(Work) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
@@ -81,7 +81,7 @@ type Block struct {
 	env    Env
 	nowMs  int64
 	agenda agenda
-	// quotas are by the services' positions.
+	// quotas are in the order of EncodeLimits.
 	quotas []quota
 
 	stats     Stats
@@ -107,7 +107,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	memory := b.takeScratch()
 	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
 	block.adoptVersions()
-	block.quotas = readLimits(env.Limits, len(block.settings.Services))
+	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
 	block.agenda = block.readAgenda()
 	block.handler.block = block
 	block.adoptKey()
@@ -216,6 +216,7 @@ func (b *Block) End() Output {
 	b.agenda.sealing = nil
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
+		b.surveyLag(r)
 		b.seal(r, &out)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
 			b.agenda.holding = append(b.agenda.holding, r)

@@ -14,6 +14,8 @@ type callRecord struct {
 	size, savedHeight   uint64
 	savedMs, deadlineMs int64
 	cancelSent          bool
+	// ahead counts the pair's calls that had no receipt when this one was saved.
+	ahead uint64
 
 	// The rest is set only for a call that was settled under rules version 1, which kept its record.
 	settledHeight uint64
@@ -31,7 +33,10 @@ func (s *state) call(p *pair, index uint64) callRecord {
 func decodeCall(stored []byte) callRecord {
 	r := codec.NewReader(stored)
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
-	c.deadlineMs, c.cancelSent = c.savedMs+r.Int(), r.Bool()
+	c.deadlineMs = c.savedMs + r.Int()
+	// Under rules version 1 this number was the flag alone.
+	packed := r.Uint()
+	c.ahead, c.cancelSent = packed>>1, packed&1 == 1
 	if r.Len() > 0 {
 		c.settledHeight, c.settledMs = c.savedHeight+r.Uint(), c.savedMs+r.Int()
 		c.reason, c.waived, c.result = contract.Reason(r.Byte()), r.Bool(), r.Rest()
@@ -43,7 +48,11 @@ func decodeCall(stored []byte) callRecord {
 func (b *Block) setCall(p *pair, index uint64, c *callRecord) {
 	out := append(codec.AppendBytes(b.value[:0], c.key), c.digest[:]...)
 	out = codec.AppendUints(out, c.size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
-	b.set(b.keys.numbered(tagCall, p.id, index), codec.AppendBool(out, c.cancelSent))
+	packed := c.ahead << 1
+	if c.cancelSent {
+		packed++
+	}
+	b.set(b.keys.numbered(tagCall, p.id, index), codec.AppendUints(out, packed))
 }
 
 // dropCall removes the record of a call that this block settles, and leaves its key what it needs.

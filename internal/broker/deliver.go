@@ -234,10 +234,11 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		}
 		r.undecided++
 	case route.Receipt:
-		callBytes, windows := b.call(p, message.Index).size, b.windows(p)
+		call, windows := b.call(p, message.Index), b.windows(p)
+		b.timeReceipt(p, &call, message.Reason)
 		b.noteReceipt(p, message.Reason)
 		for _, window := range windows {
-			*window = usage{window.calls - 1, window.bytes - callBytes, window.outcomes + 1, window.resultBytes + size}
+			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}
 		}
 	}
 	if p.done == p.received {

@@ -33,6 +33,8 @@ type pair struct {
 	// number names a source's pair in the records of keys. Its calls up to lastPlain were saved before it had one.
 	number, lastPlain uint64
 	settled           settledLog
+	// allowed, if not zero, bounds a source's open calls while the peer is behind.
+	allowed uint64
 
 	// The rest lasts for one block.
 	dirty, settling bool
@@ -48,7 +50,7 @@ func (p *pair) append(out []byte) []byte {
 	if !p.source {
 		return p.voting.append(out)
 	}
-	return append(codec.AppendUints(out, p.number, p.lastPlain, p.settled.pages), p.settled.tail...)
+	return append(codec.AppendUints(out, p.number, p.lastPlain, p.allowed, p.settled.pages), p.settled.tail...)
 }
 
 func (p *pair) read(r *codec.Reader) {
@@ -60,7 +62,7 @@ func (p *pair) read(r *codec.Reader) {
 	if !p.source {
 		p.voting.read(r)
 	} else if r.Len() > 0 {
-		p.number, p.lastPlain, p.settled = r.Uint(), r.Uint(), settledLog{r.Uint(), r.Rest()}
+		p.number, p.lastPlain, p.allowed, p.settled = r.Uint(), r.Uint(), r.Uint(), settledLog{r.Uint(), r.Rest()}
 	}
 }
 

@@ -2,7 +2,7 @@ package broker
 
 import "tidewater.example/ferry/internal/codec"
 
-// Allowance is how much more queued work a block gives to one service's handlers (R9).
+// Allowance is how many more runs a block gives to one kind of work (R9).
 type Allowance uint8
 
 // The allowances.
@@ -13,7 +13,15 @@ const (
 	Spent
 )
 
-// EncodeLimits gives Env.Limits. It takes the most runs for each service, in the registry's order, with zero for no limit.
+// Work is what one limit covers: a service's Send handler, or else its queued work, which is all its other handlers.
+// Queued work that is over its limit waits. A Send cannot, so its call is refused.
+type Work struct {
+	Service string
+	Send    bool
+}
+
+// EncodeLimits gives Env.Limits. It takes the most runs of each service's queued work, in the registry's order,
+// and then likewise of each Send. Zero is no limit.
 func EncodeLimits(runs []uint64) []byte {
 	for len(runs) > 0 && runs[len(runs)-1] == 0 {
 		runs = runs[:len(runs)-1]
@@ -21,30 +29,41 @@ func EncodeLimits(runs []uint64) []byte {
 	return codec.AppendUints(nil, runs...)
 }
 
-// quota is one service's limit in this block, if it is not zero, and its runs so far.
+// DecodeLimits accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
+func DecodeLimits(encoded []byte, services int) []uint64 {
+	runs, in := make([]uint64, 2*services), codec.NewReader(encoded)
+	for i := 0; i < len(runs) && in.Len() > 0 && in.Err() == nil; i++ {
+		runs[i] = in.Uint()
+	}
+	return runs
+}
+
+// quota is one limit in this block, if it is not zero, and the runs so far.
 type quota struct{ most, used uint64 }
 
-// readLimits accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
-func readLimits(encoded []byte, services int) (quotas []quota) {
-	for in := codec.NewReader(encoded); in.Len() > 0 && in.Err() == nil && len(quotas) < services; {
-		quotas = append(quotas, quota{most: in.Uint()})
+func readQuotas(limits []byte, services int) (quotas []quota) {
+	if len(limits) == 0 {
+		return nil
+	}
+	for _, most := range DecodeLimits(limits, services) {
+		quotas = append(quotas, quota{most: most})
 	}
 	return quotas
 }
 
-// allowance is that of the service at this ledger's end of the pair.
-func (b *Block) allowance(p *pair) Allowance {
-	if b.env.Allow == nil && b.quotas == nil {
-		return Unlimited
-	}
-	name := p.name.To
+// queuedWork is that of the service at this ledger's end of the pair.
+func (p *pair) queuedWork() Work {
 	if p.source {
-		name = p.name.From
+		return Work{Service: p.name.From}
 	}
+	return Work{Service: p.name.To}
+}
+
+func (b *Block) allowance(work Work) Allowance {
 	if b.env.Allow != nil {
-		return b.env.Allow(name)
+		return b.env.Allow(work)
 	}
-	switch q := b.quotaOf(b.settings.services[name]); {
+	switch q := b.quotaOf(work); {
 	case q == nil || q.most == 0:
 		return Unlimited
 	case q.used < q.most:
@@ -53,9 +72,16 @@ func (b *Block) allowance(p *pair) Allowance {
 	return Spent
 }
 
-func (b *Block) quotaOf(s *service) *quota {
-	if s == nil || s.position >= len(b.quotas) {
+func (b *Block) quotaOf(work Work) *quota {
+	if b.quotas == nil {
 		return nil
+	}
+	s, services := b.settings.services[work.Service], len(b.quotas)/2
+	switch {
+	case s == nil || s.position >= services:
+		return nil
+	case work.Send:
+		return &b.quotas[services+s.position]
 	}
 	return &b.quotas[s.position]
 }

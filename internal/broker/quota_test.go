@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/broker/brokertest"
+	"tidewater.example/ferry/internal/event"
 )
 
 func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
@@ -37,4 +38,18 @@ func TestR9AnyLimitsAreSafeToDecide(t *testing.T) {
 		f.b.Env.Limits = limits
 		f.equal(f.b.Receive(f.a).Stats.Decided, 1)
 	}
+}
+
+func TestR9ASendOverItsLimitIsRefusedAndMayBeSentAgain(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	limits := make([]uint64, len(f.a.View().Registry().Services))
+	f.a.Env.Limits = broker.EncodeLimits(append(limits, 2))
+	ops := f.calls(0, "ok", "ok", "ok", "ok")
+	ops[3].Service = "other"
+
+	results := f.a.Do(ops...)
+	f.codes(results, event.Saved, event.Saved, event.Full, event.Saved)
+	f.equal(results[2].RetryAfter > 0, true)
+	f.codes(f.a.Do(ops...), event.Known, event.Known, event.Saved, event.Known)
+	f.runs(f.a, "lock1 lock2 lock3")
 }

@@ -41,6 +41,9 @@ func (b *Block) send(op *txn.Op, id *keyID) event.Result {
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
+	if service.handlers.Send != nil && b.allowance(Work{op.Service, true}) == Spent {
+		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: "the service's Send handler is slow, and has had its share of this block"}
+	}
 	h := b.open(op.Service, false)
 	call, refusal := h.reserve(op, id)
 	if refusal.Code.Refusal() {
@@ -133,7 +136,7 @@ func (b *Block) save(s *send) {
 	b.numberPair(p, index-1)
 	record := callRecord{
 		key: s.key, digest: s.digest, size: uint64(len(s.message.Body)),
-		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs,
+		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
 	}
 	b.setCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record)

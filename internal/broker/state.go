@@ -44,6 +44,7 @@ type peerRoutes struct {
 	frozen                  string
 	// paidUntilUs is the time that the messages taken so far have used up, at the intake rate.
 	paidUntilUs int64
+	lag         lag
 
 	// The rest lasts for one block.
 	dirty   bool
@@ -55,7 +56,7 @@ func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls, uint64(r.receivedMs))
-	return codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs))
+	return r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
 }
 
 func (r *peerRoutes) read(in *codec.Reader) {
@@ -71,6 +72,7 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	// The record of rules version 1 ends here.
 	if in.Len() > 0 {
 		r.paidUntilUs = in.Int()
+		r.lag.read(in)
 	}
 }
 

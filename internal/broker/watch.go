@@ -17,8 +17,8 @@ type Run struct {
 	Index   uint64
 }
 
-// Queued reports whether the run is queued work, which an Allowance can put off, and not part of a transaction.
-func (r Run) Queued() bool { return r.Handler != "Send" }
+// Work names the limit that the run counts against.
+func (r Run) Work() Work { return Work{r.Service, r.Handler == "Send"} }
 
 func (r Run) String() string {
 	return fmt.Sprintf("%s of service %s, for index %d of %v -> %v lane %d, in block %d", r.Handler, r.Service, r.Index, r.Pair.From, r.Pair.To, r.Pair.Lane, r.Height)
@@ -38,10 +38,8 @@ func (b *Broker) Watch(watcher Watcher) { b.watcher = watcher }
 // watched runs a handler under guard, and counts it against its service's quota.
 func (h *handlerContext) watched(handler func() error) *failure {
 	b := h.block
-	if h.queued && b.quotas != nil {
-		if q := b.quotaOf(b.settings.services[h.service]); q != nil {
-			q.used++
-		}
+	if q := b.quotaOf(Work{h.service, !h.queued}); q != nil {
+		q.used++
 	}
 	watcher := b.broker.watcher
 	if watcher == nil {

@@ -79,7 +79,10 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 			}
 		}
 	}
-	return ""
+	if fromHandler {
+		return ""
+	}
+	return b.lagging(p)
 }
 
 func (b *Block) saveShare(s *share) {

@@ -148,7 +148,7 @@ func New(config Config) (*Host, error) {
 	if config.Stuck == nil {
 		config.Stuck = func(string) {}
 	}
-	h.handlers = handlers{share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, services: map[string]*timing{}}
+	h.handlers = handlers{share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, timings: map[broker.Work]*timing{}}
 	config.Broker.Watch(&h.handlers)
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {

@@ -38,6 +38,8 @@ var stories = map[string]story{
 	"rotations":   {play: rotations},
 	"freezes":     {play: freezes},
 	"proposals":   {play: proposals},
+	"slow peer":   {play: slowPeer},
+	"slow sends":  {play: slowSends},
 	"full windows": {fullWindows, func(t *registry.Terms) {
 		t.PayloadBytes, t.PairCalls, t.PairBytes, t.RouteCalls, t.RouteBytes = 1000, 4, 1500, 12, 4000
 	}},
@@ -275,4 +277,19 @@ func proposals(w *world) {
 	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait"), w.calls("app", 1, many("", 4)...), w.calls("echo", 0, many("", 4)...))...)
 	w.b.Env.Limits = broker.EncodeLimits([]uint64{2})
 	w.carry(4)
+}
+
+func slowPeer(w *world) {
+	w.b.Env.Steps = 70
+	for block := range 50 {
+		calls := w.calls("echo", 0, many("", 140-block/20*60)...)
+		w.step(w.a, append(w.b.Pending(w.a), w.a.Sign("gateway", calls...))...)
+		w.step(w.b, w.a.Pending(w.b)...)
+	}
+}
+
+func slowSends(w *world) {
+	services := len(w.a.View().Registry().Services)
+	w.a.Env.Limits = broker.EncodeLimits(append(make([]uint64, services), slices.Repeat([]uint64{2}, services)...))
+	w.do(w.a, w.calls("app", 0, many("", 4)...)...)
 }

@@ -43,12 +43,10 @@ type ballot struct {
 	decidedBy    int
 	heardDecided time.Time
 
-	// ahead is the block that was executed before any decision. It may be read once the jobs have ended.
-	runningAhead atomic.Bool
-	ahead        *executed
-	ctx          context.Context
-	cancel       context.CancelFunc
-	jobs         sync.WaitGroup
+	trial  atomic.Pointer[trial]
+	ctx    context.Context
+	cancel context.CancelFunc
+	jobs   sync.WaitGroup
 }
 
 // offer is a proposal as this node received it.
@@ -75,13 +73,19 @@ func (n *node) newBallot() {
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
 func (b *ballot) close(decided hash) *executed {
 	b.cancel()
+	if t := b.trial.Load(); t != nil && t.manifest.id != decided {
+		t.abandoned.Store(true)
+	}
 	b.jobs.Wait()
-	ahead := b.ahead
-	if b.ahead = nil; ahead != nil && ahead.manifest != decided {
-		ahead.draft.Abandon()
+	t := b.trial.Swap(nil)
+	if t == nil || t.block == nil {
 		return nil
 	}
-	return ahead
+	if t.manifest.id != decided {
+		t.block.draft.Abandon()
+		return nil
+	}
+	return t.block
 }
 
 // takeVote takes a vote from a peer, or from this node's own disk.

@@ -23,6 +23,8 @@ type executor struct {
 	broker *broker.Broker
 	// parse is txn.Parse, or anything quicker with the same results.
 	parse func(raw []byte) (*txn.Tx, error)
+	// afterRun, if set, follows each run of a handler, and may stop the block by panicking with a kv.Failure.
+	afterRun func(kept bool)
 }
 
 func newExecutor(cfg *Config) executor {
@@ -37,10 +39,9 @@ func newExecutor(cfg *Config) executor {
 
 // executed is a block that has run on a draft, which is still open.
 type executed struct {
-	manifest hash
-	draft    *store.Draft
-	record   *ledgerv1.Block
-	out      broker.Output
+	draft  *store.Draft
+	record *ledgerv1.Block
+	out    broker.Output
 	// skipped counts the transactions that changed nothing.
 	skipped int
 	took    time.Duration
@@ -66,7 +67,7 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	blockTime := time.UnixMilli(max(c.stamp.UnixMilli(), last.GetTimeUnixMs()+1))
 	block := e.broker.Begin(draft, broker.Env{
 		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
-		Proposal: c.choices, Limits: c.limits,
+		Proposal: c.choices, Limits: c.limits, AfterRun: e.afterRun,
 	})
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
@@ -86,7 +87,7 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
 	record := host.Record(height, blockTime, c.stamp, out)
 	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger, commitmentOf(last), record, draft.Digest(), c.choices.Seed))
-	return &executed{manifest: c.id, draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
+	return &executed{draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
 }
 
 // commitmentOf is zero before the first block.

@@ -22,7 +22,7 @@ type gathering struct {
 }
 
 // gather starts to collect a manifest's transactions, first of all from one peer, unless it has already.
-// The height's first content is executed at once, while it is synced and voted on.
+// The height's first content is executed at once, while it is synced.
 func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
 	b := n.ballot
 	if g := b.gatherings[m.id]; g != nil {
@@ -42,10 +42,7 @@ func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
 				return
 			}
 		}
-		if b.unrunnable == nil && !b.runningAhead.Swap(true) {
-			// An error matters only if this block is decided, and then it comes again.
-			b.jobs.Go(func() { b.ahead, _ = n.chain.executor.execute(n.disk.store.Begin(), b.last, c) })
-		}
+		n.try(b, c)
 		var err error
 		if !kept {
 			err = n.disk.recent.keep(c)

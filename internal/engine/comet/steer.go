@@ -36,6 +36,7 @@ func (n *node) steer() error {
 		}
 	}
 	n.machine.outlook.Store(view)
+	n.judgeTrial(view.patience * 3 / 4)
 	n.propose()
 	if n.at.height != b.height {
 		return nil
@@ -140,7 +141,7 @@ func (n *node) giveProposal() {
 		return
 	}
 	g := n.gather(p.manifest, p.source, nil)
-	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) {
+	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) || n.withholds(p) {
 		return
 	}
 	if p.given = true; g.refusal != nil {
@@ -156,7 +157,7 @@ func (n *node) beginning(view *outlook) time.Time {
 	switch proposer := n.chain.epoch.proposer(b.height, 0); {
 	case proposer == n.machine.self:
 		return b.slot
-	case view.absent[proposer]:
+	case view.absent[proposer], b.trialFailed():
 		return time.Time{}
 	case len(b.gatherings) > 0:
 		return b.expected().Add(3 * view.patience) // its transactions are on their way
@@ -183,6 +184,8 @@ func (n *node) propose() {
 	}
 	var bodies [][]byte
 	if b.own == nil {
+		// The others may have failed the last round's trial just before this node would have.
+		n.judgeTrial(n.pacer.patience() / 4)
 		b.own, bodies = n.cut()
 		n.broadcast(draftMessage, b.height, b.own.encoded)
 	}

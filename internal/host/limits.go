@@ -1,0 +1,186 @@
+package host
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/registry"
+)
+
+const (
+	// A service is slow if its runs take slowRun on average. Quicker work is the budget's business.
+	slowRun = 50 * time.Microsecond
+	// rememberedRuns is the weight that earlier blocks have in that average.
+	rememberedRuns = 64
+	// trialRuns is the limit on the queued work of a service that this node has never timed.
+	trialRuns = 64
+	// A limit on Send refuses calls, so it needs this many slow runs in one block, and not one that was descheduled.
+	provingRuns = 8
+	// A block overruns if a service's limit would let it take this many of the slow services' shares.
+	overrunShares = 4
+)
+
+// timing is the recent runs of one kind of work, up to the block at height.
+type timing struct {
+	height uint64
+	recent runs
+	// long has those of that block that took slowRun or more.
+	long runs
+	// doubted keeps the work from counting as slow.
+	doubted bool
+}
+
+type runs struct {
+	count uint64
+	took  time.Duration
+}
+
+func (r runs) and(took time.Duration) runs { return runs{r.count + 1, r.took + took} }
+
+func (r runs) each() time.Duration { return r.took / time.Duration(max(1, r.count)) }
+
+func (t *timing) slow() bool { return !t.doubted && t.recent.each() >= slowRun }
+
+// shareOf is the time in each block for all slow work of one kind.
+func (h *handlers) shareOf(work broker.Work) time.Duration {
+	if work.Send {
+		return h.share / 2
+	}
+	return h.share
+}
+
+// timingOfRun returns the timing of the run in hand, moved on to its block.
+func (h *handlers) timingOfRun() *timing {
+	work := h.run.Work()
+	t := h.timings[work]
+	if t == nil {
+		t = &timing{doubted: work.Send}
+		h.timings[work] = t
+	}
+	if t.height != h.run.Height {
+		t.doubted = work.Send && !t.slow()
+		if t.height, t.long = h.run.Height, (runs{}); t.recent.count > rememberedRuns {
+			t.recent = runs{rememberedRuns, t.recent.took * rememberedRuns / time.Duration(t.recent.count)}
+		}
+	}
+	return t
+}
+
+func (h *handlers) charge(took time.Duration) {
+	t := h.timingOfRun()
+	if t.recent = t.recent.and(took); took >= slowRun {
+		t.long = t.long.and(took)
+		t.doubted = t.doubted && t.long.count < provingRuns
+	}
+	if h.height != h.run.Height {
+		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0
+	}
+	if t.slow() {
+		*h.slowTime(h.run.Work()) += took
+	}
+}
+
+func (h *handlers) slowTime(work broker.Work) *time.Duration {
+	if work.Send {
+		return &h.slowSends
+	}
+	return &h.slowQueued
+}
+
+// Allow gives the Env.Allow of the block at this height, for an engine whose one node makes each block once.
+func (h *Host) Allow(height uint64) func(broker.Work) broker.Allowance {
+	return func(work broker.Work) broker.Allowance { return h.handlers.allow(height, work) }
+}
+
+func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch t := h.timings[work]; {
+	case t == nil || !t.slow() || h.share == 0:
+		return broker.Unlimited
+	case h.height == height && *h.slowTime(work) >= h.shareOf(work):
+		return broker.Spent
+	}
+	return broker.Limited
+}
+
+// Limits gives the Env.Limits for a proposer to write into the next block, from the blocks that this node has run.
+func (h *Host) Limits() []byte {
+	latest := h.chain.latest.Load()
+	if latest == nil {
+		return nil
+	}
+	return h.handlers.limits(latest.roles.registry.Services, latest.block.GetHeight())
+}
+
+func (h *handlers) limits(services []registry.Service, height uint64) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	busy := map[bool]uint64{}
+	for work, t := range h.timings {
+		if t.slow() && t.height+1 >= height {
+			busy[work.Send]++
+		}
+	}
+	most := make([]uint64, 2*len(services))
+	for i := range most {
+		service := services[i%len(services)]
+		work := broker.Work{Service: service.Name, Send: i >= len(services)}
+		switch t := h.timings[work]; {
+		case service.Contract == registry.Echo || service.Contract == registry.Worker || h.share == 0:
+		case t == nil && !work.Send:
+			most[i] = trialRuns
+		case t != nil && t.slow():
+			most[i] = max(1, t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took)/max(1, busy[work.Send]))
+		}
+	}
+	return broker.EncodeLimits(most)
+}
+
+// Overrun is for a block that is running under these limits and could still be replaced. Once its slow runs have
+// taken the tolerated time, it names the services that the limits do not hold. Limits then goes by their slow runs alone.
+func (h *Host) Overrun(height uint64, limits []byte, tolerated time.Duration) (services []string) {
+	latest := h.chain.latest.Load()
+	if latest == nil {
+		return nil
+	}
+	return h.handlers.overrun(latest.roles.registry.Services, height, limits, tolerated)
+}
+
+func (h *handlers) overrun(services []registry.Service, height uint64, limits []byte, tolerated time.Duration) (names []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var inHand *timing
+	if h.looks > 0 {
+		inHand = h.timingOfRun()
+	}
+	longOf := func(t *timing) runs {
+		if t == nil || t.height != height {
+			return runs{}
+		} else if t == inHand {
+			return t.long.and(time.Duration(h.looks) * lookEvery)
+		}
+		return t.long
+	}
+	var took time.Duration
+	for _, t := range h.timings {
+		took += longOf(t).took
+	}
+	if took == 0 || took < tolerated {
+		return nil
+	}
+	for i, most := range broker.DecodeLimits(limits, len(services)) {
+		work := broker.Work{Service: services[i%len(services)].Name, Send: i >= len(services)}
+		t := h.timings[work]
+		long := longOf(t)
+		// One run is the least that a limit allows, and a small part of the time is not to blame.
+		if most == 1 || long.took < took/time.Duration(2*len(h.timings)) {
+			continue
+		}
+		each := max(t.recent.each(), long.took/time.Duration(t.recent.count+1))
+		if most == 0 || most > uint64(overrunShares*h.share/max(1, each)) {
+			t.recent, t.doubted, names = long, false, append(names, work.Service)
+		}
+	}
+	return names
+}

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/registry"
+)
+
+var timedServices = []registry.Service{{Name: "echo", Contract: registry.Echo}, {Name: "one"}, {Name: "two"}}
+
+// timed is the handlers of a ledger with blocks of a second.
+type timed struct {
+	*testing.T
+	*handlers
+}
+
+func newTimed(t *testing.T) timed {
+	return timed{t, &handlers{share: 500 * time.Millisecond, timings: map[broker.Work]*timing{}}}
+}
+
+func (h timed) ran(height uint64, service, handler string, runs int, each time.Duration) {
+	h.run = broker.Run{Height: height, Service: service, Handler: handler}
+	for range runs {
+		h.charge(each)
+	}
+}
+
+func (h timed) expect(height uint64, why string, runs ...uint64) {
+	h.Helper()
+	if got, want := h.limits(timedServices, height), broker.EncodeLimits(runs); !bytes.Equal(got, want) {
+		h.Errorf("%s: the limits are %v, want %v", why, got, want)
+	}
+}
+
+func (h timed) blames(height uint64, limits []uint64, want ...string) {
+	h.Helper()
+	if got := h.overrun(timedServices, height, broker.EncodeLimits(limits), 750*time.Millisecond); !slices.Equal(got, want) {
+		h.Errorf("block %d is overrun by %v, want %v", height, got, want)
+	}
+}
+
+// R9
+func TestLimitsFollowTheTimeThatHandlersTook(t *testing.T) {
+	h := newTimed(t)
+	h.expect(0, "nothing has run", 0, trialRuns, trialRuns)
+	h.ran(1, "one", "Execute", 64, 10*time.Millisecond)
+	h.ran(1, "two", "Execute", 64, time.Microsecond)
+	h.expect(1, "one is slow", 0, 50, 0)
+	h.ran(2, "two", "Execute", 64, 10*time.Millisecond-time.Microsecond)
+	h.expect(2, "both are slow", 0, 25, 50)
+	h.expect(9, "both have been idle", 0, 50, 100)
+	for height := uint64(10); height < 20; height++ {
+		h.ran(height, "one", "Execute", 100, time.Microsecond)
+	}
+	h.expect(19, "one has become quick", 0, 0, 100)
+}
+
+// R9
+func TestASendIsLimitedOnlyWhenManyRunsAreSlow(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Send", 1, 100*time.Millisecond)
+	h.expect(1, "one run was descheduled", 0, trialRuns, trialRuns)
+	h.ran(2, "two", "Send", provingRuns, 10*time.Millisecond)
+	h.expect(2, "two is slow", 0, trialRuns, trialRuns, 0, 0, 25)
+}
+
+// R9
+func TestAnOverrunNamesTheServiceAndSetsItsLimit(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Execute", 5000, time.Microsecond)
+	h.ran(1, "two", "Execute", 5000, time.Microsecond)
+	h.ran(1, "two", "Execute", 1, time.Millisecond)
+	h.ran(1, "one", "Execute", 50, 10*time.Millisecond)
+	h.blames(1, nil)
+	h.ran(1, "one", "Execute", 30, 10*time.Millisecond)
+	h.blames(1, []uint64{0, 100})
+	h.blames(1, nil, "one")
+	h.expect(0, "one has overrun", 0, 50, 0)
+
+	// A run that has not returned counts too, unless the limit could be no lower.
+	h.run, h.looks = broker.Run{Height: 2, Service: "two", Handler: "Execute"}, 8
+	h.blames(2, []uint64{0, 50, 1})
+	h.blames(2, []uint64{0, 50, 0}, "two")
+	h.expect(1, "two's run is long", 0, 25, 1)
+}
