@@ -85,7 +85,8 @@ def plan(large_blocks: bool) -> None:
         return ",".join(map(address, numbers))
 
     sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
-       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}")
+       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}"
+       " -archive $PWD/archive")
     if large_blocks:
         for path in Path("net/network.toml"), Path("net/own/network.toml"):
             text = path.read_text().replace("block_ms = 500\n", "block_ms = 2000\n", 2)
@@ -121,8 +122,10 @@ def start(hosts: Hosts) -> None:
         for role, name in processes[host]:
             env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock"}
             with open(f"{name}.log", "a") as log:
-                running[host].append(subprocess.Popen(
-                    ["./audit", role, name, "--dir", f"{host}/net"], stdout=log, stderr=log, user=user(host), env=env))
+                # The hosts' users share the archive, whose files are private to the one that wrote them.
+                command = f"setpriv --reuid {user(host)} --inh-caps +dac_override --ambient-caps +dac_override"
+                command += f" ./audit {role} {name} --dir {host}/net"
+                running[host].append(subprocess.Popen(command.split(), stdout=log, stderr=log, env=env))
 
 
 def send(hosts: Hosts, number: int) -> None:
@@ -163,6 +166,30 @@ def destroy(hosts: Hosts) -> None:
     assert not kill(hosts), "a process had ended by itself"
     for h in hosts:
         sh(f"umount {h} && rm {h}.img")
+
+
+def replace(hosts: Hosts) -> None:
+    destroy(hosts)
+    install(hosts)
+
+
+def back_up(hosts: Hosts) -> None:
+    pause(hosts)
+    for h in hosts:
+        sh(f"rm -rf {h}.backup && cp -a {h}/net {h}.backup")
+    resume(hosts)
+
+
+def restore(hosts: Hosts) -> None:
+    """Puts back old data and old keys, but for the last signature, as the manual says."""
+    assert not kill(hosts), "a process had ended by itself"
+    for h in hosts:
+        sh(f"rm -r {h}/net && cp -a {h}.backup {h}/net && rm -f {h}/net/keys/processes/*/last-signed")
+    start(hosts)
+
+
+def move_archive(old: str, new: str) -> None:
+    os.rename(old, new)
 
 
 def clock(hosts: Hosts, seconds: int) -> None:
@@ -223,7 +250,22 @@ LARGE_FAULTS: list[tuple[Any, ...]] = [
 ]
 LARGE_PEAK = "-peaks sim-0 -peak-for 64s -hot 22000 -stories 25 -rotate-every 15s -settle 3m"
 
-RUNS = {"": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
+# The ledgers begin to archive after about two minutes, so the later replacements meet an archive.
+DISK_FAULTS: list[tuple[Any, ...]] = [
+    (10, back_up, [5, 6]), (14, restore, [5]), (30, replace, [3]), (45, restore, [6]),
+    (58, clock, [0, 4, 7], 45), (62, replace, [4]), (70, clock, list(HOSTS), 0),
+    (78, cut, out_of([5])), (92, heal), (98, cut, into([6])), (112, heal),
+    (118, pause, [3, 8]), (130, resume, [3, 8]),
+    (136, replace, [3]), (152, replace, [4]), (168, replace, [5]), (184, replace, [6]),
+    (200, unplug, VALIDATORS + [0]), (203, start, VALIDATORS + [0]),
+    (215, move_archive, "archive", "away"), (217, restore, [5]), (227, move_archive, "away", "archive"),
+    (240, unplug, GATEWAYS), (243, start, GATEWAYS),
+    (250, replace, [3]), (252, unplug, [3]), (253, start, [3]), (268, pause, [6]), (280, resume, [6]),
+]
+DISK_PEAK = "-peaks comet-0 -peak-for 280s -hot 500 -spread 120 -stories 20 -settle 2m"
+
+RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"),
+        "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}")}
 
 
@@ -246,7 +288,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
     mode = " ".join(sys.argv[1:])
     if mode not in RUNS:
-        sys.exit("usage: hosts.py [--skip-syncs | --large-blocks]")
+        sys.exit("usage: hosts.py [--disks | --skip-syncs | --large-blocks]")
     os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
     os.chmod(".", 0o755)
     print("logs are in", os.getcwd(), flush=True)
@@ -257,9 +299,10 @@ def main() -> None:
         install(HOSTS)
         time.sleep(6)
         failed = audit(*RUNS[mode])
+        print("in the archive:", sh("du -sh archive/*").split(), flush=True)
     finally:
         ended = kill(HOSTS)
-        subprocess.call("rm -f *.img audit", shell=True)
+        subprocess.call("rm -rf *.img *.backup archive audit", shell=True)
     sys.exit(f"ended by themselves: {ended}" if ended else failed)
 
 

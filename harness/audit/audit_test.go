@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// TestPromises runs the whole audit on real processes of both engines (P1 to P6, R1 to R16).
+// TestPromises runs the whole audit on real processes of both engines (P1 to P7, R1 to R16, W1 to W4).
 // Each fault lasts for some blocks of a ledger that it does not touch.
 func TestPromises(t *testing.T) {
 	t.Setenv(asFerry, "1")
@@ -82,6 +82,18 @@ func TestPromises(t *testing.T) {
 		blocks("sim-0", 3)
 		m.start(lost...)
 		blocks("comet-0", 6)
+
+		t.Log("replacing every validator in turn with an empty one")
+		for _, name := range lost[:4] {
+			m.kill(name)
+			m.wipe(name)
+			m.start(name)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			if err := watch.Answers(ctx, "comet-0", name); err != nil {
+				t.Errorf("%s does not catch up: %v", name, err)
+			}
+			cancel()
+		}
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -95,7 +107,7 @@ func TestPromises(t *testing.T) {
 }
 
 func TestTheAuditImportsOnlyPublicPackages(t *testing.T) {
-	allowed := []string{"api", "contract", "node", "harness/audit"}
+	allowed := []string{"api", "client", "contract", "node", "harness/audit"}
 	err := filepath.WalkDir(".", func(dir string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() || entry.Name() == "testdata" {
 			return err
@@ -126,7 +138,7 @@ type machine struct {
 func newMachine(t *testing.T) *machine {
 	local := []string{"127.0.0.1"}
 	n, err := network.Create(t.Context(), t.TempDir(), network.Plan{Sims: 2, Comets: 1, Relays: 3,
-		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Rotations: 1, Port: freePorts(t)})
+		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Archive: "archive", Rotations: 1, Port: freePorts(t)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,7 @@
 //	audit run -dir DIR     drive that network once it is up, and judge what was heard
 //	audit judge FILE       judge a kept history again
 //
-// It and its packages use the public API, the contract and node packages and the command line.
+// It and its packages use the public API, the client, contract and node packages and the command line.
 // They import nothing else of the project, so a mistake in the product is not repeated here.
 package main
 
@@ -57,6 +57,7 @@ func plan(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	gateways := flags.String("gateway-hosts", "127.0.0.1", "hosts for gateways, two to a ledger")
 	relays := flags.String("relay-hosts", "127.0.0.1", "hosts for relays")
 	flags.StringVar(&p.OwnHost, "own-host", "127.0.0.1", "the host that the audit will run on")
+	flags.StringVar(&p.Archive, "archive", "", "a bucket, or a directory that all nodes share, for the CometBFT ledgers' old blocks")
 	flags.IntVar(&p.Rotations, "rotations", 10, "sets of validators to make for each ledger, beside its first")
 	if err := flags.Parse(args); err != nil {
 		return err

@@ -20,7 +20,7 @@ func (l *ledger) administer(ctx context.Context, args ...string) error {
 }
 
 // rotate hands the ledger to each of its planned successors, about RotateEvery apart. Each time it
-// also changes a busy service, which must keep its counters, and replaces the admin's key.
+// also changes a busy service, which must keep its counters, and replaces the encryption key and the admin's key.
 func (l *ledger) rotate(ctx, starting context.Context) error {
 	sets, err := l.network.Successors(l.Name)
 	if err != nil {
@@ -30,6 +30,7 @@ func (l *ledger) rotate(ctx, starting context.Context) error {
 		for _, command := range [][]string{
 			{"rotate", l.Name, "--validators", sets[n]},
 			{"caller", "add", l.service(history.Till), fmt.Sprintf("%s/guest-%d", l.peers()[0].Name, n)},
+			{"reencrypt", l.Name},
 			{"rekey", l.Name},
 		} {
 			if err := l.administer(ctx, command...); err != nil {

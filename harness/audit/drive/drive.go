@@ -13,7 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	ferry "tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
 	"tidewater.example/ferry/harness/audit/network"
@@ -59,6 +61,8 @@ type ledger struct {
 	gateways []*gateway
 	nodes    []*node
 	record   *history.Ledger
+	// clients each begin at another gateway.
+	clients []*ferry.Client
 	// sent is a recent delivery from the ledger, which the rogue has kept.
 	sent atomic.Pointer[wire.Delivery]
 	// What the live readers have heard so far.
@@ -89,6 +93,11 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		l.watch(reading, &readers)
 		readers.Go(func() { l.work(reading) })
 		readers.Go(func() { l.deceive(reading) })
+		readers.Go(func() { l.eavesdrop(reading) })
+		readers.Go(func() { l.followTill(reading) })
+		for i := range l.record.Stores {
+			readers.Go(func() { l.keepShop(reading, l.clients[i], &l.record.Stores[i]) })
+		}
 		l.call(calling, starting, &callers)
 	}
 	callers.Go(func() { d.unfinished("freezing and thawing the amnesiac", d.amnesiac.freezes(calling, starting)) })
@@ -109,6 +118,8 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 	readers.Wait()
 	for _, l := range d.ledgers {
 		readers.Go(func() { l.recheck(last) })
+		readers.Go(func() { l.unfinished("listing the calls of "+l.Name, l.list(last)) })
+		readers.Go(func() { l.unfinished("reading each node of "+l.Name, l.compareNodes(last)) })
 		readers.Go(func() { l.unfinished("proving outcomes of "+l.Name, l.prove(last)) })
 		readers.Go(func() { l.unfinished("probing "+l.Name, l.probe(last)) })
 		readers.Go(func() { l.probeLinks(last) })
@@ -128,7 +139,7 @@ func (d *driver) connect() (err error) {
 		if err != nil {
 			return err
 		}
-		if err := l.readAdminKey(); err != nil {
+		if err := errors.Join(l.readAdminKey(), l.openClients()); err != nil {
 			return err
 		}
 		d.ledgers = append(d.ledgers, l)
@@ -160,6 +171,11 @@ func (d *driver) open(dir *network.Network, entry network.Ledger) (*ledger, erro
 }
 
 func (d *driver) disconnect() {
+	for _, l := range d.ledgers {
+		for _, c := range l.clients {
+			c.Close()
+		}
+	}
 	for _, transport := range d.transports {
 		transport.CloseIdleConnections()
 	}
@@ -227,7 +243,24 @@ type Watch struct{ driver *driver }
 
 // Blocks waits until a ledger is heard to finalize count more blocks.
 func (w *Watch) Blocks(ctx context.Context, name string, count uint64) error {
-	return w.driver.ledgers[slices.IndexFunc(w.driver.ledgers, func(l *ledger) bool { return l.Name == name })].blocks(ctx, count)
+	return w.ledger(name).blocks(ctx, count)
+}
+
+// Answers waits until a node of a ledger answers from the last block heard so far, or a later one.
+func (w *Watch) Answers(ctx context.Context, ledger, name string) error {
+	l := w.ledger(ledger)
+	n, heard := l.nodes[slices.IndexFunc(l.nodes, func(n *node) bool { return n.Name == name })], l.height.Load()
+	return insist(ctx, func() error {
+		info, err := within(ctx, n.rogue.Info, &ledgerv1.InfoRequest{})
+		if err == nil && info.Height < heard {
+			return fmt.Errorf("it answers from block %d, behind %d", info.Height, heard)
+		}
+		return err
+	})
+}
+
+func (w *Watch) ledger(name string) *ledger {
+	return w.driver.ledgers[slices.IndexFunc(w.driver.ledgers, func(l *ledger) bool { return l.Name == name })]
 }
 
 func (l *ledger) blocks(ctx context.Context, count uint64) error {

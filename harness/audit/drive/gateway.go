@@ -123,11 +123,11 @@ func ask[Request, Response any](ctx context.Context, g *gateway,
 
 // unknown reports whether a request that failed may still take effect.
 func unknown(cause ferryv1.Cause) bool {
-	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNANSWERED
+	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNANSWERED || cause == ferryv1.Cause_CAUSE_FORGOTTEN
 }
 
 func unreachable(cause ferryv1.Cause) bool {
-	return unknown(cause) || cause == ferryv1.Cause_CAUSE_UNAVAILABLE
+	return unknown(cause) && cause != ferryv1.Cause_CAUSE_FORGOTTEN || cause == ferryv1.Cause_CAUSE_UNAVAILABLE
 }
 
 // failure returns the gateway's explanation of an error, or one with no cause if it gave none.

@@ -47,6 +47,9 @@ func (l *ledger) probeLinks(ctx context.Context) {
 		denied("a stranger reads a route", readRoute(l.as(stranger, n.Process)))
 		denied("the admin reads a route", readRoute(n.admin()))
 		denied("a relay reads the state", readState(n.rogue))
+		for name, try := range l.pryings(ctx, n) {
+			denied("a relay "+name, try)
+		}
 		admins := *n.admins.Load()
 		for _, former := range admins[:len(admins)-1] {
 			denied("a replaced admin key reads the state", readState(former))

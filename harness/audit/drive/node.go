@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -50,11 +52,15 @@ func (l *ledger) readAdminKey() error {
 
 // as returns a client of the node that is known by a key.
 func (d *driver) as(key ed25519.PrivateKey, process network.Process) ledgerv1connect.LedgerServiceClient {
+	return ledgerv1connect.NewLedgerServiceClient(d.link(key, process))
+}
+
+func (d *driver) link(key ed25519.PrivateKey, process network.Process) *connect.Client {
 	// Signing an empty template with a sound key cannot fail.
 	certificate, _ := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
 	transport := d.transport(process)
 	transport.TLSClientConfig.Certificates = []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}
-	return ledgerv1connect.NewLedgerServiceClient(client(&http.Client{Transport: transport}, process))
+	return client(&http.Client{Transport: transport}, process)
 }
 
 func (l *ledger) anyNode() *node { return l.nodes[mathrand.IntN(len(l.nodes))] }

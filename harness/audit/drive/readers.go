@@ -28,6 +28,7 @@ func (l *ledger) watch(ctx context.Context, group *sync.WaitGroup) {
 		})
 	})
 	group.Go(func() { _ = l.tail(ctx, verdicts, &view.Verdicts, true, func([]history.Event) bool { return true }) })
+	group.Go(func() { _ = l.tail(ctx, sales, &view.Sales, true, func([]history.Event) bool { return true }) })
 	view.Books = newBooks()
 	for service, book := range view.Books {
 		group.Go(func() {
@@ -52,8 +53,8 @@ func (l *ledger) reread(ctx context.Context) {
 	for service, book := range view.Books {
 		l.unfinished("reading the book of "+l.service(service), insist(ctx, func() error { return l.readBook(ctx, service, book) }))
 	}
-	through := max(l.record.Live.Outcomes.Next.Height, l.record.Live.Verdicts.Next.Height)
-	for stream, open := range map[*history.Stream]source{&view.Outcomes: outcomes, &view.Verdicts: verdicts} {
+	through := max(l.record.Live.Outcomes.Next.Height, l.record.Live.Verdicts.Next.Height, l.record.Live.Sales.Next.Height)
+	for stream, open := range map[*history.Stream]source{&view.Outcomes: outcomes, &view.Verdicts: verdicts, &view.Sales: sales} {
 		l.unfinished("replaying a stream of "+l.Name,
 			l.tail(ctx, open, stream, false, func([]history.Event) bool { return stream.Next.Height <= through }))
 	}

@@ -116,7 +116,7 @@ func (l *ledger) read(ctx context.Context, g *gateway, method history.Method, c 
 func (l *ledger) hear(ctx context.Context, method history.Method, c call, minHeight uint64) history.Reading {
 	for {
 		r := l.read(ctx, l.pick(), method, c, minHeight)
-		if r.Stage != ferryv1.Stage_STAGE_UNSPECIFIED {
+		if r.Stage != ferryv1.Stage_STAGE_UNSPECIFIED || r.Cause == ferryv1.Cause_CAUSE_FORGOTTEN {
 			return r
 		}
 		if !pause(ctx, backoff) {
@@ -134,7 +134,7 @@ func (l *ledger) save(ctx context.Context, c call) uint64 {
 		switch {
 		case a.Fate == ferryv1.Fate_FATE_SAVED:
 			return a.Height
-		case a.Fate == ferryv1.Fate_FATE_REFUSED && a.Retry != ferryv1.Retry_RETRY_SAME_KEY:
+		case a.Cause == ferryv1.Cause_CAUSE_FORGOTTEN, a.Fate == ferryv1.Fate_FATE_REFUSED && a.Retry != ferryv1.Retry_RETRY_SAME_KEY:
 			refusals = 3
 		case a.Fate == ferryv1.Fate_FATE_REFUSED:
 			refusals++

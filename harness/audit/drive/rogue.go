@@ -54,6 +54,7 @@ func (l *ledger) fetch(ctx context.Context, peer *ledger, after uint64) (deliver
 	if err != nil {
 		return nil, err
 	}
+	l.tap(response)
 	f := history.Fetch{From: l.Name, To: peer.Name, After: after, Head: response.Head.GetSegment()}
 	for _, data := range response.Deliveries {
 		d, err := wire.Decode(data)
@@ -65,8 +66,6 @@ func (l *ledger) fetch(ctx context.Context, peer *ledger, after uint64) (deliver
 			f.Flaw = fmt.Sprintf("it is sealed from %s to %s", d.Source, d.Destination)
 		case len(d.Encrypted) < wire.LeastEncrypted || (len(d.Encrypted)-wire.LeastEncrypted)%32 != 0:
 			f.Flaw = "its encrypted part is not padded"
-		case bytes.Contains(d.Encrypted, []byte(history.Vault+"\x04"+history.Till)):
-			f.Flaw = "a service's name can be read in it"
 		case !bytes.Contains(d.Attestation, commitment[:]):
 			f.Flaw = "its path does not lead to its header"
 		default:

@@ -15,6 +15,7 @@ import (
 
 const (
 	storyLanes = 16
+	shopLanes  = 3
 	stallLane  = 98
 	floodLane  = 99
 	// maxStories bounds the callers that wait on one ledger while it is away.
@@ -60,6 +61,9 @@ func (l *ledger) call(ctx, starting context.Context, group *sync.WaitGroup) {
 		})
 	}
 	every(time.Second/time.Duration(l.Stories), func(n int) { stories[n%len(stories)](l, ctx, l.invent(n)) })
+	every(200*time.Millisecond, func(n int) { errands[n%len(errands)](l, ctx, l.inventErrand(n)) })
+	every(50*time.Millisecond, func(n int) { l.trade(ctx, n) })
+	every(time.Second, func(n int) { l.outlive(ctx, starting, n) })
 	every(15*time.Second, func(n int) { l.waive(ctx, n) })
 	every(3*time.Second, func(n int) { l.stall(starting, n) })
 	for _, peer := range l.peers() {

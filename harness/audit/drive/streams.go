@@ -42,9 +42,7 @@ func outcomesOf(ctx context.Context, g *gateway, request *ferryv1.OutcomesReques
 		}
 		r := response{height: message.Height, time: message.TimeUnixMs, cursor: message.Cursor}
 		for _, o := range message.Outcomes {
-			r.events = append(r.events, history.Event{Place: history.Place{Height: r.height, Position: o.Position},
-				End: endOf(o.Verdict, o.Reason, o.Result), Time: r.time, Pair: pairOf(o.Pair), Index: o.Index,
-				Key: o.Key, SavedHeight: o.SavedHeight, Waived: o.Waived})
+			r.events = append(r.events, outcomeEvent(message, o))
 		}
 		if !take(r) {
 			return nil
@@ -52,8 +50,35 @@ func outcomesOf(ctx context.Context, g *gateway, request *ferryv1.OutcomesReques
 	}
 }
 
+func outcomeEvent(block *ferryv1.OutcomesResponse, o *ferryv1.Outcome) history.Event {
+	return history.Event{Place: history.Place{Height: block.Height, Position: o.Position},
+		End: endOf(o.Verdict, o.Reason, o.Result), Time: block.TimeUnixMs, Pair: pairOf(o.Pair), Index: o.Index,
+		Key: o.Key, SavedHeight: o.SavedHeight, Waived: o.Waived}
+}
+
+func decisionEvent(d *ferryv1.Decision, time int64) history.Event {
+	event := history.Event{Place: history.Place{Height: d.Height, Position: d.Position},
+		End: endOf(d.Verdict, d.Reason, d.Result), Time: time, Pair: pairOf(d.Pair), Index: d.Index}
+	if event.Executed() {
+		event.Sum = escrow.Sum(d.Payload)
+	}
+	return event
+}
+
+func placeOf(cursor *ferryv1.Cursor) history.Place {
+	return history.Place{Height: cursor.GetHeight(), Position: cursor.GetPosition()}
+}
+
 func verdicts(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error {
-	stream, err := g.Verdicts(ctx, &ferryv1.VerdictsRequest{Service: history.Desk, Cursor: from})
+	return verdictsOf(ctx, g, &ferryv1.VerdictsRequest{Service: history.Desk, Cursor: from}, take)
+}
+
+func sales(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error {
+	return verdictsOf(ctx, g, &ferryv1.VerdictsRequest{Service: history.Shop, Cursor: from}, take)
+}
+
+func verdictsOf(ctx context.Context, g *gateway, request *ferryv1.VerdictsRequest, take func(response) bool) error {
+	stream, err := g.Verdicts(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -65,12 +90,7 @@ func verdicts(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(r
 		}
 		r := response{height: message.Height, time: message.TimeUnixMs, cursor: message.Cursor}
 		for _, d := range message.Decisions {
-			event := history.Event{Place: history.Place{Height: r.height, Position: d.Position},
-				End: endOf(d.Verdict, d.Reason, d.Result), Time: r.time, Pair: pairOf(d.Pair), Index: d.Index}
-			if event.Executed() {
-				event.Sum = escrow.Sum(d.Payload)
-			}
-			r.events = append(r.events, event)
+			r.events = append(r.events, decisionEvent(d, r.time))
 		}
 		if !take(r) {
 			return nil
@@ -99,13 +119,13 @@ func (l *ledger) tail(ctx context.Context, open source, into *history.Stream, re
 			if left = restless && len(r.events) > 0 && r.height > leftAt && rand.IntN(6) == 0; left {
 				leftAt = r.height
 				r.events = r.events[:1+rand.IntN(len(r.events))]
-				r.cursor = &ferryv1.Cursor{Height: r.height, Position: r.events[len(r.events)-1].Position + 1}
+				r.cursor = &ferryv1.Cursor{Height: r.height, Position: r.events[len(r.events)-1].Position + 1, Mark: r.cursor.GetMark()}
 			}
 			if r.height > 0 {
 				into.Blocks = append(into.Blocks, history.Block{Height: r.height, Time: r.time, Heard: l.now(), Gateway: g.Name})
 			}
 			into.Events, cursor = append(into.Events, r.events...), r.cursor
-			into.Next = history.Place{Height: cursor.GetHeight(), Position: cursor.GetPosition()}
+			into.Next = placeOf(cursor)
 			return more(r.events) && !left
 		})
 		if left {

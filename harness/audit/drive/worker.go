@@ -60,8 +60,10 @@ func (l *ledger) takeOffers(ctx context.Context, cast func(time.Duration, *ferry
 				case escrow.Slow:
 					delay = time.Duration(order.N) * time.Millisecond
 				}
-				ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: offer.Index, Refuse: order.Act == escrow.Refuse,
-					Result: fmt.Appendf(nil, "%s in round %d", sum, run.Round)})
+				v := history.Vote{Pair: pair, Index: offer.Index, Round: run.Round, Height: run.Height,
+					Refuse: order.Act == escrow.Refuse, Result: fmt.Sprintf("%s in round %d", sum, run.Round)}
+				note(l.driver, &l.history.Votes, v)
+				ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: v.Index, Refuse: v.Refuse, Result: []byte(v.Result)})
 			}
 			if len(ballot.Votes) > 0 {
 				cast(delay, ballot)
@@ -72,10 +74,6 @@ func (l *ledger) takeOffers(ctx context.Context, cast func(time.Duration, *ferry
 
 // vote tries twice. A vote that is lost after that costs its call no more than the stall limit.
 func (l *ledger) vote(ctx context.Context, ballot *ferryv1.Ballot) {
-	for _, v := range ballot.Votes {
-		note(l.driver, &l.history.Votes, history.Vote{Pair: pairOf(ballot.Pair), Index: v.Index, Round: ballot.Round,
-			Refuse: v.Refuse, Result: string(v.Result)})
-	}
 	for range 2 {
 		g := l.pick()
 		if _, err := ask(ctx, g, g.Vote, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{ballot}}); err == nil {

@@ -24,6 +24,8 @@ const (
 	Again    Act = "again"    // The outcome's handler makes another call on the same pair.
 	Flaky    Act = "flaky"    // The outcome's handler fails until N blocks after the call was saved.
 	Broken   Act = "broken"   // The outcome's handler always fails.
+	Take     Act = "take"     // The shop hands out Amount, if it has that much.
+	Deposit  Act = "deposit"  // The shop adds Amount to its stock.
 )
 
 // MaxPayload is the documented limit on a payload or a result.
@@ -61,4 +63,12 @@ func Parse(payload []byte) Order {
 func Sum(payload []byte) string {
 	sum := sha256.Sum256(payload)
 	return hex.EncodeToString(sum[:8])
+}
+
+// Change is what the order does to a shop's stock if it runs.
+func (o Order) Change() int64 {
+	if o.Act == Take {
+		return -int64(o.Amount)
+	}
+	return int64(o.Amount)
 }

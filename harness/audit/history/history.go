@@ -24,12 +24,22 @@ const (
 	Pulse   = "pulse"   // escrow; plain calls that nothing may hold up
 	Vault   = "vault"   // escrow; allows no caller
 	Desk    = "desk"    // a worker
+	Shop    = "shop"    // a worker that runs twice, and sells from one stock to all callers
 	Envoy   = "envoy"   // escrow; deals with the amnesiac alone, and is judged by probes
 	Missing = "missing" // not registered
 )
 
 // StallLimitMs is every service's. It is short, so that calls that are never ready do not fill a run.
 const StallLimitMs = 2000
+
+// KeyWindowMs is every ledger's. It is the shortest allowed, so that dated keys are forgotten within a run.
+const KeyWindowMs = 10_000
+
+// GoClient stands for the gateway in an attempt that the Go client made.
+const GoClient = "client"
+
+// Workers are the services that votes decide.
+var Workers = []string{Desk, Shop}
 
 // Escrows are the services whose books are judged.
 var Escrows = []string{Till, Bulk, Pulse, Vault}
@@ -47,6 +57,8 @@ type History struct {
 	Ledgers    map[string]*Ledger
 	Attempts   []Attempt
 	Readings   []Reading
+	Errands    []Errand
+	Forgotten  []Forgotten
 	Counters   []Counters
 	Queries    []Exchange
 	Offers     []Offer
@@ -57,6 +69,7 @@ type History struct {
 	Routes     []Route
 	Fetches    []Fetch
 	Lies       []Lie
+	Taps       []Tap
 	// Unfinished is work that the network had not let the audit complete when its time ran out.
 	Unfinished []string
 }
@@ -65,6 +78,12 @@ type History struct {
 type Ledger struct {
 	Terms
 	Live, Final View
+	// Followed is the till's outcomes, as the Go client yielded them.
+	Followed Stream
+	// Stores are the decisions that each copy of the shop committed, without their times.
+	Stores [2]Stream
+	// Sent and Received are the listings of ended calls, which have no results and no positions.
+	Sent, Received []Event
 }
 
 // Terms are the windows that a ledger gives its peers.
@@ -77,8 +96,9 @@ type Terms struct {
 
 // View is one reading of a ledger from its first block.
 type View struct {
-	Outcomes, Verdicts Stream
-	Books              map[string]*Book
+	// Verdicts are the desk's, and Sales the shop's.
+	Outcomes, Verdicts, Sales Stream
+	Books                     map[string]*Book
 }
 
 // Book is an escrow service's entries, and its account when the last was read.
@@ -169,6 +189,24 @@ type Attempt struct {
 	Outcome *End `json:",omitempty"`
 }
 
+// Errand is the Go client's last word on a call. The attempts behind it are one Attempt of unknown fate.
+type Errand struct {
+	Pair     escrow.Pair
+	Key, Sum string
+	Act      escrow.Act
+	Fate     ferryv1.Fate
+	// Cause is unspecified if the caller stopped waiting.
+	Cause         ferryv1.Cause `json:",omitempty"`
+	Index, Height uint64
+	Outcome       *End `json:",omitempty"`
+}
+
+// Forgotten says that a ledger had forgotten a dated key by a block time.
+type Forgotten struct {
+	Service, Key string
+	Time         int64
+}
+
 // Method is a request that returns a call's status.
 type Method string
 
@@ -223,8 +261,10 @@ type Offer struct {
 type Vote struct {
 	Pair         escrow.Pair
 	Index, Round uint64
-	Refuse       bool
-	Result       string
+	// Height is that of the offer.
+	Height uint64
+	Refuse bool
+	Result string
 }
 
 // Waiver is an admin's request to skip a handler.
@@ -269,6 +309,14 @@ type Fetch struct {
 	Taken uint64 `json:",omitempty"`
 	// Flaw says how a delivery differs from the protocol's formats.
 	Flaw string `json:",omitempty"`
+}
+
+// Tap is one message that a node sent to the audit's relay.
+type Tap struct {
+	Ledger string
+	Bytes  int
+	// Leak is the part of a call that could be read in it.
+	Leak string `json:",omitempty"`
 }
 
 // Lie is a delivery that the audit's relay should not have made, with the ledger's answer.

@@ -59,7 +59,7 @@ func (j *court) checkDestination(c *call, service string) {
 	switch {
 	case o.Executed() != (o.Reason == ferryv1.Reason_REASON_UNSPECIFIED) || !o.Executed() && !rolledBack(c):
 		j.broken("P3", "%v ended as %+v", c, o.End)
-	case service == history.Desk:
+	case slices.Contains(history.Workers, service):
 		if v == nil || v.End != o.End {
 			j.broken("P3", "the source says %+v of %v, and the worker heard %+v", o.End, c, v)
 		} else if v.Executed() && v.Sum != c.locked.Sum {
@@ -75,7 +75,7 @@ func (j *court) checkDestination(c *call, service string) {
 // checkReason follows the table of R3. The call was decided at the destination's time latest or before.
 func (j *court) checkReason(c *call, service string, latest int64) {
 	act, reason := c.locked.Order.Act, c.outcome.Reason
-	worker, open := service == history.Desk, service != history.Vault && service != history.Missing
+	worker, open := slices.Contains(history.Workers, service), service != history.Vault && service != history.Missing
 	late := latest > c.locked.Deadline
 	if _, _, timed := c.decided(); timed && late && reason != ferryv1.Reason_REASON_EXPIRED {
 		j.broken("R3", "%v was decided at %d, past its deadline %d, as %v", c, latest, c.locked.Deadline, reason)
@@ -93,7 +93,7 @@ func (j *court) checkReason(c *call, service string, latest int64) {
 	case ferryv1.Reason_REASON_NOT_ALLOWED:
 		justified = service == history.Vault
 	case ferryv1.Reason_REASON_REFUSED:
-		justified = open && act == escrow.Refuse
+		justified = open && (act == escrow.Refuse || act == escrow.Take)
 	case ferryv1.Reason_REASON_FAILED:
 		justified = open && !worker && (act == escrow.Panic || act == escrow.Oversize)
 	case ferryv1.Reason_REASON_STALLED:
@@ -161,6 +161,7 @@ func (j *court) checkViews() {
 		}
 		j.checkStream(name+"'s outcomes", ledger.Live.Outcomes, ledger.Final.Outcomes)
 		j.checkStream(name+"'s verdicts", ledger.Live.Verdicts, ledger.Final.Verdicts)
+		j.checkStream(name+"'s sales", ledger.Live.Sales, ledger.Final.Sales)
 	}
 }
 

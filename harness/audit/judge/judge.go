@@ -42,7 +42,8 @@ var required = []string{
 	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses", "rotations proven", "stalls timed",
 	"stalls watched", "a pair full of bytes", "a caller's half full of bytes", "a callee's half full of bytes",
 	"deliveries decoded", "lies found invalid", "lies: replayed", "lies: reordered", "lies: misaddressed", "freezes",
-	"lies: pardoned evidence",
+	"lies: pardoned evidence", "errands saved", "errands refused", "keys forgotten", "forgotten calls found", "sales",
+	"refused sales", "changes of shift", "calls listed", "KiB overheard",
 }
 
 // Err is nil if no promise was broken and every kind of event took place.
@@ -88,7 +89,9 @@ func (c *call) String() string {
 }
 
 // fromHandler reports whether a handler made the call.
-func (c *call) fromHandler() bool { return strings.HasPrefix(c.locked.Key, "~") }
+func (c *call) fromHandler() bool {
+	return strings.HasPrefix(c.locked.Key, "~") && !dated(c.locked.Key)
+}
 
 // decided returns the destination's block that decided the call, if a book or a worker's stream tells.
 func (c *call) decided() (height uint64, time int64, known bool) {
@@ -139,7 +142,7 @@ func Judge(h *history.History) *Report {
 	for _, check := range []func(){
 		j.checkViews, j.checkEnds, j.checkAccounts, j.checkOrigins, j.checkAttempts, j.checkWindows, j.checkReadings,
 		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls, j.checkLongStalls,
-		j.checkRoutes, j.checkLies,
+		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors, j.checkListings,
 	} {
 		check()
 	}
@@ -235,9 +238,10 @@ func (j *court) gatherEnds() {
 			e := &ledger.Final.Outcomes.Events[i]
 			next("outcome", e.Pair, e.Index, true).outcome = e
 		}
-		for i := range ledger.Final.Verdicts.Events {
-			e := &ledger.Final.Verdicts.Events[i]
-			next("verdict", e.Pair, e.Index, true).verdict = e
+		for _, events := range [][]history.Event{ledger.Final.Verdicts.Events, ledger.Final.Sales.Events} {
+			for i := range events {
+				next("verdict", events[i].Pair, events[i].Index, true).verdict = &events[i]
+			}
 		}
 	}
 }

@@ -149,7 +149,7 @@ func TestBrokenHistories(t *testing.T) {
 		{"money appears", "R2", "the account", func(s sample) { s.book().Account.Refunded++ }},
 		{"a denied call is saved", "R2", "handler refused", func(s sample) { s.entry(escrow.Locked).Order.Act = escrow.Deny }},
 		{"a handler's call is missing", "R2", "made a call", func(s sample) {
-			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Step == escrow.Locked && e.Key[0] == '~' }).Order.ID = "x"
+			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Step == escrow.Locked && e.Key[0] == '~' && !dated(e.Key) }).Order.ID = "x"
 		}},
 		{"a failed handler's call is kept", "R3", "did not succeed", func(s sample) {
 			child := *s.entry(escrow.Locked)

@@ -33,7 +33,7 @@ func (j *court) checkOrigins() {
 		var fresh int
 		var origin *history.Attempt
 		for _, a := range j.attempts[k] {
-			if carries(a, c) && a.Fate != ferryv1.Fate_FATE_REFUSED && !a.Duplicate {
+			if carries(a, c) && a.Fate != ferryv1.Fate_FATE_REFUSED && a.Cause != ferryv1.Cause_CAUSE_FORGOTTEN && !a.Duplicate {
 				origin = a
 			}
 			if a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate {
@@ -89,7 +89,12 @@ func (j *court) checkAttempts() {
 				j.Seen[a.Cause.String()]++
 				j.checkRefused(k, a, c)
 			case ferryv1.Fate_FATE_UNKNOWN:
-				j.Seen["unknown fates"]++
+				if a.Gateway != history.GoClient {
+					j.Seen["unknown fates"]++
+				}
+				if a.Cause == ferryv1.Cause_CAUSE_FORGOTTEN && (!dated(a.Key) || a.Retry != ferryv1.Retry_RETRY_NEVER) {
+					j.broken("R7", "a key that is kept for good was forgotten, or a forgotten one is to be resent: %+v", *a)
+				}
 			default:
 				j.broken("answers", "an answer has no fate: %+v", *a)
 			}

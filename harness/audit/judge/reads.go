@@ -18,7 +18,7 @@ func (j *court) checkReadings() {
 		var furthest history.Reading
 		for _, r := range readings {
 			if r.Stage == ferryv1.Stage_STAGE_UNSPECIFIED {
-				j.checkFailedReading(r)
+				j.checkFailedReading(k, r)
 				continue
 			}
 			j.Seen["readings"]++
@@ -38,9 +38,11 @@ func (j *court) checkReadings() {
 }
 
 // checkFailedReading allows only failures that say "try again". Only saved calls are cancelled.
-func (j *court) checkFailedReading(r *history.Reading) {
+func (j *court) checkFailedReading(k key, r *history.Reading) {
 	switch r.Cause {
 	case ferryv1.Cause_CAUSE_UNSPECIFIED, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Cause_CAUSE_GATEWAY_FULL:
+	case ferryv1.Cause_CAUSE_FORGOTTEN:
+		j.checkUnfound(k, r)
 	default:
 		j.broken("answers", "a sound request failed with %v: %+v", r.Cause, *r)
 	}
@@ -53,6 +55,9 @@ func (j *court) checkReading(k key, r *history.Reading) {
 		if r.Method != history.Lookup || c != nil && c.locked.Height <= r.Height {
 			j.broken("look-ups", "the key of %v was not found: %+v", c, *r)
 		}
+		return
+	case ferryv1.Stage_STAGE_FORGOTTEN:
+		j.checkUnfound(k, r)
 		return
 	case ferryv1.Stage_STAGE_WITHDRAWN:
 		if c != nil || !j.asked(k, history.Withdraw) {

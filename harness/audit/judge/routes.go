@@ -35,6 +35,17 @@ func (j *court) checkRoutes() {
 	}
 }
 
+// checkTaps wants nothing of a call to be readable in what a relay is sent.
+func (j *court) checkTaps() {
+	total := 0
+	for _, tap := range j.Taps {
+		if total += tap.Bytes; tap.Leak != "" {
+			j.broken("P7", "a relay read %q in what %s sent it", tap.Leak, tap.Ledger)
+		}
+	}
+	j.Seen["KiB overheard"] = total >> 10
+}
+
 // checkLies wants admission to turn down whatever the rogue offered.
 func (j *court) checkLies() {
 	for _, lie := range j.Lies {

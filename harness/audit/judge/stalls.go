@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/history"
 )
@@ -38,7 +40,7 @@ func (j *court) checkLongStalls() {
 	times := map[string]map[uint64]int64{}
 	for name, ledger := range j.Ledgers {
 		times[name] = map[uint64]int64{}
-		for _, b := range ledger.Final.Outcomes.Blocks {
+		for _, b := range slices.Concat(ledger.Live.Outcomes.Blocks, ledger.Final.Outcomes.Blocks) {
 			times[name][b.Height] = b.Time
 		}
 	}

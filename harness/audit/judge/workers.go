@@ -27,6 +27,7 @@ func (j *court) checkWorkers() {
 	votes := map[slot][]history.Vote{}
 	for _, v := range j.Votes {
 		votes[slot{v.Pair, v.Index}] = append(votes[slot{v.Pair, v.Index}], v)
+		offered[slot{v.Pair, v.Index}] = append(offered[slot{v.Pair, v.Index}], v.Round)
 	}
 	for pair, calls := range j.pairs {
 		over := map[uint64]bool{} // the rounds that are known to have ended
@@ -38,11 +39,7 @@ func (j *court) checkWorkers() {
 			j.Seen["workers' verdicts"]++
 			s, refused := slot{pair, c.locked.Index}, c.verdict.Reason == ferryv1.Reason_REASON_REFUSED
 			if !c.verdict.Executed() && !refused {
-				rounds := offered[s]
-				for _, v := range votes[s] {
-					rounds = append(rounds, v.Round)
-				}
-				for _, round := range rounds {
+				for _, round := range offered[s] {
 					if !over[round] && !slices.ContainsFunc(votes[s], func(v history.Vote) bool { return v.Refuse && v.Round == round }) {
 						j.Seen["new rounds"]++
 						over[round] = true
@@ -63,17 +60,58 @@ func (j *court) checkWorkers() {
 	}
 }
 
+// checkFloors wants no vote to count if another shift's vote had decided a call since its own shift began (W2).
+// A shift began no later than its first offer.
+func (j *court) checkFloors() {
+	type shift struct {
+		service string
+		name    uint64
+	}
+	type ballot struct {
+		slot
+		result string
+	}
+	began, cast := map[shift]uint64{}, map[ballot]shift{}
+	for _, v := range j.Votes {
+		s := shift{v.Pair.To, v.Round >> 32}
+		if height, seen := began[s]; !seen || v.Height < height {
+			began[s] = v.Height
+		}
+		cast[ballot{slot{v.Pair, v.Index}, v.Result}] = s
+	}
+	for _, ledger := range j.Ledgers {
+		for _, verdicts := range [][]history.Event{ledger.Final.Verdicts.Events, ledger.Final.Sales.Events} {
+			var holder shift
+			var decided uint64
+			for _, e := range verdicts {
+				s, voted := cast[ballot{slot{e.Pair, e.Index}, e.Result}]
+				if !voted {
+					continue
+				}
+				if s != holder {
+					if j.Seen["changes of shift"]++; began[s] < decided {
+						j.broken("workers", "a shift that began by block %d decided %+v, after another decided in block %d", began[s], e, decided)
+					}
+				}
+				holder, decided = s, e.Height
+			}
+		}
+	}
+}
+
 // follows reports whether one round is a later one of the same shift as another.
 func follows(round, earlier uint64) bool { return round>>32 == earlier>>32 && round > earlier }
 
-// skipsLiveCall reports whether an offer passes over an undecided call that a vote went on to decide.
+// skipsLiveCall reports whether an offer passes over an undecided call that was not sure to be rolled back.
+// A call that stalls was sure to only if the pair gave it up, shortly before its deadline (W3, W4).
 func (j *court) skipsLiveCall(o history.Offer) bool {
 	for index := o.Index - 1; index > o.Follows; index-- {
 		c := j.at(o.Pair, index)
 		if c == nil || c.verdict == nil || c.verdict.Height <= o.Height {
 			break
 		}
-		if c.verdict.Executed() || c.verdict.Reason == ferryv1.Reason_REASON_REFUSED {
+		starved := c.verdict.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline > c.verdict.Time+history.StallLimitMs
+		if starved || c.verdict.Executed() || c.verdict.Reason == ferryv1.Reason_REASON_REFUSED {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -25,6 +26,8 @@ type Plan struct {
 	NodeHosts, GatewayHosts, RelayHosts []string
 	// OwnHost is where the audit will run. Relays must reach it.
 	OwnHost string
+	// Archive is a bucket or a shared directory for the CometBFT ledgers' old blocks. They keep all if it is empty.
+	Archive string
 	// Rotations is how many times each ledger can change its validators.
 	Rotations int
 	// Port returns another unused port.
@@ -49,6 +52,9 @@ func Create(ctx context.Context, dir string, plan Plan) (*Network, error) {
 		return nil, err
 	}
 	plan.place(file)
+	if err := n.addArchives(file, plan.Archive); err != nil {
+		return nil, err
+	}
 	if err := n.addOwn(ctx, file, plan); err != nil {
 		return nil, err
 	}
@@ -77,6 +83,30 @@ func (n *Network) addComets(ctx context.Context, file table, count int) error {
 		}
 	}
 	return errors.Join(err, os.RemoveAll(other.Dir))
+}
+
+// addArchives gives the first simulated ledger an archive on its own disk, and each CometBFT ledger a part of the shared one.
+func (n *Network) addArchives(file table, shared string) error {
+	for i, ledger := range tables(file["ledgers"]) {
+		place := shared
+		if i == 0 {
+			place = "archive"
+		} else if shared == "" || ledger["engine"] != "comet" {
+			continue
+		}
+		place += "/" + ledger["name"].(string)
+		if ledger["archive"] = place; strings.Contains(place, "://") {
+			continue
+		}
+		if !filepath.IsAbs(place) {
+			place = filepath.Join(n.Dir, place)
+		}
+		// The file keeps the directory from being left out of a copy.
+		if err := errors.Join(os.MkdirAll(place, 0o755), os.WriteFile(filepath.Join(place, ".keep"), nil, 0o644)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addOwn adds the amnesiac and the rogue, and writes both network files.
@@ -113,7 +143,10 @@ func (n *Network) write(file table) error {
 
 func (n *Network) initialise(ctx context.Context, engine, ledgers string, relays int) (table, error) {
 	args := []string{"init", "--engine", engine, "--ledgers", ledgers,
-		"--relays", strconv.Itoa(relays), "--gateways", "2", "--service", history.Desk + "=worker"}
+		"--relays", strconv.Itoa(relays), "--gateways", "2"}
+	for _, service := range history.Workers {
+		args = append(args, "--service", service+"=worker")
+	}
 	for _, service := range append([]string{history.Envoy}, history.Escrows...) {
 		args = append(args, "--service", service+"="+escrow.Name)
 	}
@@ -129,6 +162,7 @@ func (n *Network) initialise(ctx context.Context, engine, ledgers string, relays
 		return nil, err
 	}
 	for _, ledger := range tables(file["ledgers"]) {
+		ledger["key_window_s"] = history.KeyWindowMs / 1000
 		for _, service := range tables(ledger["services"]) {
 			if service["stall_limit_ms"] = history.StallLimitMs; service["name"] == history.Vault {
 				delete(service, "callers")
