@@ -12,8 +12,8 @@ import (
 	"tidewater.example/ferry/harness/audit/history"
 )
 
-// sample is a history to break: that of `audit run -for 7s -stories 20 -rotate-every 3s -keep`, with
-// most reads and lies left out.
+// sample is a history to break: that of `audit run -for 16s -stories 10 -rotate-every 3s -keep`, with
+// most reads, lies and repeated attempts left out.
 type sample struct {
 	*history.History
 	*testing.T
@@ -75,6 +75,18 @@ func (s sample) lookup() *history.Reading {
 
 func (s sample) counters(source bool) *history.Counters {
 	return find(s, s.Counters, func(c *history.Counters) bool { return c.Source == source && c.Final })
+}
+
+func (s sample) sale(act escrow.Act) *escrow.Entry {
+	return find(s, s.book().Entries, func(e *escrow.Entry) bool {
+		return e.Step == escrow.Locked && e.Order.Act == act && slices.ContainsFunc(s.book().Entries, func(end escrow.Entry) bool {
+			return end.Step == escrow.Paid && end.Key == e.Key
+		})
+	})
+}
+
+func (s sample) errand(fate ferryv1.Fate) *history.Errand {
+	return find(s, s.Errands, func(e *history.Errand) bool { return e.Fate == fate })
 }
 
 const (
@@ -247,6 +259,59 @@ func TestBrokenHistories(t *testing.T) {
 				s.Votes[i].Round = 0
 			}
 			s.Offers = nil
+		}},
+		{"a stock is oversold", "workers", "oversold", func(s sample) { s.sale(escrow.Take).Order.Amount = 1 << 40 }},
+		{"a vote counts on a call that did not run", "workers", "counted on", func(s sample) {
+			find(s, s.ledger().Final.Sales.Events, func(e *history.Event) bool { return e.Executed() }).Result = "1 in round 1"
+		}},
+		{"a shift takes the floor unaware of a decision", "workers", "after another decided", func(s sample) {
+			for i := range s.Votes {
+				s.Votes[i].Height = 1
+			}
+		}},
+		{"a worker stops for good", "workers", "no vote of the shop", func(s sample) {
+			sales := &s.ledger().Live.Sales
+			for last, n := sales.Blocks[len(sales.Blocks)-1], 0; n < 25; n++ {
+				last.Height, last.Heard = last.Height+1, last.Heard+time.Second
+				stalled := history.Event{Place: history.Place{Height: last.Height}, End: history.End{Reason: ferryv1.Reason_REASON_STALLED}}
+				sales.Blocks, sales.Events = append(sales.Blocks, last), append(sales.Events, stalled)
+			}
+		}},
+		{"a worker commits a decision twice", "streams", "worker's store", func(s sample) {
+			events := &s.ledger().Stores[1].Events
+			*events = slices.Insert(*events, 3, (*events)[3])
+		}},
+		{"a call is passed over until it stalls", "workers", "out of order", func(s sample) {
+			e := find(s, s.ledger().Final.Verdicts.Events, func(e *history.Event) bool {
+				return e.Reason == ferryv1.Reason_REASON_STALLED && e.Pair.Lane == 98
+			})
+			next := find(s, s.Offers, func(o *history.Offer) bool { return o.Pair == e.Pair && o.Index == e.Index+1 && o.Height < e.Height })
+			next.Follows = e.Index - 1
+		}},
+		{"a relay reads a call", "P7", "a relay read", func(s sample) { s.Taps[0].Leak = "plain" }},
+		{"a key is forgotten early", "R7", "into the window", func(s sample) { s.Forgotten[0].Time -= history.KeyWindowMs }},
+		{"an own key is forgotten", "R7", "kept for good", func(s sample) {
+			a := s.refusal(ferryv1.Cause_CAUSE_CONFLICT)
+			a.Key, a.Fate, a.Cause = "own", ferryv1.Fate_FATE_UNKNOWN, ferryv1.Cause_CAUSE_FORGOTTEN
+		}},
+		{"a forgotten key's call is not found", "R7", "to have nothing", func(s sample) {
+			find(s, s.Readings, func(r *history.Reading) bool { return dated(r.Key) && r.Stage == settled }).Stage = ferryv1.Stage_STAGE_FORGOTTEN
+		}},
+		{"the client calls a saved call refused", "client", "never would be", func(s sample) {
+			s.errand(ferryv1.Fate_FATE_SAVED).Fate = ferryv1.Fate_FATE_REFUSED
+		}},
+		{"the client gives up at backpressure", "client", "could have saved", func(s sample) {
+			s.errand(ferryv1.Fate_FATE_REFUSED).Cause = ferryv1.Cause_CAUSE_BACKPRESSURE
+		}},
+		{"the client gives another index", "P1", "its caller heard", func(s sample) { s.errand(ferryv1.Fate_FATE_SAVED).Index++ }},
+		{"the client skips an outcome", "streams", "through the client", func(s sample) {
+			s.ledger().Followed.Events = s.ledger().Followed.Events[1:]
+		}},
+		{"a listing misses a call", "listings", "its source lists", func(s sample) { s.ledger().Sent = s.ledger().Sent[1:] }},
+		{"a listing repeats a call", "listings", "listed twice", func(s sample) { s.ledger().Sent[1] = s.ledger().Sent[0] }},
+		{"the two ends list other reasons", "listings", "its destination lists", func(s sample) { s.ledger().Received[0].Reason++ }},
+		{"a contract refuses a call past its deadline", "R3", "its destination decided", func(s sample) {
+			find(s, s.ledger().Received, func(e *history.Event) bool { return e.Reason == refused }).Time += time.Hour.Milliseconds()
 		}},
 		{"an offer is repeated", "workers", "out of order", func(s sample) { s.Offers[0].Follows = s.Offers[0].Index }},
 		{"a decided call is offered", "workers", "was decided", func(s sample) { s.Offers[0].Height = 1 << 40 }},
