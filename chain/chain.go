@@ -30,7 +30,10 @@ type Chain interface {
 	Submit(ctx context.Context, txs []*broker.Tx) error
 	// Propose asks for a block with this broker.Env.Proposal. It is called only while the ledger needs a new
 	// encryption key, and never during Submit. The proposal's seed must stay among the ledger's own nodes.
-	Propose(ctx context.Context, proposal broker.Proposal) error
+	//
+	// The ledger must drop the proposal unless the Number of its broker.View.OwnKey is still replaces. Two
+	// adapters may propose at once, and the loser deletes its secret as soon as it sees the winner's key.
+	Propose(ctx context.Context, proposal broker.Proposal, replaces uint64) error
 	// Await waits until the node's progress is other than seen, and returns it. It must fail while the node
 	// is catching up or is cut off from the others, since the node's state may then be old.
 	Await(ctx context.Context, seen Progress) (Progress, error)

@@ -19,7 +19,7 @@ func TestLedgerInAnotherModuleConforms(t *testing.T) {
 	checkout, err := filepath.Abs("../..")
 	must(err)
 	dir := t.TempDir()
-	must(os.CopyFS(dir, os.DirFS("testdata/outside")))
+	must(os.CopyFS(dir, os.DirFS("../../examples/notary")))
 	// It starts from Ferry's own requirements, so that the test needs no network.
 	for _, name := range []string{"go.mod", "go.sum"} {
 		content, err := os.ReadFile(filepath.Join(checkout, name))

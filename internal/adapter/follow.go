@@ -14,9 +14,12 @@ import (
 	"tidewater.example/ferry/internal/route"
 )
 
-// maxLagBlocks is the most final blocks that the adapter publishes one by one. Past it, starting again
-// from the newest is quicker, and needs no state that the node may have pruned.
-const maxLagBlocks = 64
+// An adapter that is behind by both of these stops answering, and starts again from the newest block.
+// Either alone is ordinary: a quick chain makes many blocks in a short stall, and an idle one makes none.
+const (
+	maxLagBlocks = 16
+	maxLag       = 10 * time.Second
+)
 
 // A follower moves the host along with the chain, from one load until the first failure.
 type follower struct {
@@ -24,7 +27,9 @@ type follower struct {
 	// ctx ends with the first failure, which is its cause. Any goroutine that reads a state may report one.
 	ctx  context.Context
 	fail context.CancelCauseFunc
-	at   chain.Progress
+	// at is what the node last reported, and heard is when.
+	at    chain.Progress
+	heard time.Time
 	// states are those that the host may be given again, by height.
 	states map[uint64]*state
 }
@@ -61,6 +66,7 @@ func (f *follower) load() (err error) {
 			return err
 		}
 	}
+	f.heard = time.Now()
 	final, err := f.final(f.at.Final)
 	if err != nil {
 		return err
@@ -70,8 +76,8 @@ func (f *follower) load() (err error) {
 		return err
 	}
 	f.shown = f.at.Final
-	f.sender.executed(f.at.Executed)
 	f.host.Start(final, tip)
+	f.sender.executed(f.at.Executed, f.broker.View(tip).OwnKey())
 	return nil
 }
 
@@ -79,12 +85,13 @@ func (f *follower) load() (err error) {
 func (f *follower) advance() (err error) {
 	defer kv.Catch(&err)
 	now, err := f.await()
+	heard := time.Now()
 	switch {
 	case err != nil:
 		return err
 	case now.Executed < f.at.Executed || now.Final < f.at.Final:
 		return fmt.Errorf("the node went back from block %d to block %d", f.at.Executed, now.Executed)
-	case now.Final > f.at.Final+maxLagBlocks:
+	case now.Final > f.at.Final+maxLagBlocks && time.Since(f.heard) > maxLag:
 		return fmt.Errorf("the adapter fell %d blocks behind the node", now.Final-f.at.Final)
 	}
 	if now.Executed > f.at.Executed {
@@ -93,14 +100,14 @@ func (f *follower) advance() (err error) {
 			return err
 		}
 		f.host.Executed(tip)
-		f.sender.executed(now.Executed)
+		f.sender.executed(now.Executed, f.broker.View(tip).OwnKey())
 	}
 	for height := f.at.Final + 1; height <= now.Final; height++ {
 		if err := f.publish(height); err != nil {
 			return err
 		}
 	}
-	f.at = now
+	f.at, f.heard = now, heard
 	maps.DeleteFunc(f.states, func(height uint64, _ *state) bool { return height <= now.Final })
 	return nil
 }

@@ -27,6 +27,8 @@ type sender struct {
 	// height is the last executed block, and moved has a value after it has changed.
 	height atomic.Uint64
 	moved  chan struct{}
+	// keyNumber is that of the encryption key after that block. It is never newer than what the host knows.
+	keyNumber atomic.Uint64
 
 	// sent has each waiting transaction that the chain was given. proposed is the last key that it was given.
 	sent        map[*broker.Tx]attempt
@@ -49,7 +51,9 @@ func newSender(to chain.Chain, from *host.Host, interval time.Duration, logger *
 	}
 }
 
-func (s *sender) executed(height uint64) {
+// executed follows the host's own news of a block.
+func (s *sender) executed(height uint64, key broker.OwnKey) {
+	s.keyNumber.Store(key.Number)
 	s.height.Store(height)
 	select {
 	case s.moved <- struct{}{}:
@@ -84,8 +88,11 @@ func (s *sender) send(ctx context.Context) error {
 	lost := func(last attempt) bool {
 		return now.height >= last.height+repeatAfterBlocks || now.time.Sub(last.time) >= s.repeatAfter
 	}
-	if proposal := s.host.Proposal(); !proposal.Key.IsZero() && (proposal.Key != s.proposed.Key || lost(s.proposal)) {
-		if err := s.chain.Propose(ctx, proposal); err != nil {
+	// The number is read first. If the key changes in between, the chain drops the proposal.
+	replaces := s.keyNumber.Load()
+	proposal := s.host.Proposal()
+	if !proposal.Key.IsZero() && (proposal.Key != s.proposed.Key || lost(s.proposal)) {
+		if err := s.chain.Propose(ctx, proposal, replaces); err != nil {
 			return err
 		}
 		s.proposed, s.proposal = proposal, now

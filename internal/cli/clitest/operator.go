@@ -38,8 +38,13 @@ func Main(m *testing.M) {
 
 // MainWith is Main for tests that bring their own contracts.
 func MainWith(m *testing.M, contracts map[string]contract.Contract) {
+	MainOf(m, func() { cli.Main(cli.Options{Contracts: contracts}) })
+}
+
+// MainOf is Main for tests that bring their own binary's main function.
+func MainOf(m *testing.M, main func()) {
 	if launch.IsChild() || os.Getenv(asFerry) != "" {
-		cli.Main(cli.Options{Contracts: contracts})
+		main()
 	}
 	os.Exit(m.Run())
 }

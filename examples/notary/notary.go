@@ -1,5 +1,8 @@
 // Package notary is the smallest ledger that can join a Ferry network: one process that makes a block
 // every few milliseconds, keeps it in memory, and signs it with one key. It uses public packages alone.
+//
+// It shows what package chain asks of a ledger. It is not fit for use: it forgets its blocks when it stops,
+// and its peers would then freeze it for signing another history.
 package notary
 
 import (
@@ -104,10 +107,12 @@ func (l *Ledger) Submit(_ context.Context, txs []*broker.Tx) error {
 }
 
 // Propose implements chain.Chain.
-func (l *Ledger) Propose(_ context.Context, proposal broker.Proposal) error {
+func (l *Ledger) Propose(_ context.Context, proposal broker.Proposal, replaces uint64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.proposal = proposal
+	if l.broker.View(l.blocks[len(l.blocks)-1].state).OwnKey().Number == replaces {
+		l.proposal = proposal
+	}
 	return nil
 }
 
