@@ -15,6 +15,17 @@ import (
 type flight struct {
 	call    *Pending
 	attempt int
+	// first says that every call before it on its chain is known to be saved.
+	first bool
+}
+
+// message names no earlier call that is known to be saved: the ledger may have forgotten its key by now.
+func (f flight) message() *ferryv1.Call {
+	c := f.call.call
+	if !f.first || !f.call.follows {
+		return c
+	}
+	return &ferryv1.Call{From: c.From, To: c.To, Lane: c.Lane, Key: c.Key, TimeoutMs: c.TimeoutMs, Payload: c.Payload}
 }
 
 // callStream is one stream's share of the pipeline's work.
@@ -89,7 +100,7 @@ func (c *callStream) send(ctx context.Context) {
 			c.silence.Reset(c.patience)
 		}
 		for i, f := range flights {
-			req.Calls[i] = f.call.call
+			req.Calls[i] = f.message()
 			c.flights[c.sent] = f
 			c.sent++
 		}

@@ -198,7 +198,7 @@ func (l *pipeline) take() (flights []flight, more bool) {
 				p.attempts++
 				p.open++
 				size += p.size() + len(p.call.After)
-				flights = append(flights, flight{p, p.attempts})
+				flights = append(flights, flight{p, p.attempts, c.next == 0 && !c.broken})
 			}
 		}
 		l.enqueue(c)

@@ -96,8 +96,12 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
 	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
-	if op.After != "" && !b.savedOn(p, op.After) {
-		return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
+	if op.After != "" {
+		if before := b.keyed(new(idOf(op.Service, op.After)), op.Service, op.After); before.forgotten {
+			return contract.Call{}, refuse(event.AfterMissing, "the after key is forgotten: look it up, and if it has a call, send this one with no after")
+		} else if !before.on(p) {
+			return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
+		}
 	}
 	if full := b.fullWindow(p, size, h.queued); full != "" {
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
@@ -117,11 +121,6 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
 	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest})
 	return contract.Call{Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Deadline: time.UnixMilli(deadlineMs).UTC()}, event.Result{}
-}
-
-func (b *Block) savedOn(p *pair, key string) bool {
-	known := b.keyed(new(idOf(p.name.From, key)), p.name.From, key)
-	return known.on(p)
 }
 
 func (b *Block) unreserve(s *send) {
