@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/kv"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/store"
 )
@@ -56,6 +57,16 @@ func rootAfter(record *ledgerv1.Block, root route.TrustRoot) (route.TrustRoot, e
 		}
 	}
 	return root, nil
+}
+
+// Verify checks that a record of one of the store's heights is attested by the validators of its time.
+func (n *Node) Verify(untrusted *ledgerv1.Block) (err error) {
+	defer kv.Catch(&err)
+	root, err := n.rootAt(untrusted.GetHeight())
+	if err != nil {
+		return err
+	}
+	return n.verify(root, untrusted.GetHeight(), []*ledgerv1.Block{untrusted})
 }
 
 // verify checks that the records are of consecutive blocks from first on, each attested by the root of its time.

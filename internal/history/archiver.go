@@ -31,7 +31,8 @@ const (
 type archiver struct {
 	*History
 	// rank is how many nodes have their turn to write before this one.
-	rank int
+	rank   int
+	verify func(*ledgerv1.Block) error
 	// due is when this node's turn for the next span comes, once it has found that span absent.
 	due time.Time
 	// wrote is set if this node wrote the last span. It then works off a backlog without waiting for others.
@@ -145,6 +146,11 @@ func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Mani
 		if !alike(block, kept) {
 			return fmt.Errorf("the archive has another block %d than this node", height)
 		}
+		if a.verify != nil && !bytes.Equal(block.GetAttestation(), kept.GetAttestation()) {
+			if err := a.verify(kept); err != nil {
+				return fmt.Errorf("the archive has another attestation than this node, which does not verify: %w", err)
+			}
+		}
 		if err := errors.Join(own.add(block), a.keepIfNeeded(block)); err != nil {
 			return err
 		}
@@ -163,5 +169,6 @@ func alike(a, b *ledgerv1.Block) bool {
 			return false
 		}
 	}
-	return a.GetTimeUnixMs() == b.GetTimeUnixMs() && slices.EqualFunc(a.GetStatements(), b.GetStatements(), bytes.Equal)
+	return a.GetTimeUnixMs() == b.GetTimeUnixMs() && bytes.Equal(a.GetSeed(), b.GetSeed()) &&
+		slices.EqualFunc(a.GetStatements(), b.GetStatements(), bytes.Equal)
 }

@@ -69,9 +69,17 @@ func TestNothingLeavesANodeWhileTheArchiveIsDown(t *testing.T) {
 
 func TestANodeKeepsWhatTheArchiveHasWrong(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
+	verify := func(block *ledgerv1.Block) error {
+		if string(block.Attestation) == "spoiled" {
+			return errors.New("no quorum")
+		}
+		return nil
+	}
 	for name, forge := range map[string]func(forged []*ledgerv1.Block, whole *summary){
-		"block":   func(forged []*ledgerv1.Block, _ *summary) { forged[9].Results = []byte("other") },
-		"summary": func(_ []*ledgerv1.Block, whole *summary) { clear(whole.blocks) },
+		"block":       func(forged []*ledgerv1.Block, _ *summary) { forged[9].Results = []byte("other") },
+		"block 11":    func(forged []*ledgerv1.Block, _ *summary) { forged[10].Seed = []byte("other") },
+		"attestation": func(forged []*ledgerv1.Block, _ *summary) { forged[9].Attestation = []byte("spoiled") },
+		"summary":     func(_ []*ledgerv1.Block, whole *summary) { clear(whole.blocks) },
 	} {
 		forged, whole := slices.Clone(blocks[1:1+SpanBlocks]), newSummary()
 		for i, block := range forged {
@@ -85,7 +93,7 @@ func TestANodeKeepsWhatTheArchiveHasWrong(t *testing.T) {
 			must(t, writer.Add(t.Context(), block))
 		}
 		must(t, writer.Finish(t.Context(), whole.encode()))
-		if warning := <-start(t, Config{Archive: a}, d).warnings; !strings.Contains(warning, "another "+name) || d.gone() != 0 {
+		if warning := <-start(t, Config{Archive: a, Verify: verify}, d).warnings; !strings.Contains(warning, "another "+name) || d.gone() != 0 {
 			t.Errorf("it forgot %d blocks, and said %s", d.gone(), warning)
 		}
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Archive *archive.Archive
 	// Rank is the node's place among the ledger's nodes, from 0. They take turns to write in that order.
 	Rank int
+	// Verify, if set, checks the attestation that another node has put in the archive.
+	Verify func(*ledgerv1.Block) error
 }
 
 // History is one node's blocks and their index. It is safe for concurrent use.
@@ -90,7 +92,7 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	h.stop = stop
 	h.workers.Go(func() { h.work(ctx, h.published, "the index of the history is behind", h.indexPublished) })
 	if h.archive != nil {
-		a := &archiver{History: h, rank: config.Rank}
+		a := &archiver{History: h, rank: config.Rank, verify: config.Verify}
 		h.workers.Go(func() { h.work(ctx, h.indexedMore, "cannot archive, so blocks stay on this node", a.run) })
 		h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	}

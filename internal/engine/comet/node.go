@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/catchup"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
@@ -131,9 +132,11 @@ func (n *node) openHost() (err error) {
 		n.injector = new(fault.Injector)
 		reads = n.injector
 	}
+	past := cfg.History
+	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) } // No block is archived before the node starts.
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
-		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: cfg.History,
+		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: past,
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger, Metrics: cfg.Metrics,
 		Validators: func() ([][]byte, error) { return heldValidators(cfg.ValidatorKeys) },
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
