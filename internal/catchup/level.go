@@ -12,6 +12,9 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 )
 
+// errFewCopies means that the state could be taken only on the word of peers that may all be faulty.
+var errFewCopies = errors.New("too few nodes have later blocks than this one to vouch for their state")
+
 // Level brings the store to at least a height, and as near the peers' tip as it can. It tries until it has,
 // or the context ends. Meanwhile nothing else may write to the store, and no block may be sealed.
 //
@@ -94,6 +97,10 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 			}
 			return s.follow(ctx, later, atLeast)
 		})
+	}
+	if errors.Is(err, errGone) {
+		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop a node that has it and copy its data directory to as many more: %w",
+			errFewCopies, s.witnesses(), err)
 	}
 	return err
 }

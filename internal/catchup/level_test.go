@@ -52,6 +52,37 @@ func TestHistorySurvivesTheReplacementOfEveryNode(t *testing.T) {
 	}
 }
 
+func TestOneSurvivingCopyServesOnceItIsOnTwoNodes(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(150, nodes[0])
+	if err := nodes[3].attempt(150); !errors.Is(err, errFewCopies) {
+		t.Fatalf("with one copy: %v", err)
+	}
+	nodes[0].stop()
+	copied := vfs.NewMem()
+	_, err := vfs.Clone(nodes[0].options.FS, copied, "data", "data")
+	must(t, err)
+	nodes[1].options.FS = copied
+	nodes[0].restart()
+	nodes[1].restart()
+	nodes[3].catchUp(150)
+	nodes[3].check(150)
+}
+
+func TestVerifyGoesByTheValidatorsOfTheBlocksTime(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(rotationHeight+2, nodes[:2]...)
+	for height := uint64(rotationHeight); height <= rotationHeight+1; height++ {
+		record, err := nodes[1].store.Block(height)
+		must(t, err)
+		must(t, nodes[0].Verify(record))
+		record.Attestation[len(record.Attestation)-1] ^= 1
+		if nodes[0].Verify(record) == nil {
+			t.Errorf("a spoiled attestation of block %d passed", height)
+		}
+	}
+}
+
 func TestEmptyNodeCatchesUpWithAMovingLedger(t *testing.T) {
 	nodes := newLedger(t, newChain(), 4)
 	advance(100, nodes[1:]...)
