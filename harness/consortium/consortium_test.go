@@ -123,13 +123,12 @@ func spareAddresses(t *testing.T) (address, consensus string) {
 	return network.Ledgers[0].Nodes[0].Address, network.Ledgers[0].Nodes[0].ConsensusAddress
 }
 
-// R20, R21, P1 to P3.
-func TestMembershipChangesUnderLoad(t *testing.T) {
-	began := time.Now()
-	phase := func(name string) { t.Logf("%6.1f s: %s", time.Since(began).Seconds(), name) }
-	shape := []string{"--relays", "1", "--block-ms", "250", "--finality-ms", "20"}
-	parties, assemble := []*party{}, []string{"member", "assemble"}
-	for i := range *founders {
+var shape = []string{"--relays", "1", "--block-ms", "250", "--finality-ms", "20"}
+
+// found starts a network in which the first member's ledger is on CometBFT.
+func found(t *testing.T, members int) (parties []*party) {
+	assemble := []string{"member", "assemble"}
+	for i := range members {
 		p, flags := newParty(t, fmt.Sprintf("m%02d", i)), shape
 		if i == 0 {
 			flags = append(slices.Clone(flags), "--engine", "comet")
@@ -137,9 +136,18 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 		p.OK(append([]string{"member", "init", p.name, "--name", "harbour"}, flags...)...)
 		parties, assemble = append(parties, p), append(assemble, filepath.Join(p.Layout.Dir, p.name+".member.toml"))
 	}
-	bank, port, leaver, sleeper := parties[0], parties[1], parties[2], parties[3]
 	together(t, parties, func(p *party) { p.OK(assemble...); p.deploy() })
 	together(t, parties, (*party).awaitReady)
+	return parties
+}
+
+// R20, R21, P1 to P3.
+func TestMembershipChangesUnderLoad(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	phase := func(name string) { t.Logf("%6.1f s: %s", time.Since(began).Seconds(), name) }
+	parties := found(t, *founders)
+	bank, port, leaver, sleeper := parties[0], parties[1], parties[2], parties[3]
 	load := newLoad(t, leaver.name)
 	load.add(parties...)
 	load.awaitCalls(bank.name, port.name)

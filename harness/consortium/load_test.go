@@ -152,7 +152,7 @@ func (l *load) check() {
 			l.t.Errorf("%s decided %d calls from %s, whose app heard of %v", r.to, decided, r.from, heard)
 		}
 	}
-	if l.refused == 0 {
+	if l.leaver != "" && l.refused == 0 {
 		l.t.Error("no call met the retiring member")
 	}
 	l.t.Logf("%d calls executed on %d routes, the slowest in %v; %d refused for the retiring member", total, len(l.executed), l.slowest.Round(time.Millisecond), l.refused)

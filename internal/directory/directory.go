@@ -5,7 +5,8 @@
 //
 // Invariants:
 //   - Who is a member, and under which key, comes only from this machine's files or from the process's own ledger.
-//   - Over a third of that ledger's nodes must say so, which is more than may lie.
+//   - Over a third of that ledger's nodes must say so, which is more than may lie. One is enough for a later
+//     record under an approved key, so a process with an old file needs only one node that is still there.
 //   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
 package directory
 
@@ -76,14 +77,14 @@ type Answers struct {
 	nodes int
 }
 
-// Exchange sends one request to all of a ledger's nodes. It fails unless enough answer to be believed.
+// Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
 func Exchange(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest) (Answers, error) {
 	all, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
 		return link.Exchange(ctx, request)
 	})
 	answers := Answers{slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes)}
 	if !answers.enough(len(answers.list)) {
-		return Answers{}, err
+		return answers, err
 	}
 	return answers, nil
 }
@@ -113,6 +114,18 @@ func (a Answers) Records() []*member.Record {
 		}
 	}
 	return slices.SortedFunc(maps.Values(agreed), func(a, b *member.Record) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Later returns the records that any node gave which are later than a network's, and signed by the same keys.
+func (a Answers) Later(network *netfile.Network) (records []*member.Record) {
+	for _, answer := range a.list {
+		for _, raw := range answer.GetRecords() {
+			if record, err := member.Decode(raw); err == nil && follows(network, record) && record.Verify() == nil {
+				records, network = append(records, record), network.With(record)
+			}
+		}
+	}
+	return records
 }
 
 // Keep stores beside a network file those approved records that change its network.

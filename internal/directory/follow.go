@@ -177,9 +177,8 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	answers, err := Exchange(ctx, nodes, f.Key, request)
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
-		return false
 	}
-	records := answers.Records()
+	records := slices.Concat(answers.Later(f.trusted), answers.Records())
 	for _, record := range records {
 		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
 			f.approved[record.Name] = record
@@ -188,7 +187,7 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	if f.trusted.With(records...) != f.trusted {
 		f.rebuild()
 	}
-	return true
+	return err == nil
 }
 
 func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
