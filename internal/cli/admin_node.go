@@ -65,22 +65,37 @@ that node, which need not be running. If it is cut short, run it again.`,
 
 // passSeat rotates one node's validator key out and another's in, as soon as the nodes can say which those are.
 func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
-	var validators []identity.PublicKey
+	var present, validators []identity.PublicKey
 	if err := until(ctx, func() error {
 		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) error {
 			seats, err := client.Seats(ctx)
 			if err == nil {
+				present = seats.Validators
 				validators, err = seats.Passing(from, to)
 			}
 			return err
 		})
-	}); err != nil || validators == nil {
+	}); err != nil {
 		return WithNext(err, "%s keeps its seat: see that `ferry ledger %s` runs, and run this again", from, to)
 	}
-	if err := s.on(ledger, "seat "+to+" in place of "+from, func(client *admin.Admin) (uint64, error) { return client.Rotate(ctx, validators) }); err != nil {
-		return err
+	if validators != nil {
+		if err := s.on(ledger, "seat "+to+" in place of "+from, func(client *admin.Admin) (uint64, error) {
+			return patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, validators) })
+		}); err != nil {
+			return err
+		}
+		present = validators
 	}
-	return s.noteRotation(ledger, validators)
+	// An earlier run may have been cut short between the rotation and this.
+	l := s.draft.Ledger(ledger)
+	noted := l.Validators
+	for _, rotation := range l.Rotations {
+		noted = rotation.Validators
+	}
+	if s.network.TrustRoot(l, noted).Equal(s.network.TrustRoot(l, present)) {
+		return nil
+	}
+	return s.noteRotation(ledger, present)
 }
 
 func (a *app) nodeMoveCommand() *cobra.Command {
@@ -123,7 +138,7 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 			return noNode(l, args[1])
 		}
 		if err := s.withAdmin(s.network, l, func(client *admin.Admin) error {
-			seats, err := client.Seats(ctx)
+			seats, err := patiently(ctx, func() (*admin.Seats, error) { return client.Seats(ctx) })
 			if err != nil {
 				return err
 			}

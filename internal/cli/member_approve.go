@@ -66,7 +66,7 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 
 // readRoll trusts nothing about the node: its caller compares a fingerprint.
 func readRoll(ctx context.Context, address string) (*directory.Roll, error) {
-	roll, err := directory.ReadRoll(ctx, []netfile.Node{{Address: address}}, nil)
+	roll, err := rollOf(ctx, []netfile.Node{{Address: address}})
 	return roll, WithNext(err, "give the address of a ledger's node that is running, and open to this machine")
 }
 

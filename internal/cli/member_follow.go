@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/directory"
@@ -39,6 +41,26 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 		}
 	})
 	return current, func() { cancel(); following.Wait() }
+}
+
+// patiently repeats a request, which must be safe to repeat, while no node is available and ctx lasts. The
+// last change to a ledger's machines may have set them all starting afresh.
+func patiently[Answer any](ctx context.Context, ask func() (Answer, error)) (Answer, error) {
+	for {
+		answer, err := ask()
+		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !pause(ctx, retryEvery) {
+			return answer, err
+		}
+	}
+}
+
+// rollPatience is short, since the address may be mistyped.
+const rollPatience = 10 * time.Second
+
+func rollOf(ctx context.Context, nodes []netfile.Node) (*directory.Roll, error) {
+	ctx, cancel := context.WithTimeout(ctx, rollPatience)
+	defer cancel()
+	return patiently(ctx, func() (*directory.Roll, error) { return directory.ReadRoll(ctx, nodes, nil) })
 }
 
 // pause reports whether the whole time passed before ctx ended.

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/admin"
-	"tidewater.example/ferry/internal/directory"
 )
 
 // memberLine is a line of the result of `member list`.
@@ -39,7 +38,7 @@ func (a *app) memberListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			roll, err := directory.ReadRoll(cmd.Context(), l.Nodes, nil)
+			roll, err := rollOf(cmd.Context(), l.Nodes)
 			if err != nil {
 				return WithNext(err, "see whether the ledger runs with `ferry doctor%s`", a.pathFlags())
 			}

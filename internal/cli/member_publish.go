@@ -171,14 +171,14 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 	l := *s.network.With(record).Ledger(record.Name)
 	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes), func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
-		return client.Set(ctx, registry.Change{SetMember: record})
+		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
 	})
 }
 
 // approval returns the command with which others approve a member, as its running ledger has it.
 func (s *session) approval(ctx context.Context, name string) (string, error) {
 	l := s.network.Ledger(name)
-	roll, err := directory.ReadRoll(ctx, l.Nodes, nil)
+	roll, err := rollOf(ctx, l.Nodes)
 	if err != nil {
 		return "", err
 	}
