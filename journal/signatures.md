@@ -20,7 +20,8 @@ peer, about 2,700 checks a second in all, and each delivery waits for two: the r
 ## The choice
 
 The plain batch. Expanded keys would save another tenth at the usual sizes, but need a cache of 1.5 KiB a key in every
-relay, and a verifier that is no longer a pure function. The library was already linked, by CometBFT.
+relay, and a verifier that is no longer a pure function. The library was already linked, by CometBFT. [Wider networks](width.md)
+later made that cache worth having.
 
 A batch draws random weights, which looks wrong in code that validators must agree on. With the cofactored equation the
 weights change the answer with a chance of 2^-128. That equation accepts a few crafted signatures which the standard
