@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
@@ -31,11 +32,15 @@ func TestFullDiskStopsALedgerWithNothingLost(t *testing.T) {
 			node := o.Group.Process(name)
 			o.Must(unix.Prlimit(node.Pid(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 256 << 10, Max: 256 << 10}, nil))
 
+			// The store compresses what it can, so only noise fills the disk.
+			payload := make([]byte, 40<<10)
+			_, _ = rand.Read(payload)
+
 			const calls = 12
 			called := make(chan error, 1)
 			go func() {
 				for i := uint64(1); i <= calls; i++ {
-					status, err := app.Call(ctx, client.Call{From: "echo", To: "customs/echo", Key: fmt.Sprint("k", i), Payload: make([]byte, 40<<10)})
+					status, err := app.Call(ctx, client.Call{From: "echo", To: "customs/echo", Key: fmt.Sprint("k", i), Payload: payload})
 					if err != nil || status.Index != i || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 						called <- fmt.Errorf("call %d has index %d and %v: %w", i, status.GetIndex(), status.GetVerdict(), err)
 						return
