@@ -97,12 +97,11 @@ func (s *Store) checkpoint(e *epoch) error {
 	staged := s.tables.stage()
 	defer staged.abandon()
 	err = e.tables.read(func(c *cursor) {
+		writes := sieve{old: c, staged: staged}
 		for key, value := range g.sortedWithout(next, whole) {
-			// Most deleted keys never reached the tables, and need no tombstone there.
-			if value != nil || c.get(key) != nil {
-				staged.add(key, value)
-			}
+			writes.add(key, value)
 		}
+		writes.flush()
 	})
 	if err != nil {
 		return err

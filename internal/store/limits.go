@@ -67,6 +67,8 @@ const (
 	// A checkpoint ends a table before each of up to maxStretches parts of the old state that it leaves alone.
 	maxStretches    = 32
 	minStretchBytes = 1 << 20
+	// minRangeKeys are deleted as one range. Many short ranges would slow every read of their table.
+	minRangeKeys = 32
 	// tableBlockBytes is what one read of an old key takes from the disk.
 	tableBlockBytes = 8 << 10
 	// levelZeroThreshold makes Pebble compact after about eight checkpoints.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -53,28 +54,39 @@ func (s *staged) closeTable() {
 
 // add takes a nil value for a deletion.
 func (s *staged) add(key, value []byte) {
-	if s.err != nil {
-		return
-	}
-	if kv.Permanent(key) {
+	switch {
+	case s.err != nil:
+	case kv.Permanent(key):
 		s.addPermanent(key, value)
+	case !s.moveTo(key, len(value)):
+	case value == nil:
+		s.err = s.table.Delete(s.stored)
+	default:
+		s.err = s.table.Set(s.stored, value)
+	}
+}
+
+// deleteRange deletes two keys and all between them, apart from permanent ones.
+func (s *staged) deleteRange(first, last []byte) {
+	if s.err != nil || !s.moveTo(first, 0) {
 		return
 	}
+	s.stored, s.spare = append(s.spare[:1], last...), s.stored
+	s.stretches.between(s.spare, s.stored)
+	s.err = s.table.DeleteRange(slices.Clone(s.spare), append(slices.Clone(s.stored), 0))
+}
+
+// moveTo reports whether a table is ready for a key, which it leaves in stored.
+func (s *staged) moveTo(key []byte, valueBytes int) bool {
 	last, kind := kindOf(s.stored[1:]), kindOf(key)
-	s.sizes[kind] += len(key) + len(value)
+	s.sizes[kind] += len(key) + valueBytes
 	s.stored, s.spare = append(s.spare[:1], key...), s.stored
 	// In tables of its own, a kind whose keys rise overlaps nothing, and is never compacted.
 	apart := s.stretches.between(s.spare, s.stored) || kind != last && (s.tables.large[kind] || s.tables.large[last])
 	if apart || s.table == nil || s.table.Raw().EstimatedSize() >= tableBytes {
-		if s.nextTable(); s.err != nil {
-			return
-		}
+		s.nextTable()
 	}
-	if value == nil {
-		s.err = s.table.Delete(s.stored)
-	} else {
-		s.err = s.table.Set(s.stored, value)
-	}
+	return s.err == nil
 }
 
 func (s *staged) addPermanent(key, value []byte) {
