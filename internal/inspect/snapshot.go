@@ -166,12 +166,32 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 		if len(ledgers) == 0 || slices.Contains(ledgers, l.Name) {
 			r := &reading{Ledger: Ledger{Name: l.Name, Engine: l.Engine, Own: in.admins[l.Name] != nil}}
 			readings = append(readings, r)
+			if l.Retired && !r.Own {
+				r.Unreachable = retired
+				continue
+			}
 			running.Go(func() { in.read(ctx, r, probed[l.Name]) })
 		}
 	}
 	running.Wait()
-	s.merge(readings)
+	if s.merge(readings); len(ledgers) == 0 {
+		s.dropRetired()
+	}
 	return s
+}
+
+const retired = "it has retired"
+
+// dropRetired leaves out each ledger that has retired, with its routes, unless calls to it are still open.
+func (s *Snapshot) dropRetired() {
+	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
+		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Window.Calls > 0 }
+		if l.Unreachable != retired || slices.ContainsFunc(s.Routes, owed) {
+			return false
+		}
+		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool { return r.From == l.Name || r.To == l.Name })
+		return true
+	})
 }
 
 func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.Process) {
