@@ -25,6 +25,19 @@ groups:
         annotations:
           summary: "{{ $labels.process }} is still catching up, or is cut off from its validators."
 
+      - alert: FerryRedundancyLost
+        expr: ferry_comet_signing_validators < ferry_comet_validators
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} sees a validator that does not sign. Restart no other until it does."
+
+      - alert: FerryDoubleSigner
+        expr: increase(ferry_comet_double_signatures_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} has seen one validator key sign two conflicting votes."
+
       - alert: FerryDiskFilling
         expr: >
           predict_linear(ferry_ledger_disk_free_bytes[6h], 2 * 86400) < ferry_ledger_disk_reserve_bytes

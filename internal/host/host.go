@@ -20,11 +20,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/broker"
@@ -92,11 +94,12 @@ type Reads interface {
 
 // Host is the ledger interface of one node. It is safe for concurrent use.
 type Host struct {
-	config  Config
-	history *history.History
-	limits  mempool.Config
-	started time.Time
-	counts  counts
+	config     Config
+	history    *history.History
+	limits     mempool.Config
+	started    time.Time
+	counts     counts
+	validators atomic.Pointer[ledgerv1.Validators]
 
 	// Each has a lock of its own, so that publishing never waits for admission.
 	chain     chain

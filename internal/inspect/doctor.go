@@ -147,6 +147,7 @@ func (v *visit) ledger(l *Ledger) {
 			})
 		}
 	}
+	v.validators(l)
 	if l.StuckHandler != "" {
 		v.broken[l.Name] = true
 		v.add(Finding{

@@ -39,6 +39,15 @@ func TestDoctor(t *testing.T) {
 		"not a peer":        {func(s *inspect.Snapshot, _ uint64) { s.Routes[0].Destination = nil }, "unregistered peer a -> b"},
 		"idle by design":    {func(s *inspect.Snapshot, _ uint64) { s.Ledgers[0].Height = 1 }, ""},
 		"half a route open": {func(s *inspect.Snapshot, _ uint64) { s.Routes[0].Source.Window.Bytes = 50 }, "full route a -> b"},
+		"a validator idles": {func(s *inspect.Snapshot, _ uint64) {
+			s.Ledgers[1].Validators = &inspect.Validators{Total: 4, Signing: 3, Idle: []string{"b.node1"}}
+		}, "lost redundancy b"},
+		"a spare idles": {func(s *inspect.Snapshot, _ uint64) {
+			s.Ledgers[1].Validators = &inspect.Validators{Total: 4, Signing: 4, Idle: []string{"b.node4"}}
+		}, ""},
+		"a key signs twice": {func(s *inspect.Snapshot, _ uint64) {
+			s.Ledgers[1].Validators = &inspect.Validators{Total: 4, Signing: 4, DoubleSigners: []string{"key"}}
+		}, "double signer b"},
 		"no receipts": {func(s *inspect.Snapshot, n uint64) {
 			foreign(s)
 			s.Routes[0].Source.Window.Calls = n + 1

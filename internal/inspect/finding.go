@@ -25,11 +25,13 @@ const (
 	UnansweredRoute   Kind = "unanswered route"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
+	LostRedundancy    Kind = "lost redundancy"
+	DoubleSigner      Kind = "double signer"
 )
 
 var kindOrder = []Kind{
 	UnreachableLedger, StuckHandler, HaltedLedger, FrozenRoute, UnregisteredPeer, NeglectedRoute,
-	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown,
+	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown, LostRedundancy, DoubleSigner,
 }
 
 // Finding is one problem, with what to do about it.

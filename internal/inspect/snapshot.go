@@ -48,6 +48,8 @@ type Ledger struct {
 	HeldPairs uint64 `json:"held_pairs"`
 	// StuckHandler names the run of a handler that has not returned.
 	StuckHandler string `json:"stuck_handler,omitempty"`
+	// Validators is nil unless the ledger is replicated.
+	Validators *Validators `json:"validators,omitempty"`
 }
 
 // Read reports whether the ledger's state is in the snapshot.
@@ -238,7 +240,7 @@ func (s *Snapshot) merge(readings []*reading) {
 			continue
 		}
 		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
-		r.StuckHandler = r.routes.StuckHandler
+		r.StuckHandler, r.Validators = r.routes.StuckHandler, validatorsOf(r.routes.Validators)
 		for _, status := range r.routes.Routes {
 			r.Saved += status.Saved
 			r.Unsettled += status.Saved - status.Settled

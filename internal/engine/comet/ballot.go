@@ -2,7 +2,6 @@ package comet
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,10 +100,7 @@ func (n *node) takeVote(encoded *cmtproto.Vote) {
 	}
 	cast := b.votes.add(vote)
 	if len(cast) > 1 {
-		n.metrics.doubleSigned.Inc()
-		n.cfg.Logger.Error("a validator signed two conflicting votes: find out which machines hold its key, and rotate it out",
-			"validator", fmt.Sprintf("%x", n.chain.epoch.set.Validators[vote.ValidatorIndex].PubKey.Bytes()), "height", vote.Height,
-			"chain", n.chain.epoch.chainID, "first", fmt.Sprintf("%x", marshal(cast[0].ToProto())), "second", fmt.Sprintf("%x", marshal(encoded)))
+		n.reportConflict(cast[0], vote)
 	}
 	for i := range cast {
 		if b.joined {

@@ -164,7 +164,7 @@ func (n *node) resume() error {
 func (n *node) setAnswering() {
 	level := n.chain.started && n.standing.mayAnswer()
 	n.forwarder.setOpen(level)
-	n.metrics.observe(n)
+	n.showValidators()
 	if n.answering == (level && n.whole) {
 		return
 	}

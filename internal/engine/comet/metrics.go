@@ -40,19 +40,3 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		doubleSigned: counter("ferry_comet_double_signatures_total", "Pairs of conflicting votes by one validator that this node has seen."),
 	}
 }
-
-func (m *metrics) observe(n *node) {
-	connected := 0
-	for _, p := range n.peers {
-		if p.link != nil {
-			connected++
-		}
-	}
-	signers := n.standing.count(func(p *heard) bool { return p.connected && p.Signing })
-	if n.signing {
-		signers++
-	}
-	m.peers.Set(float64(connected))
-	m.validators.Set(float64(len(n.standing.validators)))
-	m.signers.Set(float64(signers))
-}

@@ -64,6 +64,10 @@ type node struct {
 	askedFor   lack
 	askedAt    time.Time
 
+	// shown is what the host was last told of the validators. doubleSigners are keys of the present set.
+	shown         *ledgerv1.Validators
+	doubleSigners []string
+
 	// whole says that the history has no gap.
 	whole, answering, tidied bool
 	stopBackfill             func()

@@ -83,6 +83,9 @@ func (n *node) seat() {
 	if n.seatedIn == e && (at >= 0) == (n.signer != nil) {
 		return
 	}
+	if n.seatedIn != nil && !n.seatedIn.root.Equal(e.root) {
+		n.doubleSigners = nil
+	}
 	n.seatedIn, n.signer = e, nil
 	if at >= 0 {
 		n.signer = &signer{last: n.disk.lastSigned, epoch: e, key: n.keys.keys[e.turns[at]]}

@@ -1,0 +1,6 @@
+package host
+
+import ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+
+// SetValidators tells admins how the validators of a replicated ledger look from this node. The host keeps the value.
+func (h *Host) SetValidators(seen *ledgerv1.Validators) { h.validators.Store(seen) }
