@@ -1,5 +1,5 @@
-// Package drive plays callers, workers, admins, a lying relay and a forgetful ledger against a network
-// that is up, through its public APIs and command line, and writes down all that they send and hear.
+// Package drive plays callers, workers, admins, guests, a lying relay and a forgetful ledger against a
+// network that is up, through its public APIs and command line, and writes down all that they send and hear.
 package drive
 
 import (
@@ -101,6 +101,7 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		l.call(calling, starting, &callers)
 	}
 	callers.Go(func() { d.unfinished("freezing and thawing the amnesiac", d.amnesiac.freezes(calling, starting)) })
+	callers.Go(func() { d.unfinished("receiving guests", d.ledgers[len(d.ledgers)-1].receive(calling, starting)) })
 	during(&Watch{d})
 	stopStarting()
 

@@ -223,10 +223,13 @@ func answer(index uint64, verdict ferryv1.Verdict) string {
 	return fmt.Sprintf("call %d, %v", index, verdict)
 }
 
-// envoy resends a call until the ledger answers, and wants a certain answer. If that is a refusal and
-// an earlier attempt is unanswered, it withdraws the key, which must not have been saved.
 func (l *ledger) envoy(ctx context.Context, peer *ledger, key string, wait bool, want string) error {
-	c := l.plain(history.Envoy, peer.service(history.Envoy), 0, key+":"+peer.Name)
+	return l.demand(ctx, "R15", l.plain(history.Envoy, peer.service(history.Envoy), 0, key+":"+peer.Name), wait, want)
+}
+
+// demand resends a call until the ledger answers, and wants a certain answer. If that is a refusal and
+// an earlier attempt is unanswered, it withdraws the key, which must not have been saved.
+func (l *ledger) demand(ctx context.Context, promise string, c call, wait bool, want string) error {
 	var unanswered bool
 	return insist(ctx, func() error {
 		g := l.pick()
@@ -240,20 +243,20 @@ func (l *ledger) envoy(ctx context.Context, peer *ledger, key string, wait bool,
 				return fmt.Errorf("%s: %w", c.order.ID, err)
 			}
 			if got = fmt.Sprint(f.Cause, f.Retry); unanswered {
-				l.bar(ctx, c)
+				l.bar(ctx, promise, c)
 			}
 		}
-		l.found("R15", c.key, want, got)
+		l.found(promise, c.key, want, got)
 		return nil
 	})
 }
 
-func (l *ledger) bar(ctx context.Context, c call) {
+func (l *ledger) bar(ctx context.Context, promise string, c call) {
 	l.unfinished("withdrawing "+c.order.ID, insist(ctx, func() error {
 		g := l.pick()
 		response, err := ask(ctx, g, g.Withdraw, &ferryv1.WithdrawRequest{Service: c.pair.From, Key: c.key})
 		if err == nil {
-			l.found("R15", "withdrawing "+c.key, ferryv1.Stage_STAGE_WITHDRAWN.String(), response.Call.GetStage().String())
+			l.found(promise, "withdrawing "+c.key, ferryv1.Stage_STAGE_WITHDRAWN.String(), response.Call.GetStage().String())
 		}
 		return err
 	}))

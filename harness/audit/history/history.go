@@ -26,6 +26,7 @@ const (
 	Desk    = "desk"    // a worker
 	Shop    = "shop"    // a worker that runs twice, and sells from one stock to all callers
 	Envoy   = "envoy"   // escrow; deals with the amnesiac alone, and is judged by probes
+	Porter  = "porter"  // escrow; deals with guests alone, and is judged by probes
 	Missing = "missing" // not registered
 )
 

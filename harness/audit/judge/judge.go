@@ -268,7 +268,9 @@ func (j *court) checkProofs() {
 		}
 	}
 	for _, p := range j.Probes {
-		j.Seen["probes"]++
+		if j.Seen["probes"]++; p.Promise == "members" {
+			j.Seen["probes of guests"]++
+		}
 		if p.Got != p.Want {
 			j.broken(p.Promise, "%s: got %s, want %s", p.Name, p.Got, p.Want)
 		}

@@ -45,14 +45,20 @@ type Ledger struct {
 // Process is a node, gateway or relay. Its key is in hex.
 type Process struct{ Name, Address, Key string }
 
-// Open reads the network in dir.
-func Open(dir string) (*Network, error) {
+// Read reads any network file, with all its members in the lists.
+func Read(dir string) (*Network, error) {
 	n := &Network{Dir: dir}
 	data, err := os.ReadFile(n.File())
 	if err != nil {
 		return nil, err
 	}
-	if err := toml.Unmarshal(data, n); err != nil {
+	return n, toml.Unmarshal(data, n)
+}
+
+// Open reads the network that Create wrote to dir.
+func Open(dir string) (*Network, error) {
+	n, err := Read(dir)
+	if err != nil {
 		return nil, err
 	}
 	i := slices.IndexFunc(n.Ledgers, func(l Ledger) bool { return l.Name == Amnesiac })

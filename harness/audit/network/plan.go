@@ -147,7 +147,7 @@ func (n *Network) initialise(ctx context.Context, engine, ledgers string, relays
 	for _, service := range history.Workers {
 		args = append(args, "--service", service+"=worker")
 	}
-	for _, service := range append([]string{history.Envoy}, history.Escrows...) {
+	for _, service := range append([]string{history.Envoy, history.Porter}, history.Escrows...) {
 		args = append(args, "--service", service+"="+escrow.Name)
 	}
 	if err := n.Ferry(ctx, args...); err != nil {
