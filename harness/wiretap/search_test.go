@@ -38,7 +38,7 @@ func (n *network) checkTape() {
 	if bytes.Contains(said, []byte(marker)) {
 		n.Error("the marker is on the tape")
 	}
-	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered, []string{"Info", "Survey"}) {
+	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered, []string{"Exchange", "Info", "Survey"}) {
 		n.Errorf("a relay's empty request is answered by %v", answered)
 	}
 
