@@ -15,6 +15,9 @@
 | `many-validators.toml`: CPU a call, µs | 205 | 179, with encryption |
 | duplicates | 12% | 0.04% |
 
+Two later runs of `wide.toml` collapsed and refused a fifth of their calls or more, on a machine whose syncs were stalling.
+So did `99ee7c5` in one run beside them.
+
 ## The roofline
 
 200 ledgers make about 150 blocks a second, and each has a segment for most of its peers: some 24,000 segments, or one for
