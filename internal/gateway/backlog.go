@@ -57,19 +57,34 @@ func (t *turns[Party]) leave() {
 	t.ring[0], t.ring = nil, t.ring[1:]
 }
 
-func (b *backlog) push(ops []txn.Op, tickets []ticket) {
+// push adds operations, but lets the first few of each service that has none waiting pass. It returns those,
+// in the arguments' memory. They weigh at most passing between them.
+func (b *backlog) push(ops []txn.Op, tickets []ticket, passing int) ([]txn.Op, []ticket) {
 	var l *line
+	var last ticket
+	passed, had, each := 0, map[*usage]int{}, passing/passerParts
 	for i, t := range tickets {
-		if i == 0 || t.share != tickets[i-1].share || t.box.token != tickets[i-1].box.token {
-			l = b.tokens.of(t.box.token).of(t.share)
+		if l == nil || t.share != last.share || t.box.token != last.box.token {
+			if l = nil; !b.has(t) && t.weight <= min(passing, each-had[t.share]) {
+				ops[passed], tickets[passed] = ops[i], t
+				passed, passing, had[t.share] = passed+1, passing-t.weight, had[t.share]+t.weight
+				continue
+			}
+			l, last = b.tokens.of(t.box.token).of(t.share), t
 		}
 		l.ops, l.tickets, b.weight = append(l.ops, ops[i]), append(l.tickets, t), b.weight+t.weight
 	}
+	clear(ops[passed:])
+	return ops[:passed], tickets[:passed]
 }
 
-// pull appends operations to ops, in turn, until they weigh room or none is left.
-func (b *backlog) pull(ops []txn.Op, room, quantum int) ([]txn.Op, []ticket) {
-	var tickets []ticket
+func (b *backlog) has(t ticket) bool {
+	token := b.tokens.byUsage[t.box.token]
+	return token != nil && token.party.byUsage[t.share] != nil
+}
+
+// pull appends operations and their tickets, in turn, until they weigh room or none is left.
+func (b *backlog) pull(ops []txn.Op, tickets []ticket, room, quantum int) ([]txn.Op, []ticket) {
 	for room > 0 && b.weight > 0 {
 		token := b.tokens.current(quantum)
 		service := token.party.current(quantum)

@@ -46,6 +46,12 @@ const (
 	mempoolBlocks = 2
 	// turnSteps is how many small operations a service or token has in one turn of the backlog.
 	turnSteps = 8
+	// Services that have no backlog may exceed the window by this part of a block. One takes at most this part of their room at a time.
+	passingParts, passerParts = 16, 4
+	// Past half of a block, the window of a backlog grows by this part of one.
+	growthParts = 8
+	// onsetBlocks is about a round trip: the time until a flood's receipts show how much of a block is left for it.
+	onsetBlocks = 4
 	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
 	pollsPerBlock = 10
 

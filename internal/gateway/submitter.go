@@ -123,9 +123,8 @@ func (s *submitter) choose(now aim) ([]txn.Op, []ticket) {
 	if !behind && weigh(tickets) <= room {
 		return ops, tickets
 	}
-	s.backlog.push(ops, tickets)
-	clear(ops)
-	ops, tickets = s.backlog.pull(ops[:0], room, turnSteps*s.queue.limits.stepBytes())
+	ops, tickets = s.backlog.push(ops, tickets, s.window.passingRoom())
+	ops, tickets = s.backlog.pull(ops, tickets, room-weigh(tickets), turnSteps*s.queue.limits.stepBytes())
 	if s.backlog.weight == 0 {
 		s.backlogSince.Store(nil)
 	} else if !behind {

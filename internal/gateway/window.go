@@ -15,8 +15,11 @@ type window struct {
 	interval time.Duration
 
 	size int
-	// lastRan is when a block was last seen to have run a batch.
-	lastRan time.Time
+	// backlogged counts the blocks in a row that have left a backlog.
+	backlogged int
+	// lastRan is when a block was last seen to have run a batch, and lastTaken the weight that it ran.
+	lastRan   time.Time
+	lastTaken int
 	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
 	waiting       []offer
 	first         uint64
@@ -83,11 +86,27 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Dur
 	}
 	w.lastRan = now
 	size := w.size * 3 / 2
-	if w.passedOver(now, backlog, busy) {
-		size = max(taken*blocks+taken/4, w.size/4, w.least)
+	if backlog {
+		// Calls that get more than half of a block leave the less for a later one, when their receipts come.
+		size = min(size, max(blocks*w.block/sourceSteps, w.size+blocks*w.block/growthParts))
 	}
+	if w.passedOver(now, backlog, busy) {
+		// One block that gave way to receipts says little about the next.
+		usual := max(taken, min(w.lastTaken, w.block/sourceSteps)*3/4)
+		size = max(usual*blocks+usual/4, w.size/4, w.least)
+	}
+	w.lastTaken = taken
 	w.size = min(size, blocks*w.block)
+	// A flood's receipts will soon take half of each block, or the whole of one, and nothing warns of it.
+	if w.backlogged++; !backlog {
+		w.backlogged = 0
+	} else if w.backlogged <= onsetBlocks {
+		w.size = min(w.size, blocks*w.block/sourceSteps-w.block/passingParts)
+	}
 }
+
+// passingRoom is the weight that may be signed now for services that have no backlog.
+func (w *window) passingRoom() int { return w.size + w.block/passingParts - w.weight }
 
 // passedOver reports whether the block that has just run left a batch that had come in good time.
 func (w *window) passedOver(now time.Time, backlog bool, busy time.Duration) bool {

@@ -22,6 +22,12 @@ type slotLedger struct {
 	capacity                   int
 	forwarding, busy, finality time.Duration
 	unplanned                  bool
+	// roundTrip, if set, is the blocks after which a call's receipt takes a step of the capacity too.
+	roundTrip int
+	// ran counts the calls of each block, and receipts those that wait. gaveWay says that they had the whole of the last block.
+	ran      map[int]int
+	receipts int
+	gaveWay  bool
 
 	start time.Time
 	mu    sync.Mutex
@@ -63,11 +69,12 @@ func (l *slotLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledge
 func (l *slotLedger) block(height int, s *submitter) {
 	l.mu.Lock()
 	var results []byte
-	taken, ops := 0, 0
+	taken, room := 0, l.room(height)
 	for _, a := range l.pool {
-		if ops += len(a.Ops); ops > l.capacity || a.at > time.Since(l.start) {
+		if l.ran[height]+len(a.Ops) > room || a.at > time.Since(l.start) {
 			break
 		}
+		l.ran[height] += len(a.Ops)
 		for _, op := range a.Ops {
 			l.late[op.Service] = append(l.late[op.Service], height-1-int((op.Timeout+l.forwarding)/time.Second))
 		}
@@ -77,6 +84,7 @@ func (l *slotLedger) block(height int, s *submitter) {
 		}
 		results, taken = answer.AppendTo(results), taken+1
 	}
+	l.receipts = max(0, l.receipts-(l.capacity-l.ran[height]))
 	l.mu.Unlock()
 	time.Sleep(l.busy)
 	l.mu.Lock()
@@ -87,9 +95,20 @@ func (l *slotLedger) block(height int, s *submitter) {
 	})
 }
 
+// room is what a block has for calls. As in the mempool, receipts claim half, but may have all of one block.
+func (l *slotLedger) room(height int) int {
+	if l.roundTrip > 0 {
+		l.receipts += l.ran[height-l.roundTrip]
+	}
+	if l.gaveWay = !l.gaveWay && l.receipts > l.capacity/2 && l.receipts <= l.capacity; l.gaveWay {
+		return l.capacity - l.receipts
+	}
+	return l.capacity - min(l.receipts, l.capacity/2)
+}
+
 // run offers load at each millisecond.
 func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick int, send func(*mailbox, string, int))) {
-	l.start, l.waiting, l.late = time.Now(), 1, map[string][]int{}
+	l.start, l.waiting, l.late, l.ran = time.Now(), 1, map[string][]int{}, map[int]int{}
 	q := newQueue(LimitsFor(modelSteps, modelSteps<<10, time.Second, l.finality))
 	q.fit(modelSteps/20, maxBatchBytes)
 	s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil), slog.New(slog.DiscardHandler))
@@ -164,6 +183,28 @@ func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 	}
 }
 
+func TestAFloodsFirstReceiptsCostAQuietServiceOneBlockAtMostR9(t *testing.T) {
+	for roundTrip := 2; roundTrip <= 4; roundTrip++ {
+		for _, startTick := range []int{0, 300, 700} {
+			synctest.Test(t, func(t *testing.T) {
+				l := &slotLedger{capacity: modelSteps, busy: 50 * time.Millisecond, roundTrip: roundTrip}
+				flooder, other := newMailbox(new(usage)), newMailbox(new(usage))
+				l.run(t, 0, 20, func(tick int, send func(*mailbox, string, int)) {
+					if tick >= startTick {
+						send(flooder, "flood", 4)
+					}
+					if tick%50 == 0 {
+						send(other, "quiet", 1)
+					}
+				})
+				if worst, saved := slices.Max(l.late["quiet"]), len(l.late["flood"]); worst > 1 || saved < 20*modelSteps/2*9/10 {
+					t.Errorf("with receipts after %d blocks a quiet call was %d late, and the flood saved %d", roundTrip, worst, saved)
+				}
+			})
+		}
+	}
+}
+
 func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
 	for _, forwarding := range []time.Duration{0, 15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
@@ -185,14 +226,14 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 	push := func(box *mailbox, service string, count, weight int) {
 		share := new(usage)
 		for i := range count {
-			b.push([]txn.Op{{Service: service, Index: uint64(i)}}, []ticket{{box: box, share: share, weight: weight}})
+			b.push([]txn.Op{{Service: service, Index: uint64(i)}}, []ticket{{box: box, share: share, weight: weight}}, 0)
 		}
 	}
 	many, one := newMailbox(new(usage)), newMailbox(new(usage))
 	push(many, "small", 1000, 1)
 	push(many, "large", 1000, 10)
 	push(one, "alone", 1000, 1)
-	ops, tickets := b.pull(nil, 800, 4)
+	ops, tickets := b.pull(nil, nil, 800, 4)
 	got, next := map[string]int{}, map[string]uint64{}
 	for i, op := range ops {
 		if op.Index != next[op.Service] {
@@ -205,7 +246,7 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
 		}
 	}
-	if rest, _ := b.pull(nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 || len(b.tokens.byUsage) != 0 {
+	if rest, _ := b.pull(nil, nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 || len(b.tokens.byUsage) != 0 {
 		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
 	}
 }
