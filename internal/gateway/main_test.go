@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 				return errors.New("declined \xff")
 			}
 			if string(call.Payload) == "slow" {
-				time.Sleep(time.Millisecond)
+				time.Sleep(1500 * time.Millisecond)
 			}
 			ctx.Set("last", call.Payload)
 			return nil

@@ -12,17 +12,21 @@ import (
 func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 	t.Parallel()
 	// Blocks so large that the fixed limits are never met.
-	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps = 200_000 })
+	n, port := start(t, func(l *netfile.LedgerPlan) {
+		l.BlockSteps, l.Services = 200_000, append(l.Services, netfile.Service{Name: "bulk", Contract: "echo"})
+	})
 	stream, err := port.CallStream(n.Ctx)
 	n.Check(err)
 	const round = 1500
 	var refusal *ferryv1.Failure
 	// A round takes the ledger longer than a block should, and is more than the throttle lets in.
+	// The time goes on one run, since many slow ones would meet their service's limit first.
 	for sent := 0; refusal == nil; sent++ {
 		calls := echoes(fmt.Sprint(sent, "-"), round)
 		for _, call := range calls {
-			call.From, call.Payload = "desk", []byte("slow")
+			call.From = "bulk"
 		}
+		calls[0].From, calls[0].Payload = "desk", []byte("slow")
 		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 		res, err := stream.Receive()
 		n.Check(err)

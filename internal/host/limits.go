@@ -14,7 +14,8 @@ const (
 	rememberedRuns = 64
 	// trialRuns is the limit on the queued work of a service that this node has never timed.
 	trialRuns = 64
-	// A limit on Send refuses calls, so it needs this many slow runs in one block, and not one that was descheduled.
+	// A limit on Send refuses calls, so it needs this many slow runs in one block, which take half of their share.
+	// Less than that may be a busy machine.
 	provingRuns = 8
 	// A block overruns if a service's limit would let it take this many of the slow services' shares.
 	overrunShares = 4
@@ -70,7 +71,7 @@ func (h *handlers) charge(took time.Duration) {
 	t := h.timingOfRun()
 	if t.recent = t.recent.and(took); took >= slowRun {
 		t.long = t.long.and(took)
-		t.doubted = t.doubted && t.long.count < provingRuns
+		t.doubted = t.doubted && (t.long.count < provingRuns || t.long.took < h.shareOf(h.run.Work())/2)
 	}
 	if h.height != h.run.Height {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0

@@ -65,6 +65,8 @@ func TestASendIsLimitedOnlyWhenManyRunsAreSlow(t *testing.T) {
 	h.ran(1, "one", "Send", 1, 100*time.Millisecond)
 	h.expect(1, "one run was descheduled", 0, trialRuns, trialRuns)
 	h.ran(2, "two", "Send", provingRuns, 10*time.Millisecond)
+	h.expect(2, "a few were", 0, trialRuns, trialRuns)
+	h.ran(2, "two", "Send", provingRuns, 10*time.Millisecond)
 	h.expect(2, "two is slow", 0, trialRuns, trialRuns, 0, 0, 25)
 }
 
