@@ -37,6 +37,7 @@ type link struct {
 	fetches chan struct{}
 	// tried is closed when the first stream has been answered or has failed.
 	tried chan struct{}
+	delay delay
 	// mayDoubtAt is when the nodes may next be compared.
 	mayDoubtAt atomic.Int64
 	// sweptHeight is the height of its node at this relay's last sweep.
@@ -112,13 +113,13 @@ func (l *link) serve(reached func()) error {
 	if err != nil {
 		return err
 	}
-	s := newStream(ctx, cancel, l.relay.now, l.doubt)
+	s := newStream(ctx, cancel, l.relay.now, l.relay.strained, l.doubt)
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
 		s.write(carry)
 	}()
-	greeting := time.AfterFunc(greetingTimeout, func() { cancel(errSilent) })
+	greeting := time.AfterFunc(greetingTimeout+silenceStrains*l.relay.strained(l.relay.now()), func() { cancel(errSilent) })
 	defer func() {
 		greeting.Stop()
 		cancel(nil)
@@ -136,7 +137,11 @@ func (l *link) serve(reached func()) error {
 			}
 			return err
 		}
-		s.heard(time.Duration(response.GetEcho()), response.GetCutsInUs())
+		echo := time.Duration(response.GetEcho())
+		s.heard(echo, response.GetCutsInUs())
+		if now := l.relay.now(); echo > 0 && echo <= now {
+			l.delay.set(now, now-echo-s.shortestTrip())
+		}
 		if l.stream.Load() == nil {
 			greeting.Stop()
 			slow.Stop()

@@ -71,6 +71,7 @@ type relay struct {
 	prompts chan string
 	// doubts are those of the last sweep to end.
 	doubts atomic.Pointer[sweep.Doubts]
+	strain strain
 	// lateness is shared by all routes. Its lock is the last that anyone takes.
 	lateness struct {
 		sync.Mutex

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	firstProbe = 250 * time.Millisecond
@@ -12,7 +15,7 @@ const (
 // roundTripClock estimates a link's round trip from echoes. It believes a
 // shorter one at once, since queues only ever add, and a longer one by degrees.
 type roundTripClock struct {
-	estimate time.Duration
+	estimate, shortest time.Duration
 	// A link that carries notices but no requests is probed: soon while the
 	// estimate moves, and ever more rarely while it holds.
 	interval, probeAt time.Duration
@@ -26,7 +29,7 @@ func (c *roundTripClock) sample(now, measured time.Duration) time.Duration {
 	} else {
 		c.interval = min(2*c.interval, lastProbe)
 	}
-	c.probeAt = now + c.interval
+	c.probeAt, c.shortest = now+c.interval, min(cmp.Or(c.shortest, measured), measured)
 	if c.estimate == 0 || measured < c.estimate {
 		c.estimate = measured
 	} else {

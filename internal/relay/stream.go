@@ -54,9 +54,10 @@ const (
 // A stream is the sending half of one Carry stream. No method but write blocks.
 type stream struct {
 	// ctx ends with the stream.
-	ctx   context.Context
-	abort context.CancelCauseFunc
-	now   func() time.Duration
+	ctx    context.Context
+	abort  context.CancelCauseFunc
+	now    func() time.Duration
+	strain func(now time.Duration) time.Duration
 	// doubt is called when an answer is overdue.
 	doubt func()
 	wake  chan struct{}
@@ -78,9 +79,9 @@ type stream struct {
 	clock    roundTripClock
 }
 
-func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration, doubt func()) *stream {
+func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration, strain func(time.Duration) time.Duration, doubt func()) *stream {
 	return &stream{
-		ctx: ctx, abort: abort, now: now, doubt: doubt, wake: make(chan struct{}, 1),
+		ctx: ctx, abort: abort, now: now, strain: strain, doubt: doubt, wake: make(chan struct{}, 1),
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
 	}
 }
@@ -130,9 +131,9 @@ func (s *stream) queued(bytes int) {
 	now := s.now()
 	if s.giveUpAt == 0 {
 		s.giveUpAt = now + silenceTimeout
-	} else if now > s.giveUpAt {
+	} else if giveUpAt := s.giveUpAt + silenceStrains*s.strain(now); now > giveUpAt {
 		s.abort(errSilent)
-	} else if now > s.giveUpAt-silenceTimeout+doubtSilence {
+	} else if now > giveUpAt-silenceTimeout+doubtSilence {
 		s.doubt()
 	}
 	s.giveUpAt += silencePerKiB * time.Duration(bytes>>10)
@@ -155,6 +156,12 @@ func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
 		s.probing = true
 		s.queued(0)
 	}
+}
+
+func (s *stream) shortestTrip() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.clock.shortest
 }
 
 func (s *stream) roundTrip() time.Duration {

@@ -28,13 +28,15 @@ const (
 // sweepForEver starts a round at each of this relay's turns, and when the ledgers prompt it.
 func (r *relay) sweepForEver(ctx context.Context) {
 	var (
-		hurriedAt, mayHurryAt time.Duration
-		prompts               sweep.Prompts
+		hurriedAt, mayHurryAt, sweptAt time.Duration
+		prompts                        sweep.Prompts
 	)
 	start := func() {
+		now := r.now()
 		hurriedAt = 0
-		prompts.Swept(r.now())
-		if v := r.view.Load(); v.place >= 0 {
+		prompts.Swept(now)
+		if v := r.view.Load(); v.place >= 0 && now >= sweptAt+sweepStrains*r.strained(now) {
+			sweptAt = now
 			r.workers.Go(func() { r.sweep(ctx, v) })
 		}
 	}
@@ -161,7 +163,7 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		// On an overloaded machine the surveys are late, and so is every owner.
 		late := min(r.now()-began, maxLateness)
 		wait := max(decide.Wait(farthest+destination.roundTrip()+destination.spread(), 0), r.allowance(r.now()))
-		if !sleep(ctx, sweep.Grace(wait)+2*late) {
+		if !sleep(ctx, sweep.Grace(wait+decide.WaitStrains*r.strained(r.now()))+2*late) {
 			return
 		}
 		survey, _, ok := destination.survey()
@@ -189,7 +191,7 @@ func (l *link) survey() (survey sweep.Survey, height uint64, ok bool) {
 	if s == nil {
 		return nil, 0, false
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout+silenceStrains*l.relay.strained(l.relay.now()))
 	defer cancel()
 	defer time.AfterFunc(doubtSilence, l.doubt).Stop()
 	response, err := l.client.Survey(ctx, &ledgerv1.SurveyRequest{Brief: true})

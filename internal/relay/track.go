@@ -94,6 +94,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
+	t.core.SetStrain(t.relay.strained(now))
 	if event != nil {
 		event(now)
 	}

@@ -35,7 +35,7 @@ type ClientConfig struct {
 	// Key is who the client is. It is nil for apps, which show a token.
 	Key ed25519.PrivateKey
 	// Ping is the silence after which the server's process is probed; one that stays silent as long
-	// again, or 5 s at most, is dropped. Zero means 10 s, which suits a process with many links.
+	// again is dropped, over HTTP after 5 s at most. Zero means 10 s, which suits a process with many links.
 	Ping time.Duration
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
@@ -81,7 +81,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := mux.NewTransport(dial, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: decodeLedgerMessage,
-		Ping: ping, PingTimeout: min(ping, cutTimeout),
+		Ping: ping, PingTimeout: ping,
 	})
 	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
 }
@@ -100,7 +100,10 @@ func NewClient(config ClientConfig) (*Client, error) {
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
+		// Otherwise each request that finds no connection dials its own, and a server that is slow to shake
+		// hands gets thousands. One whose streams are all taken stops counting, so another may follow it.
+		MaxConnsPerHost: 1,
+		Protocols:       new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize:          frameBytes,
 			MaxReceiveBufferPerStream: streamWindowBytes,

@@ -155,7 +155,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 
 	if !config.Anonymous {
 		framed := mux.Server{
-			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeLedgerMessage, Ping: serverPing, PingTimeout: cutTimeout},
+			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: decodeLedgerMessage, Ping: serverPing, PingTimeout: serverPing},
 			Services: services, Logger: logger, Hold: Hold,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}

@@ -126,6 +126,9 @@ func (r *Route) SetSpread(sum time.Duration) { r.spread = sum }
 // SetAllowance reports [Lateness.Allowance].
 func (r *Route) SetAllowance(allowance time.Duration) { r.allowance = allowance }
 
+// SetStrain says how late most ledgers are answering the relay, which lengthens its waits and timeouts.
+func (r *Route) SetStrain(strain time.Duration) { r.strain = strain }
+
 // SourceConnected reports a new stream to the source, or the loss of one.
 func (r *Route) SourceConnected(up bool) {
 	// The head is forgotten too: a ledger restored from a backup has a lower one.

@@ -15,6 +15,9 @@ const (
 	// The nodes of a busy ledger end a block at times that differ by up to busyFactor times its execution.
 	busyFactor    = 2
 	maxBusySpread = 5 * time.Second
+	// WaitStrains is what a standby adds to its wait: a delivery passes a source, an owner and a destination that are all late.
+	WaitStrains    = 4
+	timeoutStrains = 8
 )
 
 // Lateness is how late a relay has recently seen other relays deliver, on any of its routes. When machines

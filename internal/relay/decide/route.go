@@ -12,6 +12,7 @@ type Route struct {
 	roundTrips time.Duration
 	// spread is added to every wait, and no wait is shorter than allowance.
 	spread, allowance time.Duration
+	strain            time.Duration
 	// late is owed to the caller as Effects.Late.
 	late time.Duration
 
@@ -241,13 +242,13 @@ func (r *Route) backOff(now time.Duration) {
 }
 
 func (r *Route) timeout(bytes int) time.Duration {
-	return baseTimeout + 4*r.roundTrips + timeoutPerKiB*time.Duration(bytes>>10)
+	return baseTimeout + 4*r.roundTrips + timeoutStrains*r.strain + timeoutPerKiB*time.Duration(bytes>>10)
 }
 
 // wait is how long the first standby lets a delivery of this size take.
 func (r *Route) wait(now time.Duration, bytes int) time.Duration {
 	transfer := Wait(r.roundTrips, min(bytes, maxDeliveryBytes))
-	return max(r.role.patience(now)*transfer+r.spread, transfer-baseWait+r.leeway())
+	return max(r.role.patience(now)*transfer+r.spread, transfer-baseWait+r.leeway()) + WaitStrains*r.strain
 }
 
 // nextBytes is what the next delivery has to move: the newest segment, or a piece of a backlog.

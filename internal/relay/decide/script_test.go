@@ -77,6 +77,7 @@ func (s *script) play(words []string) string {
 		s.route = decide.New(s.number(options["rank"]))
 		s.route.SetRoundTrips(time.Duration(s.number(options["trips"])) * time.Millisecond)
 		s.route.SetSpread(time.Duration(s.number(options["spread"])) * time.Millisecond)
+		s.route.SetStrain(time.Duration(s.number(options["strain"])) * time.Millisecond)
 		s.lateness, s.learning = decide.Lateness{}, has("learning")
 		s.route.SourceConnected(true)
 		s.route.DestinationConnected(true)
