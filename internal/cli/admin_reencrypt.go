@@ -15,7 +15,7 @@ func (a *app) reencryptCommand() *cobra.Command {
 		Long: `Replace the key to which peers encrypt their deliveries for a ledger. Do so if the old one may have leaked.
 
 The ledger's nodes make the new key and delete the old. Relays tell the peers, which encrypt again all that
-is in flight, so no call is lost. A lost key, and the key of validators who leave, are replaced without this.`,
+is in flight, so no call is lost. A lost key, and the key of nodes that leave, are replaced without this.`,
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {

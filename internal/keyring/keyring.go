@@ -47,6 +47,7 @@ type Ring struct {
 	lost    route.PublicKey
 	// candidate is the key that this node proposes while one is wanted.
 	candidate route.PublicKey
+	departed  departed
 }
 
 // Open reads the secrets that the node has kept.
@@ -57,6 +58,9 @@ func Open(config Config, log *slog.Logger) (*Ring, error) {
 		r.held[key.Public] = key
 	}
 	r.list()
+	if err := r.noteSiblings(); err != nil {
+		log.Warn("cannot record the ledger's nodes, so if one leaves, run `ferry admin reencrypt`", "error", err)
+	}
 	return r, err
 }
 
@@ -92,7 +96,7 @@ func (r *Ring) Wanted() bool {
 }
 
 func (r *Ring) wanted() bool {
-	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil
+	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil || slices.Contains(r.departed.exposed, r.tip)
 }
 
 // Propose returns the key that the next block should adopt, or zero. Its secret is on disk by then.
@@ -130,6 +134,7 @@ func (r *Ring) tidy() {
 		}
 	}
 	r.list()
+	r.forgetDeparted()
 	select {
 	case r.lacking <- struct{}{}:
 	default:

@@ -83,6 +83,31 @@ func TestR19ASecretLastsFromItsProposalUntilItsSuccessorIsFinal(t *testing.T) {
 	}
 }
 
+func TestR19AKeyThatADepartedNodeMayHoldIsReplacedOnce(t *testing.T) {
+	stays, leaves := ledger.Node{Key: identity.Public(identity.NewKey())}, ledger.Node{Key: identity.Public(identity.NewKey())}
+	dir := filepath.Join(t.TempDir(), "decryption")
+	restart := func(key route.PublicKey, siblings ...ledger.Node) *keyring.Ring {
+		ring := open(t, keyring.Config{Dir: dir, Siblings: siblings})
+		ring.SetFinal(key)
+		ring.SetTip(key, false)
+		return ring
+	}
+	first := restart(route.PublicKey{}, leaves).Propose()
+	if restart(first, leaves, stays).Wanted() {
+		t.Fatal("a node that joins costs a key")
+	}
+	restart(first, stays) // It stops again before its turn to propose.
+	ring := restart(first, stays)
+	second := ring.Propose()
+	if second.IsZero() {
+		t.Fatal("the departed node's key still serves")
+	}
+	ring.SetTip(second, false)
+	if ring.SetFinal(second); ring.Wanted() || restart(second, stays).Wanted() {
+		t.Error("a key that was never shared is to be replaced")
+	}
+}
+
 func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
 	key := identity.NewKey()
 	node, public := holder(t, key)
