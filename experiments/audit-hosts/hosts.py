@@ -2,6 +2,7 @@
 """Runs the audit on twelve imitated hosts. See README.md."""
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -264,7 +265,30 @@ DISK_FAULTS: list[tuple[Any, ...]] = [
 ]
 DISK_PEAK = "-peaks comet-0 -peak-for 280s -hot 500 -spread 120 -stories 20 -settle 2m"
 
-RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"),
+
+def storm() -> list[tuple[Any, ...]]:
+    """Every 10 s one validator loses its disk or its power, while another is paused, cut off or unplugged."""
+    draw = random.Random(1)
+    faults: list[tuple[Any, ...]] = [(4, back_up, VALIDATORS)]
+    for began in range(10, 230, 10):
+        one, other = ([host] for host in draw.sample(VALIDATORS, 2))
+        at, length = began + draw.uniform(0, 2), draw.uniform(0.2, 4)
+        faults += draw.choice([
+            [(at, replace, one)], [(at, restore, one)], [(at, unplug, one), (at + 0.5, start, one)],
+            [(at, replace, one), (at + 1, unplug, one), (at + 1.5, start, one)],
+        ])
+        at = began + draw.uniform(0, 2)
+        faults += draw.choice([
+            [(at, pause, other), (at + length, resume, other)], [(at, unplug, other), (at + length, start, other)],
+            [(at, cut, out_of(other)), (at + length, heal)], [(at, cut, into(other)), (at + length, heal)],
+            [(at, cut, (one, other)), (at + length, heal)],
+        ])
+        if draw.random() < 0.3:
+            faults.append((began + 8.5, back_up, VALIDATORS))
+    return sorted(faults, key=lambda fault: fault[0])
+
+
+RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
         "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}")}
 
@@ -275,7 +299,7 @@ def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
     try:
         for at, fault, *arguments in faults:
             time.sleep(max(0, began + at - time.monotonic()))
-            print(f"== {at}s {fault.__name__}", *arguments, flush=True)
+            print(f"== {at:.1f}s {fault.__name__}", *arguments, flush=True)
             fault(*arguments)
         return load.wait()
     finally:
@@ -288,7 +312,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
     mode = " ".join(sys.argv[1:])
     if mode not in RUNS:
-        sys.exit("usage: hosts.py [--disks | --skip-syncs | --large-blocks]")
+        sys.exit("usage: hosts.py [--disks | --storm | --skip-syncs | --large-blocks]")
     os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
     os.chmod(".", 0o755)
     print("logs are in", os.getcwd(), flush=True)
