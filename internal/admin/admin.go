@@ -62,6 +62,9 @@ func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, ke
 	return &Admin{client, l, network, layout, config}, nil
 }
 
+// Key is the admin key.
+func (a *Admin) Key() ed25519.PrivateKey { return a.config.Key }
+
 // Current reads the ledger's finalized registry.
 func (a *Admin) Current(ctx context.Context) (*registry.Registry, error) {
 	response, err := a.Registry(ctx, &ledgerv1.RegistryRequest{})

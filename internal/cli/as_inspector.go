@@ -24,12 +24,16 @@ func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector,
 			defer in.Close()
 			err = run(in, network, args)
 		}
-		if errors.Is(err, inspect.ErrNoAdminKey) {
-			return WithNext(err, "only a ledger's admin can read it: name the keys directory with --keys")
-		}
-		return err
+		return withoutAdminKey(err)
 	}
 	return cmd
+}
+
+func withoutAdminKey(err error) error {
+	if errors.Is(err, inspect.ErrNoAdminKey) {
+		return WithNext(err, "only a ledger's admin can read it: name the keys directory with --keys")
+	}
+	return err
 }
 
 func (a *app) unread(err error) error {

@@ -17,10 +17,19 @@ import (
 )
 
 func (a *app) consoleCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "console", Short: "Serve the web console on loopback, until Ctrl-C", Args: Arguments(0, 0)}
+	cmd := &cobra.Command{Use: "console", Short: "Serve the web console on loopback, until Ctrl-C", GroupID: GroupInspect, Args: Arguments(0, 0)}
 	port := cmd.Flags().Uint16("port", 0, "the `port` to listen on (default any free one)")
-	return a.inspectCommand(cmd, func(in *inspect.Inspector, network *netfile.Network, _ []string) error {
-		url, serve, err := a.openConsole(cmd.Context(), network, in, *port)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		source, err := console.Open(network, a.layout())
+		if err != nil {
+			return withoutAdminKey(err)
+		}
+		defer source.Close()
+		url, serve, err := a.openConsole(cmd.Context(), source, *port)
 		if err != nil {
 			return err
 		}
@@ -28,12 +37,13 @@ func (a *app) consoleCommand() *cobra.Command {
 			return err
 		}
 		return serve(cmd.Context())
-	})
+	}
+	return cmd
 }
 
 // openConsole listens, and returns the console's address and the function that serves it. The token is
 // kept with the keys, so that the address stays good across restarts on a fixed port.
-func (a *app) openConsole(ctx context.Context, network *netfile.Network, in *inspect.Inspector, port uint16) (url string, serve func(context.Context) error, err error) {
+func (a *app) openConsole(ctx context.Context, source *console.Source, port uint16) (url string, serve func(context.Context) error, err error) {
 	path := filepath.Join(a.layout().Keys, "console.token")
 	if err := identity.WriteSecret(path, []byte(identity.NewToken()+"\n")); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", nil, err
@@ -47,22 +57,22 @@ func (a *app) openConsole(ctx context.Context, network *netfile.Network, in *ins
 		return "", nil, WithNext(err, "choose another port for the console")
 	}
 	return console.URL(listener, token), func(ctx context.Context) error {
-		return console.Serve(ctx, listener, console.Config{Network: network, Inspector: in, Token: token})
+		return console.Serve(ctx, listener, source, token)
 	}, nil
 }
 
 // startConsole serves the console in the background until stop is called. A machine that holds no
 // admin key has nothing to show, and gets no address.
 func (a *app) startConsole(ctx context.Context, network *netfile.Network, port uint16) (url string, stop func() error, err error) {
-	in, err := inspect.Open(network, a.layout())
+	source, err := console.Open(network, a.layout())
 	if errors.Is(err, inspect.ErrNoAdminKey) {
 		return "", func() error { return nil }, nil
 	} else if err != nil {
 		return "", nil, err
 	}
-	url, serve, err := a.openConsole(ctx, network, in, port)
+	url, serve, err := a.openConsole(ctx, source, port)
 	if err != nil {
-		in.Close()
+		source.Close()
 		return "", nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -70,7 +80,7 @@ func (a *app) startConsole(ctx context.Context, network *netfile.Network, port u
 	go func() { served <- serve(ctx) }()
 	return url, func() error {
 		cancel()
-		defer in.Close()
+		defer source.Close()
 		return <-served
 	}, nil
 }

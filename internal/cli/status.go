@@ -78,6 +78,8 @@ func ledgerState(l *inspect.Ledger) string {
 		return fmt.Sprintf("unreachable: %q", l.Unreachable)
 	case !l.Own:
 		return "answers; its admin key is not here"
+	case l.StuckHandler != "":
+		return fmt.Sprintf("stuck in a handler: %q", l.StuckHandler)
 	case len(l.Down) > 0:
 		var names []string
 		for _, down := range l.Down {

@@ -22,22 +22,14 @@ import (
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/inspect"
 	"tidewater.example/ferry/internal/listen"
-	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/txn"
 )
 
-//go:embed page/index.html page/console.js page/console.css
+//go:embed page
 var page embed.FS
 
 // maxTraces bounds the searches that run at once, since each asks every ledger.
 const maxTraces = 4
-
-// Config describes a console.
-type Config struct {
-	Network   *netfile.Network
-	Inspector *inspect.Inspector
-	Token     string
-}
 
 // Listen opens the console's port. Browsers cannot pin a key, so the console is plain HTTP and
 // stays on loopback; a tunnel reaches it from elsewhere.
@@ -51,22 +43,23 @@ func URL(listener net.Listener, token string) string {
 }
 
 // Serve runs the console until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
+func Serve(ctx context.Context, listener net.Listener, source *Source, token string) error {
 	files, err := fs.Sub(page, "page")
 	if err != nil {
 		return err
 	}
-	watcher := newWatcher(config.Network, config.Inspector)
+	watcher := newWatcher(source)
 	api := http.NewServeMux()
 	api.HandleFunc("GET /api/overview", func(w http.ResponseWriter, r *http.Request) { reply(w, watcher.overview(r.Context())) })
-	api.Handle("GET /api/trace", traceHandler(config.Inspector))
+	api.Handle("GET /api/trace", traceHandler(source))
 	mux := http.NewServeMux()
-	mux.Handle("GET /api/", withToken(config.Token, api))
+	mux.Handle("GET /api/", withToken(token, api))
 	mux.Handle("GET /", http.FileServerFS(files))
 
 	running, ctx := errgroup.WithContext(ctx)
 	server, listener := listen.Pages(listener, withPolicy(mux))
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	running.Go(func() error { source.follow(ctx); return nil })
 	running.Go(func() error {
 		watcher.run(ctx)
 		return server.Close()
@@ -100,7 +93,7 @@ func withToken(token string, next http.Handler) http.Handler {
 	})
 }
 
-func traceHandler(inspector *inspect.Inspector) http.HandlerFunc {
+func traceHandler(source *Source) http.HandlerFunc {
 	slots := make(chan struct{}, maxTraces)
 	return func(w http.ResponseWriter, r *http.Request) {
 		key := r.URL.Query().Get("key")
@@ -121,7 +114,7 @@ func traceHandler(inspector *inspect.Inspector) http.HandlerFunc {
 			Unsearched string `json:"unsearched,omitempty"`
 		}
 		var err error
-		if answer.Traces, err = inspector.Trace(r.Context(), "", key); err != nil {
+		if answer.Traces, err = source.trace(r.Context(), key); err != nil {
 			answer.Unsearched = err.Error()
 		}
 		reply(w, answer)

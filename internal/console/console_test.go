@@ -1,78 +1,16 @@
 package console_test
 
 import (
-	"bufio"
-	"context"
-	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"tidewater.example/ferry/internal/cli/clitest"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
-
-// serve runs `ferry console` and returns the address that it prints.
-func serve(o *clitest.Operator, flags ...string) string {
-	o.Helper()
-	cmd := o.Command(o.Context(), append([]string{"console"}, flags...)...)
-	output, err := cmd.StdoutPipe()
-	o.Must(err)
-	o.Must(cmd.Start())
-	o.Cleanup(func() { _ = cmd.Wait() })
-	line, err := bufio.NewReader(output).ReadString('\n')
-	o.Must(err)
-	return strings.TrimSpace(strings.TrimPrefix(line, "Console:"))
-}
-
-type browser struct {
-	*clitest.Operator
-	ctx context.Context
-}
-
-func browse(o *clitest.Operator, url string) browser {
-	o.Helper()
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		o.Skip("chromium is not on PATH")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("disable-component-update", true))
-	ctx, stop := context.WithTimeout(context.Background(), 3*time.Minute)
-	o.Cleanup(stop)
-	ctx, stop = chromedp.NewExecAllocator(ctx, options...)
-	o.Cleanup(stop)
-	ctx, stop = chromedp.NewContext(ctx)
-	o.Cleanup(stop)
-	o.Must(chromedp.Do(ctx, chromedp.Navigate(url)))
-	return browser{o, ctx}
-}
-
-// shows waits for the element to have the text.
-func (b browser) shows(id, want string) {
-	b.Helper()
-	for {
-		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf("document.getElementById(%q).textContent", id)))
-		if err != nil {
-			b.Fatalf("#%s never showed %q: %v", id, want, err)
-		}
-		if strings.Contains(text, want) {
-			return
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func (b browser) trace(key string) {
-	b.Helper()
-	b.Must(chromedp.Do(b.ctx, chromedp.SetValue(chromedp.CSS("#key"), key), chromedp.Click(chromedp.CSS("#search button"))))
-}
 
 func TestItNamesAStallAPartitionAndAFrozenRoute(t *testing.T) {
 	o := clitest.Running(t)
@@ -108,11 +46,7 @@ func TestUsersTextStaysText(t *testing.T) {
 	page.shows("network", o.Network().Name)
 	page.trace(markup)
 	page.shows("traces", markup)
-	bold, err := chromedp.Run(page.ctx, chromedp.Evaluate[int]("document.querySelectorAll('b').length"))
-	o.Must(err)
-	if bold != 0 {
-		t.Fatal("a key became markup")
-	}
+	page.holds("document.querySelectorAll('b').length == 0")
 }
 
 func TestAMemberSeesOnlyItsOwnCalls(t *testing.T) {

@@ -41,6 +41,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Changed gets each later network.
 	Changed func(*netfile.Network)
+	// Read, if set, is told after each look at the files why they could not be read, or nil.
+	Read func(error)
 }
 
 type endpoint struct {
@@ -72,7 +74,10 @@ func Follow(ctx context.Context, config Config) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for poll := 1; ; poll++ {
-		f.complain("ignoring the network file until it can be read", f.reload())
+		err := f.reload()
+		if f.complain("ignoring the network file until it can be read", err); f.Read != nil {
+			f.Read(err)
+		}
 		if len(f.current.Members) > 0 || poll%quietPolls == 0 {
 			f.askHome(ctx, poll)
 		}

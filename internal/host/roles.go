@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -142,6 +143,19 @@ func (h *Host) openStream(ctx context.Context, allowed Role) (*stream, error) {
 		h.streams.limitCarries(s)
 	}
 	return s, nil
+}
+
+// relays names those that have a stream open.
+func (all *streams) relays(roles *roles) (names []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for s := range all.open {
+		if name := roles.relays[s.key]; name != "" && s.allowed == Relay {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // limitCarries ends the oldest and not the newest, so that dead streams never lock a relay out.

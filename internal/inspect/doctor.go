@@ -36,6 +36,8 @@ type waitKey struct {
 type wait struct {
 	mark  uint64
 	since time.Time
+	// reported says that the wait is a finding however young it is, because it continues one that was.
+	reported bool
 }
 
 // Diagnosis is what a Doctor makes of the snapshots so far.
@@ -50,10 +52,15 @@ type Diagnosis struct {
 // NewDoctor returns a doctor that has seen nothing.
 func NewDoctor(network *netfile.Network) *Doctor {
 	d := &Doctor{ledgers: map[string]*netfile.Ledger{}}
+	d.Follow(network)
+	return d
+}
+
+// Follow takes the network of the snapshots to come. What the doctor has seen still counts.
+func (d *Doctor) Follow(network *netfile.Network) {
 	for i := range network.Ledgers {
 		d.ledgers[network.Ledgers[i].Name] = &network.Ledgers[i]
 	}
-	return d
 }
 
 // Diagnose watches the network until it can tell what is wrong, or until ctx ends.
@@ -99,6 +106,9 @@ func (d *Doctor) Observe(s *Snapshot) Diagnosis {
 	for i := range s.Held {
 		v.pair(&s.Held[i])
 	}
+	for i := range s.Relays {
+		v.relay(&s.Relays[i])
+	}
 	d.waits = v.waiting
 	slices.SortStableFunc(v.Findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(kindOrder, a.Kind), slices.Index(kindOrder, b.Kind))
@@ -110,7 +120,7 @@ func (d *Doctor) Observe(s *Snapshot) Diagnosis {
 func (v *visit) overdue(key waitKey, mark uint64, patience time.Duration) (time.Duration, bool) {
 	w, ok := v.waits[key]
 	if !ok || w.mark != mark {
-		w = wait{mark, v.snapshot.Taken}
+		w = wait{mark: mark, since: v.snapshot.Taken}
 	}
 	v.waiting[key] = w
 	waited := v.snapshot.Taken.Sub(w.since)
@@ -142,7 +152,7 @@ func (v *visit) ledger(l *Ledger) {
 		if l.Own && (l.Unreachable == "" || !netfile.TraitsOf(l.Engine).Simulated && down.Role == netfile.RoleLedger) {
 			v.add(Finding{
 				Kind: ProcessDown, Subject: down.Name, From: l.Name,
-				Problem: fmt.Sprintf("it does not answer at %s: %q", down.Address, down.Cause),
+				Problem: fmt.Sprintf("it does not serve at %s: %q", down.Address, down.Cause),
 				Next:    fmt.Sprintf("read its log; if it is down, start it with `ferry %s %s`", down.Role, down.Name),
 			})
 		}
@@ -203,11 +213,22 @@ func (v *visit) unanswered(r *Route) {
 		return
 	}
 	patience := 2*leg(v.ledgers[r.From]) + leg(v.ledgers[r.To]) + slack
-	waited, late := v.overdue(waitKey{UnansweredRoute, r.From, r.To}, r.Source.Saved-r.Source.Window.Calls, patience)
-	if !late {
+	key := waitKey{UnansweredRoute, r.From, r.To}
+	before, waitedBefore := v.waits[key]
+	waited, late := v.overdue(key, r.Source.Saved-r.Source.Window.Calls, patience)
+	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
+	w := v.waiting[key]
+	if waitedBefore && w.mark != before.mark && v.snapshot.Taken.Sub(before.since) >= patience {
+		w.reported = true
+		v.waiting[key] = w
+	}
+	if !late && !w.reported {
 		return
 	}
 	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", waited, r.Source.Window.Calls)
+	if !late {
+		problem = "the last receipt was late, and " + problem
+	}
 	next := fmt.Sprintf("ask the admin of %s to run `ferry doctor`, which shows a stall or a freeze at that end", r.To)
 	if r.Source.Acked < r.Source.Head {
 		next += "; and " + relayAdvice(r)
@@ -222,12 +243,18 @@ func (v *visit) pair(e *PairEnd) {
 	}
 	// A worker sees a call once it is final, and its vote needs a block of its own.
 	patience := 2*leg(v.ledgers[e.Pair.Destination()]) + slack
-	late := e.HeldFor() >= patience
-	if !late {
-		// A young hold is watched, so that a look just after a stall began does not report health.
-		_, late = v.overdue(waitKey{StalledPair, e.Pair.String(), ""}, e.Head(), patience)
+	key, mark := waitKey{StalledPair, e.Pair.String(), ""}, e.Head()
+	// When the head of a stalled pair is rolled back and the next call is held in turn, the stall goes on.
+	// A worker that is merely refusing calls looks the same, so its pair must have been stalled already.
+	if w, ok := v.waits[key]; ok && e.Inbound > 0 && e.Rollback == e.Inbound && (e.Hold == HoldNotReady || w.reported) {
+		mark = w.mark
 	}
-	if late {
+	// A young hold is watched, so that a look just after a stall began does not report health.
+	conclusive := v.Conclusive
+	_, late := v.overdue(key, mark, patience)
+	if w := v.waiting[key]; late || w.reported || e.HeldFor() >= patience {
+		w.reported = true
+		v.waiting[key], v.Conclusive = w, conclusive
 		v.add(hold(e))
 	}
 }

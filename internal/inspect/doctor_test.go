@@ -17,7 +17,7 @@ func healthy(n uint64) *inspect.Snapshot {
 		Ledgers: []inspect.Ledger{{Name: "a", Own: true, Height: n}, {Name: "b", Own: true, Height: n}},
 		Routes: []inspect.Route{{
 			From: "a", To: "b",
-			Source:      &inspect.RouteSource{Head: n + 1, Saved: n + 1, Window: inspect.Window{Calls: 1, MaxCalls: 100, MaxBytes: 100}},
+			Source:      &inspect.RouteSource{Head: n + 1, Saved: n + 1, Window: inspect.Window{Calls: 1, MaxCalls: 1000, MaxBytes: 100}},
 			Destination: &inspect.RouteDestination{Cursor: n, Pending: n},
 		}},
 	}
@@ -52,16 +52,32 @@ func TestDoctor(t *testing.T) {
 			foreign(s)
 			s.Routes[0].Source.Window.Calls = n + 1
 		}, "unanswered route a -> b"},
+		"a receipt at each far stall limit": {func(s *inspect.Snapshot, n uint64) {
+			foreign(s)
+			s.Routes[0].Source.Window.Calls = n + 1 - n/30
+		}, "unanswered route a -> b"},
 		"worker at work": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n, Hold: inspect.HoldWorker, HeldMS: 900}}
 		}, ""},
+		"each call stalls until its limit": {func(s *inspect.Snapshot, n uint64) {
+			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n / 3, Rollback: n / 3, Hold: inspect.HoldNotReady, HeldMS: 1000 * int64(n%3)}}
+		}, "stalled pair a/x -> b/y"},
+		"worker refuses each call": {func(s *inspect.Snapshot, n uint64) {
+			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n, Rollback: n, Hold: inspect.HoldWorker, HeldMS: 900}}
+		}, ""},
+		"worker gone, calls expire": {func(s *inspect.Snapshot, n uint64) {
+			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n / 20, Rollback: n / 20, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%20)}}
+		}, "stalled pair a/x -> b/y"},
+		"own relay gone": {func(s *inspect.Snapshot, _ uint64) {
+			s.Relays = []inspect.Relay{{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}}}
+		}, "process down a.relay0"},
 		"worker gone": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n)}}
 		}, "stalled pair a/x -> b/y"},
 	} {
 		doctor := inspect.NewDoctor(&netfile.Network{Ledgers: []netfile.Ledger{{Name: "a", BlockMS: 1000, EmptyBlocks: new(false)}, {Name: "b", BlockMS: 1000}}})
 		concluded := false
-		for second := uint64(1); second < 30; second++ {
+		for second := uint64(1); second < 90; second++ {
 			s := healthy(second)
 			c.change(s, second)
 			diagnosis := doctor.Observe(s)

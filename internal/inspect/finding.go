@@ -34,6 +34,11 @@ var kindOrder = []Kind{
 	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown, LostRedundancy, DoubleSigner,
 }
 
+// StopsLedger reports whether a problem of this kind leaves no route to or from its ledger working.
+func (k Kind) StopsLedger() bool {
+	return k == UnreachableLedger || k == StuckHandler || k == HaltedLedger
+}
+
 // Finding is one problem, with what to do about it.
 type Finding struct {
 	Kind Kind `json:"kind"`
@@ -60,7 +65,9 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 	if waiting > 0 {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
-	if l.Own {
+	if l.Refused {
+		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every earlier copy", l.Name)
+	} else if l.Own {
 		f.Next = "read its log and check the network path to it; if it is down, start it with `ferry up`"
 		if at := slices.IndexFunc(l.Down, func(d Down) bool { return d.Role == netfile.RoleLedger }); at >= 0 {
 			f.Next += " or `ferry ledger " + l.Down[at].Name + "`"

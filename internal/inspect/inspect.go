@@ -14,10 +14,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/rpc"
@@ -30,7 +26,7 @@ const ReadTimeout = 5 * time.Second
 type Inspector struct {
 	network *netfile.Network
 	admins  map[string]*admin.Admin
-	// probes reach each node and gateway as a stranger would.
+	// probes reach each node and gateway by itself.
 	probes map[string]*rpc.Client
 }
 
@@ -58,7 +54,7 @@ func Open(network *netfile.Network, layout netfile.Layout) (_ *Inspector, err er
 	for _, p := range network.Processes() {
 		// Another member's gateways are no business of ours, and may well be closed to us.
 		if p.Role == netfile.RoleLedger || p.Role == netfile.RoleGateway && in.admins[p.Ledger.Name] != nil {
-			probe, err := rpc.NewClient(rpc.ClientConfig{Address: p.Address, Server: p.Key})
+			probe, err := in.dialProbe(p)
 			if err != nil {
 				return nil, err
 			}
@@ -68,6 +64,9 @@ func Open(network *netfile.Network, layout netfile.Layout) (_ *Inspector, err er
 	return in, nil
 }
 
+// Network is the one that the inspector was opened with.
+func (in *Inspector) Network() *netfile.Network { return in.network }
+
 // Close frees the connections.
 func (in *Inspector) Close() {
 	for _, client := range in.admins {
@@ -76,20 +75,6 @@ func (in *Inspector) Close() {
 	for _, probe := range in.probes {
 		probe.Close()
 	}
-}
-
-// probe returns why a process does not answer, or "". A refusal is an answer.
-func (in *Inspector) probe(ctx context.Context, p netfile.Process) string {
-	var err error
-	if p.Role == netfile.RoleGateway {
-		_, err = ferryv1connect.NewGatewayServiceClient(in.probes[p.Name].Client).Info(ctx, &ferryv1.InfoRequest{})
-	} else {
-		_, err = ledgerv1connect.NewLedgerServiceClient(in.probes[p.Name].Client).Info(ctx, &ledgerv1.InfoRequest{})
-	}
-	if code := connect.CodeOf(err); err == nil || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
-		return ""
-	}
-	return explain(err)
 }
 
 // explain shortens a failed read to its cause.

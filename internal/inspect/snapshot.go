@@ -27,6 +27,8 @@ type Snapshot struct {
 	Routes []Route `json:"routes"`
 	// Held are the ends of pairs whose head cannot move, longest held first.
 	Held []PairEnd `json:"held"`
+	// Relays are in the order of the network file.
+	Relays []Relay `json:"relays"`
 }
 
 // Ledger is what is known of one ledger.
@@ -37,7 +39,9 @@ type Ledger struct {
 	Own bool `json:"own"`
 	// Unreachable says why none of its nodes could be read.
 	Unreachable string `json:"unreachable,omitempty"`
-	// Down lists the nodes and gateways that do not answer.
+	// Refused says that it is unreachable because it does not know the admin key.
+	Refused bool `json:"refused,omitempty"`
+	// Down lists the nodes and gateways that do not serve.
 	Down   []Down    `json:"down,omitempty"`
 	Height uint64    `json:"height,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
@@ -55,7 +59,7 @@ type Ledger struct {
 // Read reports whether the ledger's state is in the snapshot.
 func (l *Ledger) Read() bool { return l.Own && l.Unreachable == "" }
 
-// Down is a process that does not answer.
+// Down is a process that does not serve.
 type Down struct {
 	Name    string       `json:"name"`
 	Role    netfile.Role `json:"role"`
@@ -149,6 +153,8 @@ type reading struct {
 	routes *ledgerv1.RoutesResponse
 	survey *ledgerv1.SurveyResponse
 	held   *ledgerv1.HeldResponse
+	// relays are those connected to any of its nodes.
+	relays []string
 }
 
 // Snapshot reads the named ledgers, or all if none is named. It returns within ReadTimeout.
@@ -156,10 +162,10 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
 	s := &Snapshot{Network: in.network.Name, Taken: time.Now(), Ledgers: []Ledger{}, Routes: []Route{}, Held: []PairEnd{}}
-	probed := map[string][]netfile.Process{}
+	processes := map[string][]netfile.Process{}
 	for _, p := range in.network.Processes() {
 		if in.probes[p.Name] != nil {
-			probed[p.Ledger.Name] = append(probed[p.Ledger.Name], p)
+			processes[p.Ledger.Name] = append(processes[p.Ledger.Name], p)
 		}
 	}
 	var readings []*reading
@@ -172,10 +178,11 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 				r.Unreachable = retired
 				continue
 			}
-			running.Go(func() { in.read(ctx, r, probed[l.Name]) })
+			running.Go(func() { in.read(ctx, r, processes[l.Name]) })
 		}
 	}
 	running.Wait()
+	s.Relays = relaysOf(in.network, readings)
 	if s.merge(readings); len(ledgers) == 0 {
 		s.dropRetired()
 	}
@@ -197,10 +204,10 @@ func (s *Snapshot) dropRetired() {
 }
 
 func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.Process) {
-	causes := make([]string, len(processes))
+	answers := make([]probed, len(processes))
 	var requests errgroup.Group
 	for i, p := range processes {
-		requests.Go(func() error { causes[i] = in.probe(ctx, p); return nil })
+		requests.Go(func() error { answers[i] = in.probe(ctx, p); return nil })
 	}
 	if client := in.admins[r.Name]; client != nil {
 		requests.Go(func() (err error) { r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{}); return err })
@@ -213,16 +220,17 @@ func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.P
 	err := requests.Wait()
 	answering := 0
 	for i, p := range processes {
-		if causes[i] != "" {
-			r.Down = append(r.Down, Down{p.Name, p.Role, p.Address, causes[i]})
+		r.relays = append(r.relays, answers[i].relays...)
+		if cause := answers[i].cause; cause != "" {
+			r.Down = append(r.Down, Down{p.Name, p.Role, p.Address, cause})
 		} else if p.Role == netfile.RoleLedger {
 			answering++
 		}
 	}
 	if err != nil {
-		r.Unreachable = explain(err)
+		r.Unreachable, r.Refused = explain(err), refused(err)
 	} else if answering == 0 && !r.Own {
-		r.Unreachable = causes[0]
+		r.Unreachable = answers[0].cause
 	}
 }
 

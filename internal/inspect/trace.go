@@ -59,6 +59,9 @@ func (in *Inspector) Trace(ctx context.Context, from, key string) ([]Trace, erro
 				if found[i], failures[i] = in.lookup(ctx, l.Name, service, key); failures[i] == nil {
 					failures[i] = in.follow(ctx, found[i])
 				}
+				if failures[i] != nil {
+					failures[i] = fmt.Errorf("search ledger %s: %w", l.Name, failures[i])
+				}
 			})
 		}
 	}

@@ -32,7 +32,8 @@ func Main(m *testing.M) {
 		"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
 		}},
-		"broken": {Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") }},
+		"broken":  {Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") }},
+		"refuses": {Execute: func(contract.Context, contract.Call) ([]byte, error) { return nil, errors.New("the seal is broken") }},
 	})
 }
 

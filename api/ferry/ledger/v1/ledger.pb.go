@@ -2365,7 +2365,9 @@ type RoutesResponse struct {
 	// The run of a handler that has not returned on the answering node, if there is one.
 	StuckHandler string `protobuf:"bytes,4,opt,name=stuck_handler,json=stuckHandler,proto3" json:"stuck_handler,omitempty"`
 	// Only a replicated ledger has this.
-	Validators    *Validators `protobuf:"bytes,5,opt,name=validators,proto3" json:"validators,omitempty"`
+	Validators *Validators `protobuf:"bytes,5,opt,name=validators,proto3" json:"validators,omitempty"`
+	// The relays that have a stream open to the answering node.
+	Relays        []string `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2431,6 +2433,13 @@ func (x *RoutesResponse) GetStuckHandler() string {
 func (x *RoutesResponse) GetValidators() *Validators {
 	if x != nil {
 		return x.Validators
+	}
+	return nil
+}
+
+func (x *RoutesResponse) GetRelays() []string {
+	if x != nil {
+		return x.Relays
 	}
 	return nil
 }
@@ -3250,7 +3259,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
-	"\rRoutesRequest\"\xdb\x01\n" +
+	"\rRoutesRequest\"\xf3\x01\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3259,7 +3268,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rstuck_handler\x18\x04 \x01(\tR\fstuckHandler\x12;\n" +
 	"\n" +
 	"validators\x18\x05 \x01(\v2\x1b.ferry.ledger.v1.ValidatorsR\n" +
-	"validators\"\x82\x01\n" +
+	"validators\x12\x16\n" +
+	"\x06relays\x18\x06 \x03(\tR\x06relays\"\x82\x01\n" +
 	"\n" +
 	"Validators\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x18\n" +

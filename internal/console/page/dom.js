@@ -1,0 +1,52 @@
+// Builds and updates the document. All text from the network enters it as text nodes, never as markup.
+
+/** @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @type {(tag: string, className: string, ...children: (Node | string)[]) => HTMLElement} */
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+/**
+ * Names what an element stands for, so that `show` never reuses it for something else.
+ * @type {(name: string, made: HTMLElement) => HTMLElement}
+ */
+export function named(name, made) {
+  made.dataset.name = name;
+  return made;
+}
+
+/** @param {Node} node */
+const nameOf = (node) => (node instanceof HTMLElement ? node.dataset.name : undefined);
+
+/**
+ * Makes parent's children like those wanted. It touches only what differs, so focus, selection and scrolling stay.
+ * Text of the class "ticks" changes with every reading, and so stands still while it is selected.
+ * @type {(parent: Element, ...wanted: Node[]) => void}
+ */
+export function show(parent, ...wanted) {
+  const names = new Set(wanted.map(nameOf));
+  for (const old of [...parent.childNodes]) if (!names.has(nameOf(old))) old.remove();
+  wanted.forEach((node, at) => {
+    const old = parent.childNodes[at];
+    if (old?.nodeName !== node.nodeName || nameOf(old) !== nameOf(node)) {
+      parent.insertBefore(node, old ?? null);
+    } else if (old instanceof Element && node instanceof Element) {
+      for (const { name, value } of node.attributes) old.setAttribute(name, value);
+      show(old, ...node.childNodes);
+    } else if (old.nodeValue !== node.nodeValue && !(parent.matches(".ticks") && isSelected(old))) {
+      old.nodeValue = node.nodeValue;
+    }
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+}
+
+/** @param {Node} node */
+function isSelected(node) {
+  const selection = getSelection();
+  return selection?.type === "Range" && selection.containsNode(node, true);
+}
