@@ -139,7 +139,7 @@ func TestMistakesSayWhatToTry(t *testing.T) {
 	o := clitest.New(t)
 	o.Expect("status", 1, "no network file", "next: make one with `ferry init`")
 	o.Expect("init --ledgers port:0", 2, "NAME:COUNT")
-	o.Expect("init --service gate=nope", 2, "echo, worker, broken, stuck")
+	o.Expect("init --service gate=nope", 2, "echo, worker, broken, refuses, stuck")
 	o.Expect("init --ledgers Port", 1, `"Port" is not a name`)
 	o.Expect("init", 0, "ferry up")
 	o.Expect("init", 1, "never overwritten")
