@@ -22,6 +22,17 @@ type Engine struct {
 	// MaxBatchBytes, if set, is the largest batch that the chain can order. Gateways then make none larger.
 	// It must leave room for the largest payload in the ledger's terms. The terms also bound its deliveries.
 	MaxBatchBytes int
+	// Plan, if set, lets `ferry init` and scenarios write a ledger of this kind. It completes each node's
+	// Settings, which start as those of --chain, and returns the trust root with which the ledger will start.
+	Plan func(Draft) (broker.TrustRoot, error)
+}
+
+// Draft is a ledger on its way into a new network file.
+type Draft struct {
+	Network, Ledger string
+	Nodes           []Node
+	// NewAddress returns a host:port that nothing else has, on the host of the node at a position.
+	NewAddress func(node int) string
 }
 
 // Config describes the node that an Engine is to open.

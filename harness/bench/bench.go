@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
@@ -36,6 +37,8 @@ type Options struct {
 	ProfileWindow string
 	Tick          time.Duration
 	Progress      io.Writer
+	// Engines are those that the binary adds to Ferry's own.
+	Engines []chain.Engine
 }
 
 // Run runs a scenario on this machine. A report comes with an error if the run broke a promise, left a
@@ -50,7 +53,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 	}
 	defer func() { err = errors.Join(err, remove()) }()
 	layout, plan := netfile.In(dir), scenario.NewPlan(s)
-	if _, err := testbed.Generate(plan, layout, testbed.Hosts{}); err != nil {
+	if _, err := testbed.Generate(plan, layout, testbed.Hosts{}, options.Engines...); err != nil {
 		return nil, err
 	}
 	p := &part{Options: options, plan: plan, layout: layout, starts: true, team: new(team)}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/cli"
@@ -20,9 +21,10 @@ type commandLine struct {
 	seed int64
 }
 
-// Command returns `ferry bench`. It relies on the root's --json and --dir.
-func Command() *cobra.Command {
-	var c commandLine
+// Command returns `ferry bench`. It relies on the root's --json and --dir. The engines are those that
+// the binary adds to Ferry's own.
+func Command(engines ...chain.Engine) *cobra.Command {
+	c := commandLine{Options: Options{Engines: engines}}
 	command := &cobra.Command{
 		Use:   "bench FILE",
 		Short: "Run a scenario on real processes, check every call, and report",
@@ -51,7 +53,7 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		Example: "  ferry bench prepare scenarios/peak.toml --dir net --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
 		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
-			if err := Prepare(s, layoutOf(command), hosts, leader, basePort); err != nil {
+			if err := Prepare(s, layoutOf(command), hosts, leader, basePort, c.Engines...); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "copy %s to each host, keeping its file modes, and run `ferry bench join` on all of them\n", layoutOf(command).Dir)

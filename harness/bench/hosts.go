@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
@@ -36,7 +37,7 @@ func preparedPaths(layout netfile.Layout) (description, key string) {
 // Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
 // Each place is HOST or HOST@SITE. The leader need not be one of them, and is the first if it is empty.
 // It listens on basePort, and nodes take the ports after that.
-func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int) error {
+func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int, engines ...chain.Engine) error {
 	var hosts []string
 	sites := map[string]string{}
 	for _, place := range places {
@@ -49,7 +50,8 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leade
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return errors.New("--hosts needs a list of different names or addresses")
 	}
-	if _, err := testbed.Generate(scenario.NewPlan(s), layout, testbed.Hosts{Names: hosts, Sites: sites, BasePort: basePort + 1}); err != nil {
+	where := testbed.Hosts{Names: hosts, Sites: sites, BasePort: basePort + 1}
+	if _, err := testbed.Generate(scenario.NewPlan(s), layout, where, engines...); err != nil {
 		return err
 	}
 	descriptionPath, keyPath := preparedPaths(layout)

@@ -46,7 +46,7 @@ func (in *Injector) enforce(ctx context.Context, p netfile.Process, kind scenari
 // pauseOrResume needs the process to itself. CometBFT halts when a third of its validators pause,
 // and the rest still answer reads.
 func (in *Injector) pauseOrResume(p netfile.Process) {
-	halts := p.Role == netfile.RoleLedger && p.Ledger.Engine == netfile.Comet && p.Index >= len(p.Ledger.Nodes)*2/3
+	halts := p.Role == netfile.RoleLedger && !p.Ledger.Traits().Simulated && p.Index >= len(p.Ledger.Nodes)*2/3
 	if len(in.inForce(p, scenario.Pause)) > 0 || halts && len(in.inForce(p, scenario.Halt)) > 0 {
 		in.bed.Signal(p.Name, syscall.SIGSTOP)
 	} else {

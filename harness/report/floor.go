@@ -38,6 +38,9 @@ func newClocks(run *Run) []clock {
 		if l.Engine == netfile.Sim {
 			c.planned = &schedule.Schedule{Seed: uint64(l.Seed), Interval: l.Interval(), Jitter: l.Jitter()}
 			c.finalityUs = l.Finality().Microseconds()
+		} else if l.Traits().Attached {
+			// Such a chain plans no slots, so any phase is as good. Its next block attests this one.
+			c.finalityUs = c.intervalUs
 		} else {
 			c.phaseUs = int64(*l.PhaseMS) * 1000
 		}

@@ -46,9 +46,13 @@ func (g *Group) LongestGap() time.Duration {
 }
 
 // Finality is the planned time from a block's cut until it is final. On CometBFT there is none.
+// A Cosmos chain's block is attested by the next.
 func (g *Group) Finality() time.Duration {
-	if g.Engine == EngineComet {
+	switch g.Engine {
+	case EngineComet:
 		return 0
+	case EngineCosmos:
+		return time.Duration(g.BlockMS) * time.Millisecond
 	}
 	return time.Duration(g.FinalityMS) * time.Millisecond
 }

@@ -166,10 +166,10 @@ func (c *checker) network() {
 		group.BlockSteps, group.BlockMiB = cmp.Or(group.BlockSteps, 20_000), cmp.Or(group.BlockMiB, 32)
 		group.Gateways = cmp.Or(group.Gateways, c.defaultGateways())
 		group.EmptyBlocks = cmp.Or(group.EmptyBlocks, new(true))
-		if group.Engine != EngineSim && group.Engine != EngineComet {
-			c.fail(path+"engine", "%q is not %q or %q", group.Engine, EngineSim, EngineComet)
+		if group.Engine != EngineSim && group.Engine != EngineComet && group.Engine != EngineCosmos {
+			c.fail(path+"engine", "%q is not %q, %q or %q", group.Engine, EngineSim, EngineComet, EngineCosmos)
 		}
-		if group.Engine == EngineComet && group.Assist != nil {
+		if group.Engine != EngineSim && group.Assist != nil {
 			c.fail(path+"assist", "is only for simulated ledgers")
 		}
 		ledgers += group.Count

@@ -40,6 +40,8 @@ type Scenario struct {
 const (
 	EngineSim   = "sim"
 	EngineComet = "comet"
+	// EngineCosmos needs the binary of the cosmos module.
+	EngineCosmos = "cosmos"
 )
 
 // Group is a number of like ledgers.

@@ -2,11 +2,14 @@ package testbed
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
 )
@@ -25,8 +28,8 @@ type Hosts struct {
 	BasePort int
 }
 
-// Generate writes the plan's network and its keys.
-func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile.Network, error) {
+// Generate writes the plan's network and its keys. The engines are those that the binary adds to Ferry's own.
+func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts, engines ...chain.Engine) (*netfile.Network, error) {
 	var services []netfile.Service
 	for _, service := range plan.Services {
 		contract := app.Name
@@ -65,6 +68,12 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts) (*netfile
 				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS), Archive: archive,
 			},
 		})
+	}
+	adapter.Plan(&wanted, engines)
+	for _, l := range wanted.Ledgers {
+		if l.Traits().Attached && l.Attach == nil {
+			return nil, fmt.Errorf("this binary cannot run a %s ledger: run the scenario with one that has that engine", l.Engine)
+		}
 	}
 	network, err := netfile.Generate(layout, wanted)
 	if err != nil {

@@ -12,7 +12,9 @@ import (
 
 	"tidewater.example/ferry/internal/admin"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/route"
 )
 
 func (a *app) peerAddCommand() *cobra.Command {
@@ -100,28 +102,43 @@ func setTerms(terms *registry.Terms, values map[string]int64) error {
 
 func (a *app) peerTrustCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "trust LEDGER PEER --validators KEY,...",
+		Use:   "trust LEDGER PEER {--validators KEY,... | --root DATA}",
 		Short: "Replace a peer's trust root by hand",
-		Long: `Replace a peer's trust root by hand, when it was registered wrongly or the peer's keys were stolen.
+		Long: `Replace a peer's trust root by hand, when it was registered wrongly, has expired, or its keys were stolen.
 
 A planned rotation needs none of this: it travels on the route.`,
 		Args: Arguments(2, 2),
 	}
 	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` that attest the peer's next segment")
+	data := cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		peer, err := findLedger(s.network, args[1])
 		if err != nil {
 			return err
 		}
-		validators, err := parseKeys(*texts)
+		root, err := trustRootOf(s.network, peer, *texts, *data)
 		if err != nil {
 			return err
 		}
 		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`", peer.Name, args[0])
 		return s.on(args[0], "replace the trust root of "+peer.Name, func(client *admin.Admin) (uint64, error) {
-			return client.Admin(ctx, registry.Change{Trust: &registry.Trust{Peer: peer.Name, Root: s.network.TrustRoot(peer, validators)}})
+			return client.Admin(ctx, registry.Change{Trust: &registry.Trust{Peer: peer.Name, Root: root}})
 		})
 	})
+}
+
+func trustRootOf(network *netfile.Network, l *netfile.Ledger, keys []string, data []byte) (route.TrustRoot, error) {
+	if l.Traits().Attached {
+		if len(data) == 0 || len(keys) > 0 {
+			return route.TrustRoot{}, usageError{fmt.Errorf("%s is a %s ledger: give its --root, and no --validators", l.Name, l.Engine)}
+		}
+		return route.TrustRoot{Kind: l.TrustRoot.Kind, Data: data}, nil
+	}
+	if len(data) > 0 {
+		return route.TrustRoot{}, usageError{fmt.Errorf("%s is a %s ledger: give its --validators, and no --root", l.Name, l.Engine)}
+	}
+	validators, err := parseKeys(keys)
+	return network.TrustRoot(l, validators), err
 }
 
 func (a *app) peerResealCommand() *cobra.Command {

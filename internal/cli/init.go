@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/registry"
@@ -33,7 +34,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
 	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
-	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim, "the ledger engine: sim or comet")
+	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim, "the ledger engine: sim, comet, or one that this binary adds")
+	flags.StringToStringVar(&f.ledger.Chain, "chain", nil, "`setting=value` that tells an added engine how to reach its chain")
 	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
 	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
 	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
@@ -77,6 +79,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	for i := range plan.Ledgers {
 		a.startAtNewest(&plan.Ledgers[i].Ledger)
 	}
+	adapter.Plan(&plan, a.Engines)
 	return plan, nil
 }
 

@@ -181,3 +181,10 @@ func (a *app) pathFlags() (flags string) {
 }
 
 func defaultDir() string { return cmp.Or(os.Getenv("FERRY_DIR"), "ferry-net") }
+
+// Layout gives an added command the paths that the global flags name.
+func Layout(cmd *cobra.Command) netfile.Layout {
+	value := func(name string) string { return cmd.Flag(name).Value.String() }
+	a := app{paths: netfile.Layout{Dir: value("dir"), File: value("network"), Keys: value("keys"), Data: value("data")}}
+	return a.layout()
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -38,6 +39,10 @@ type LedgerPlan struct {
 	Ledger
 	ValidatorCount int // 4 if zero
 	GatewayCount   int // 1 if zero
+	// Chain is the first content of each node's table of that name.
+	Chain map[string]string
+	// Attach, if set, completes an attached ledger that has its nodes. newAddress gives one on a node's host.
+	Attach func(network string, l *Ledger, newAddress func(node int) string) error
 }
 
 // secrets are the files that go with a generated network. They are written only once it is known to
@@ -65,6 +70,10 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	}
 	for _, ledgerPlan := range plan.Ledgers {
 		ledger, err := s.ledger(ledgerPlan, hosts)
+		if err == nil && ledgerPlan.Attach != nil {
+			newAddress := func(node int) string { return hosts.address(hostOf(ledger.Nodes[node].Address)) }
+			err = cmp.Or(ledgerPlan.Attach(plan.Name, &ledger, newAddress), hosts.err)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s: %w", ledgerPlan.Name, err)
 		}
@@ -115,6 +124,7 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	for i, host := range hosts.nextNodes(nodes, gateways) {
 		name := fmt.Sprintf("%s.node%d", l.Name, i)
 		node := Node{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))}
+		node.Chain = maps.Clone(plan.Chain)
 		if traits.Consensus {
 			node.ConsensusAddress = hosts.address(host)
 		}

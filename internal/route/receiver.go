@@ -23,7 +23,7 @@ type Receiver struct {
 	Root TrustRoot
 	// Key is the last encryption key that the source announced.
 	Key HeldKey
-	// NowMs is the destination's block time, by which Root may have expired (R20).
+	// NowMs is the destination's block time, by which Root may have expired (R22).
 	NowMs int64
 }
 

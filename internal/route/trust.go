@@ -60,7 +60,7 @@ type Verifier interface {
 	Verify(trustedRoot, untrustedAttestation []byte) (Attested, error)
 }
 
-// An Expirer is a Verifier whose validators can leave with their stake, and could then sign anything for free (R20).
+// An Expirer is a Verifier whose validators can leave with their stake, and could then sign anything for free (R22).
 type Expirer interface {
 	// ExpiresMs is the last time, in Unix milliseconds, at which a ledger may take a proof on the root's word.
 	ExpiresMs(trustedRoot []byte) int64

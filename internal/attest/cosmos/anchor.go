@@ -15,6 +15,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/route"
 )
 
 // The log's head is under HeadKey in the store StoreName.
@@ -22,6 +23,9 @@ const (
 	StoreName = "ferry"
 	HeadKey   = "head"
 )
+
+// MaxAnchorBytes leaves room in an attestation for the longest path.
+const MaxAnchorBytes = route.MaxAttestationBytes - (maxPath+2)*tlog.HashSize
 
 // Head is the state of the log: the number of blocks in it, and the root of their tree.
 type Head struct {

@@ -6,7 +6,7 @@
 //
 // A trust root is the validators of one moment, with their power. It attests a header that more than two
 // thirds of the header's own validators signed, if the signers hold more than a third of the root's power.
-// The module rotates to a new root before that could fail, and before the root expires (R20).
+// The module rotates to a new root before that could fail, and before the root expires (R22).
 package cosmos
 
 import (

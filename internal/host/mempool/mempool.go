@@ -34,7 +34,7 @@ type Config struct {
 	BatchBytes int
 	// Accept, if set, may refuse a batch that is otherwise sound.
 	Accept func(*txn.Tx) error
-	// NowMs, if set, gives a recent block's time, so that a proof under an expired trust root is refused (R20).
+	// NowMs, if set, gives a recent block's time, so that a proof under an expired trust root is refused (R22).
 	NowMs func() int64
 }
 

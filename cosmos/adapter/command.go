@@ -1,0 +1,127 @@
+package adapter
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/cosmos/x/ferry"
+	ownadapter "tidewater.example/ferry/internal/adapter"
+	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	"tidewater.example/ferry/internal/cli"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// Command returns `ferry cosmos`, for node.Options.
+func Command() *cobra.Command {
+	command := &cobra.Command{Use: "cosmos", Short: "Attach a Cosmos SDK chain", GroupID: cli.GroupAdmin}
+	command.AddCommand(
+		OnLedger(&cobra.Command{
+			Use: "accounts LEDGER", Short: "List the accounts that pay the adapters' fees", Args: cli.Arguments(1, 1),
+		}, printAccounts),
+		OnLedger(&cobra.Command{
+			Use: "join LEDGER AUTHORITY", Short: "Print the message with which the chain's authority joins the network", Args: cli.Arguments(2, 2),
+		}, printJoin),
+		OnLedger(&cobra.Command{
+			Use: "root LEDGER", Short: "Print the present trust root, for a peer's admin to trust by hand", Args: cli.Arguments(1, 1),
+		}, printRoot),
+	)
+	return command
+}
+
+// Session is a command's hold on the ledger that its first argument names.
+type Session struct {
+	Command *cobra.Command
+	Network *netfile.Network
+	Ledger  *netfile.Ledger
+	// Node is the full node of the ledger's first adapter.
+	Node *link.Node
+}
+
+// OnLedger makes a command run with a session, and the rest of its arguments.
+func OnLedger(command *cobra.Command, run func(context.Context, Session, []string) error) *cobra.Command {
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		s, file := Session{Command: command}, cli.Layout(command).File
+		if s.Network, err = netfile.Load(file); err != nil {
+			return err
+		}
+		if s.Ledger = s.Network.Ledger(args[0]); s.Ledger == nil || s.Ledger.Engine != Name {
+			return fmt.Errorf("%s has no %s ledger %q", file, Name, args[0])
+		}
+		settings := s.Ledger.Nodes[0].Chain
+		if s.Node, err = link.Dial(settings[SettingRPC], settings[SettingGRPC]); err != nil {
+			return err
+		}
+		defer s.Node.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), askLimit)
+		defer cancel()
+		return run(ctx, s, args[1:])
+	}
+	return command
+}
+
+func (s Session) accounts(ctx context.Context) (addresses []string, err error) {
+	for _, node := range s.Ledger.Nodes {
+		address, err := s.Node.Address(ctx, node.Key[:])
+		if err != nil {
+			return nil, cli.WithNext(err, "check the first node's chain.grpc, and that the chain is running")
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+func printAccounts(ctx context.Context, s Session, _ []string) error {
+	addresses, err := s.accounts(ctx)
+	if err != nil {
+		return err
+	}
+	return cli.Print(s.Command, map[string]any{"accounts": addresses}, func(w io.Writer) {
+		for _, address := range addresses {
+			fmt.Fprintln(w, address)
+		}
+	})
+}
+
+func printJoin(ctx context.Context, s Session, args []string) error {
+	adapters, err := s.accounts(ctx)
+	if err != nil {
+		return err
+	}
+	spec := ownadapter.SpecOf(s.Network, s.Ledger, nil, nil)
+	if err := checkTerms(spec); err != nil {
+		return err
+	}
+	interfaces := codectypes.NewInterfaceRegistry()
+	ferry.AppModule{}.RegisterInterfaces(interfaces)
+	join := &modulev1.MsgJoin{Authority: args[0], Params: ParamsOf(spec, adapters), Registry: spec.Genesis.Encode()}
+	encoded, err := codec.NewProtoCodec(interfaces).MarshalInterfaceJSON(join)
+	if err != nil {
+		return err
+	}
+	return cli.Print(s.Command, json.RawMessage(encoded), func(w io.Writer) { fmt.Fprintf(w, "%s\n", encoded) })
+}
+
+func printRoot(ctx context.Context, s Session, _ []string) error {
+	status, err := s.Node.Module.Status(ctx, &modulev1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	root, err := attestation.DecodeRoot(status.Root)
+	if err != nil {
+		return err
+	}
+	expires := time.UnixMilli(root.ExpiresMs).UTC().Format(time.RFC3339)
+	return cli.Print(s.Command, map[string]any{"root": status.Root, "expires": expires}, func(w io.Writer) {
+		fmt.Fprintln(w, base64.StdEncoding.EncodeToString(status.Root))
+	})
+}

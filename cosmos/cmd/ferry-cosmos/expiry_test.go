@@ -1,0 +1,52 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/cosmos/example/local"
+	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	"tidewater.example/ferry/internal/netfile"
+)
+
+// R22. An idle route outlives its first trust root. One that no relay carries for a whole trusting period
+// stalls, until the peer's admin trusts the chain again.
+func TestTrustIsRenewedOrExpires(t *testing.T) {
+	bank := exampleChain("bank", 1, 100, map[string]string{local.SettingUnbonding: "24s"})
+	bank.EmptyBlocks = new(false)
+	port := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "port", BlockMS: 100, Services: []netfile.Service{
+		{Name: "payment", Contract: "echo", Callers: []string{"*"}},
+	}}}
+	n := generate(t, netfile.Plan{Name: "expiry", Relays: 1, Ledgers: []netfile.LedgerPlan{bank, port}})
+	n.start()
+	node, load := n.fullNode("bank", 0), n.transfers("bank", "port")
+	outlive := func(data []byte) {
+		root, err := attestation.DecodeRoot(data)
+		must(t, err)
+		n.await("the root to expire", func() bool { return time.Now().Add(-time.Second).UnixMilli() > root.ExpiresMs })
+	}
+	outlive(n.Ledger("bank").TrustRoot.Data)
+	load.send(1, "", 0)
+	load.finish()
+
+	n.group.Process("relay-0").Kill()
+	status, err := node.Module.Status(n.ctx, &modulev1.StatusRequest{})
+	must(t, err)
+	load.send(2, "", 0)
+	outlive(status.Root)
+	n.restart("relay-0")
+	n.await("the relay to be refused", func() bool { return strings.Contains(n.log("relay-0"), "trust root expired") })
+	if settled := load.settled(); settled != 1 {
+		t.Fatalf("%d calls are settled, so one passed under an expired root", settled)
+	}
+
+	n.ferry("admin", "peer", "trust", "port", "bank", "--root", n.ferry("cosmos", "root", "bank"))
+	n.ferry("admin", "peer", "reseal", "bank", "port")
+	_, paid := load.finish()
+	if paid != 3 {
+		t.Errorf("%d coins were paid, want 3", paid)
+	}
+	n.checkCoins(node, paid, 0)
+}

@@ -1,0 +1,142 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	errorsmod "cosmossdk.io/errors"
+	"cosmossdk.io/math"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdked25519 "github.com/cosmos/cosmos-sdk/crypto/keys/ed25519"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	"github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/cosmos/cosmos-sdk/types/tx/signing"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+)
+
+const (
+	// baseGas covers the SDK's checks of a transaction with one signer, and its fee. They take about 65,000.
+	baseGas = 120_000
+	// lifetime is how long a transaction may wait for a block. The SDK allows ten minutes.
+	lifetime = 2 * time.Minute
+)
+
+// AddressOf is the account that an Ed25519 key signs for.
+func AddressOf(key ed25519.PublicKey) sdk.AccAddress {
+	return sdk.AccAddress((&sdked25519.PubKey{Key: key}).Address())
+}
+
+// Address gives the account of a key as this chain writes it.
+func (n *Node) Address(ctx context.Context, key ed25519.PublicKey) (string, error) {
+	prefix, err := authtypes.NewQueryClient(n.GRPC).Bech32Prefix(ctx, &authtypes.Bech32PrefixRequest{})
+	if err != nil {
+		return "", err
+	}
+	return bech32.ConvertAndEncode(prefix.Bech32Prefix, AddressOf(key))
+}
+
+// Account sends unordered transactions, so none waits for another's sequence. It is safe for concurrent use.
+type Account struct {
+	Address string
+
+	node     *Node
+	key      ed25519.PrivateKey
+	gasPrice sdk.DecCoins
+	chainID  string
+	number   uint64
+	byteGas  uint64
+
+	mu sync.Mutex
+	// timeout is that of the last transaction. The SDK takes it for a nonce, so each must differ.
+	timeout time.Time
+}
+
+// Account fails until the key's account exists, which it does once it has been sent coins.
+func (n *Node) Account(ctx context.Context, key ed25519.PrivateKey, gasPrice sdk.DecCoins) (*Account, error) {
+	address, err := n.Address(ctx, key.Public().(ed25519.PublicKey))
+	if err != nil {
+		return nil, err
+	}
+	auth := authtypes.NewQueryClient(n.GRPC)
+	info, err := auth.AccountInfo(ctx, &authtypes.QueryAccountInfoRequest{Address: address})
+	if err != nil {
+		return nil, fmt.Errorf("the account %s, which needs coins for its fees: %w", address, err)
+	}
+	params, errParams := auth.Params(ctx, &authtypes.QueryParamsRequest{})
+	status, errStatus := n.RPC.Status(ctx)
+	if err := errors.Join(errParams, errStatus); err != nil {
+		return nil, err
+	}
+	return &Account{
+		Address: address, node: n, key: key, gasPrice: gasPrice,
+		chainID: status.NodeInfo.Network, number: info.Info.AccountNumber, byteGas: params.Params.TxSizeCostPerByte,
+	}, nil
+}
+
+// Send returns the transaction's hash once the node's mempool has it. The gas is what the messages themselves
+// need. A refusal is the error that the chain registered for its code.
+func (a *Account) Send(ctx context.Context, gas uint64, msgs ...sdk.Msg) (hash string, err error) {
+	signed, err := a.sign(gas, msgs)
+	if err != nil {
+		return "", err
+	}
+	request := &tx.BroadcastTxRequest{TxBytes: signed, Mode: tx.BroadcastMode_BROADCAST_MODE_SYNC}
+	response, err := tx.NewServiceClient(a.node.GRPC).BroadcastTx(ctx, request)
+	if err != nil {
+		return "", err
+	}
+	if result := response.TxResponse; result.Code != 0 {
+		return "", fmt.Errorf("the node refused: %w", errorsmod.ABCIError(result.Codespace, result.Code, result.RawLog))
+	}
+	return response.TxResponse.TxHash, nil
+}
+
+// Simulate returns the error that a message would meet in a block now.
+func (a *Account) Simulate(ctx context.Context, msg sdk.Msg) error {
+	signed, err := a.sign(0, []sdk.Msg{msg})
+	if err == nil {
+		_, err = tx.NewServiceClient(a.node.GRPC).Simulate(ctx, &tx.SimulateRequest{TxBytes: signed})
+	}
+	return err
+}
+
+func (a *Account) nextTimeout() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if next := time.Now().Add(lifetime).Round(0); next.After(a.timeout) {
+		a.timeout = next
+	}
+	// The random part keeps two programs with one key apart.
+	a.timeout = a.timeout.Add(1 + rand.N(time.Microsecond))
+	return a.timeout
+}
+
+func (a *Account) sign(gas uint64, msgs []sdk.Msg) ([]byte, error) {
+	packed, errMsg := tx.SetMsgs(msgs)
+	public, errKey := codectypes.NewAnyWithValue(&sdked25519.PubKey{Key: a.key.Public().(ed25519.PublicKey)})
+	if err := errors.Join(errMsg, errKey); err != nil {
+		return nil, err
+	}
+	content := &tx.TxBody{Messages: packed, Unordered: true, TimeoutTimestamp: new(a.nextTimeout())}
+	gas += baseGas + a.byteGas*uint64(content.Size())
+	var fee sdk.Coins
+	for _, price := range a.gasPrice {
+		fee = fee.Add(sdk.NewCoin(price.Denom, price.Amount.MulInt(math.NewIntFromUint64(gas)).Ceil().RoundInt()))
+	}
+	direct := &tx.ModeInfo{Sum: &tx.ModeInfo_Single_{Single: &tx.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}}}
+	body, errBody := content.Marshal()
+	auth, errAuth := (&tx.AuthInfo{
+		SignerInfos: []*tx.SignerInfo{{PublicKey: public, ModeInfo: direct}}, Fee: &tx.Fee{Amount: fee, GasLimit: gas},
+	}).Marshal()
+	document, errDocument := (&tx.SignDoc{BodyBytes: body, AuthInfoBytes: auth, ChainId: a.chainID, AccountNumber: a.number}).Marshal()
+	if err := errors.Join(errBody, errAuth, errDocument); err != nil {
+		return nil, err
+	}
+	return (&tx.TxRaw{BodyBytes: body, AuthInfoBytes: auth, Signatures: [][]byte{ed25519.Sign(a.key, document)}}).Marshal()
+}

@@ -1,0 +1,78 @@
+// Package link is a connection to one full node of a Cosmos SDK chain, over its standard RPC and gRPC.
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	grpctypes "github.com/cosmos/cosmos-sdk/types/grpc"
+	"github.com/cosmos/gogoproto/proto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"tidewater.example/ferry/cosmos/api/modulev1"
+)
+
+// Node is safe for concurrent use. Its links have no TLS, so the node belongs on the same machine or private network.
+type Node struct {
+	RPC    *rpchttp.HTTP
+	GRPC   *grpc.ClientConn
+	Module modulev1.QueryClient
+
+	transport *http.Transport
+}
+
+// Dial takes two addresses of the form host:port. The node need not be up yet.
+func Dial(rpcAddress, grpcAddress string) (*Node, error) {
+	if rpcAddress == "" || grpcAddress == "" {
+		return nil, errors.New("a chain's node needs both an rpc and a grpc address")
+	}
+	transport := &http.Transport{DisableCompression: true}
+	rpc, err := rpchttp.NewWithClient("http://"+rpcAddress, "/websocket", &http.Client{Transport: transport})
+	if err != nil {
+		return nil, fmt.Errorf("rpc address %q: %w", rpcAddress, err)
+	}
+	// The library's wait between attempts grows to two minutes, which a restarted node should not cost.
+	retry := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}
+	connection, err := grpc.NewClient(grpcAddress,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(gogoCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, fmt.Errorf("grpc address %q: %w", grpcAddress, err)
+	}
+	return &Node{RPC: rpc, GRPC: connection, Module: modulev1.NewQueryClient(connection), transport: transport}, nil
+}
+
+// Close ends the connection.
+func (n *Node) Close() error {
+	n.Redial()
+	return n.GRPC.Close()
+}
+
+// Redial drops the RPC's idle connections, which a node that has stopped may leave open.
+func (n *Node) Redial() { n.transport.CloseIdleConnections() }
+
+// At makes gRPC queries read the state after one of the chain's blocks.
+func At(ctx context.Context, chainHeight int64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, grpctypes.GRPCBlockHeightHeader, strconv.FormatInt(chainHeight, 10))
+}
+
+// gogoCodec leaves each Any packed, so that it works with a chain whose types this program does not have.
+type gogoCodec struct{}
+
+func (gogoCodec) Name() string { return "proto" }
+
+func (gogoCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
+
+func (gogoCodec) Unmarshal(data []byte, message any) error {
+	return proto.Unmarshal(data, message.(proto.Message))
+}

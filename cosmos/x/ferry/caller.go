@@ -1,0 +1,112 @@
+package ferry
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/txn"
+)
+
+// The events with which a block ends for each call from [Caller.Send]. Both have the attributes "service"
+// and "key". The first also has "index", and the second "reason".
+const (
+	EventSaved   = "ferry_call_saved"
+	EventRefused = "ferry_call_refused"
+)
+
+// A Caller makes calls as the services of one contract.
+type Caller struct {
+	keeper   *Keeper
+	contract string
+}
+
+// Send asks for a call at the end of this block, and returns its key. It is for a transaction, a begin
+// blocker, or an end blocker that runs before Ferry's. A handler uses [Broker] instead.
+//
+// The call is not saved yet, so leave its escrow to Handlers.Send. The block may still refuse it, as when
+// its window is full (R8). That leaves no trace but EventRefused.
+func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) (key string, err error) {
+	if Broker(ctx) != nil {
+		return "", errors.New("a handler makes its calls with ferry.Broker(ctx).Send")
+	}
+	s, q := c.keeper.state(ctx), c.keeper.queue(ctx)
+	if q.Has([]byte(endedKey)) {
+		return "", errors.New("this block's calls have been made; put the module's end blocker before Ferry's")
+	}
+	params, err := s.params()
+	if err != nil {
+		return "", err
+	}
+	registered := c.keeper.broker(params).View(brokerReader{s}).Registry()
+	if !slices.ContainsFunc(registered.Services, func(s registry.Service) bool { return s.Name == service && s.Contract == c.contract }) {
+		return "", ErrInvalid.Wrapf("the ledger has no service %.80q with contract %s", service, c.contract)
+	}
+	if !slices.ContainsFunc(registered.Peers, func(p registry.Peer) bool { return p.Name == request.To.Ledger }) {
+		return "", ErrInvalid.Wrapf("%.80q is not a peer of %s", request.To.Ledger, params.Ledger)
+	}
+	call := &modulev1.Call{
+		Service: service, Key: newKey(ctx, s, q), ToLedger: request.To.Ledger, ToService: request.To.Service,
+		Lane: uint32(request.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: request.Payload,
+	}
+	op := opOf(call)
+	if err := op.Validate(); err != nil {
+		return "", ErrInvalid.Wrap(err.Error())
+	}
+	encoded, err := call.Marshal()
+	if err != nil {
+		return "", err
+	}
+	ctx.GasMeter().ConsumeGas(params.StepGas+BytesGas(len(encoded)), ModuleName)
+	if err := q.reserve(params, 1, len(encoded)); err != nil {
+		return "", err
+	}
+	q.push(callList, encoded)
+	return call.Key, nil
+}
+
+// newKey returns a dated key (R7). Its hash covers the ledger's secret, so that no app can take the key first by chance.
+func newKey(ctx sdk.Context, s state, q queue) string {
+	place := slices.Concat(numbered("", s.head().Blocks), numbered("", q.number(callList)))
+	hash := sha256.Sum256(append(place, s.Get([]byte(seedKey))...))
+	return fmt.Sprintf("%s%d.%x", txn.DatedKeyPrefix, ctx.BlockTime().Unix(), hash[:12])
+}
+
+func opOf(call *modulev1.Call) txn.Op {
+	return txn.Op{
+		Kind: txn.Send, Service: call.Service, Key: call.Key, Lane: uint8(call.Lane), Body: call.Payload,
+		Peer:    contract.Address{Ledger: call.ToLedger, Service: call.ToService},
+		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond,
+	}
+}
+
+func (r *runner) sendCalls(block *broker.Block, q queue) error {
+	r.fromModule = true
+	defer func() { r.fromModule = false }()
+	for encoded := range q.items(callList) {
+		var call modulev1.Call
+		if err := call.Unmarshal(encoded); err != nil {
+			return err
+		}
+		result, err := block.Send(opOf(&call))
+		if err != nil {
+			result.Detail = err.Error()
+		}
+		kind, detail := EventRefused, sdk.NewAttribute("reason", result.Detail)
+		if result.Code == event.Saved {
+			kind, detail = EventSaved, sdk.NewAttribute("index", strconv.FormatUint(result.Index, 10))
+		}
+		r.ctx.EventManager().EmitEvent(sdk.NewEvent(kind, sdk.NewAttribute("service", call.Service), sdk.NewAttribute("key", call.Key), detail))
+	}
+	return nil
+}

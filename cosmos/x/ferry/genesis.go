@@ -1,0 +1,87 @@
+package ferry
+
+import (
+	"errors"
+	"fmt"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	"tidewater.example/ferry/internal/registry"
+)
+
+// Join makes the chain a ledger, whose genesis is the registry in JSON. An upgrade handler may call it in
+// place of a MsgJoin.
+func (k *Keeper) Join(ctx sdk.Context, params *modulev1.Params, encodedRegistry []byte) error {
+	genesis, err := checkJoin(params, encodedRegistry)
+	if err != nil {
+		return err
+	}
+	if root, _ := attestation.DecodeRoot(genesis.Root.Data); root.ChainID != ctx.ChainID() {
+		return fmt.Errorf("the trust root is of chain %q, and this is %q", root.ChainID, ctx.ChainID())
+	}
+	s := k.state(ctx)
+	store := newBrokerStore(s)
+	if err := k.broker(params).Genesis(store, *genesis); err != nil {
+		return err
+	}
+	store.flush()
+	s.save([]byte(paramsKey), params)
+	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()})
+}
+
+func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*registry.Genesis, error) {
+	genesis, err := registry.Decode(encodedRegistry)
+	if err := errors.Join(checkParams(params), err); err != nil {
+		return nil, err
+	}
+	if genesis.Root.Kind != attestation.Kind || len(genesis.Rotations) > 0 {
+		return nil, fmt.Errorf("a new ledger has no rotations, and its trust root is of kind %q", attestation.Kind)
+	}
+	return genesis, errors.Join(genesis.Validate(), attestation.Verifier{}.CheckRoot(genesis.Root.Data))
+}
+
+func checkGenesis(genesis *modulev1.GenesisState) error {
+	joins := genesis.Params != nil || len(genesis.Registry) > 0
+	if joins && len(genesis.Entries) > 0 {
+		return errors.New("a genesis has either a new ledger's parameters and registry, or an exported ledger's entries")
+	}
+	for _, entry := range genesis.Entries {
+		if entry == nil || len(entry.Key) == 0 || len(entry.Value) == 0 {
+			return errors.New("an entry lacks its key or its value")
+		}
+	}
+	if !joins {
+		return nil
+	}
+	_, err := checkJoin(genesis.Params, genesis.Registry)
+	return err
+}
+
+// InitGenesis starts a new ledger, takes over an exported one, or does nothing if the genesis is empty.
+func (k *Keeper) InitGenesis(ctx sdk.Context, genesis *modulev1.GenesisState) error {
+	if err := checkGenesis(genesis); err != nil {
+		return err
+	}
+	if genesis.Params != nil {
+		return k.Join(ctx, genesis.Params, genesis.Registry)
+	}
+	s := k.state(ctx)
+	for _, entry := range genesis.Entries {
+		s.Set(entry.Key, entry.Value)
+	}
+	return nil
+}
+
+// ExportGenesis returns the whole ledger, with its open calls and its history.
+func (k *Keeper) ExportGenesis(ctx sdk.Context) *modulev1.GenesisState {
+	genesis := new(modulev1.GenesisState)
+	entries := k.state(ctx).Iterator(nil, nil)
+	defer entries.Close()
+	for ; entries.Valid(); entries.Next() {
+		genesis.Entries = append(genesis.Entries, &modulev1.Entry{Key: entries.Key(), Value: entries.Value()})
+	}
+	return genesis
+}

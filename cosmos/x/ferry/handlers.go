@@ -1,0 +1,135 @@
+package ferry
+
+import (
+	"errors"
+
+	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/internal/broker"
+)
+
+// Handlers are a contract that another module serves. They mean what those of contract.Contract do.
+//
+// Each runs at the end of a block, on a branch of the whole chain's state and with a gas limit of its own.
+// Its writes to any module, and its events, take effect only if the broker keeps the run. One that runs out
+// of gas has panicked, so an Execute then rolls back its own call and no other.
+type Handlers struct {
+	// Send runs for a call that the module asked for with [Caller.Send], atomically with saving it.
+	// It is the place to lock escrow. Without it every such call is allowed.
+	Send func(sdk.Context, contract.Call) error
+	// SendForApp runs in its place for a call that comes through a gateway, which no account has signed.
+	// Without it every such call is refused.
+	SendForApp func(sdk.Context, contract.Call) error
+	Execute    func(sdk.Context, contract.Call) (result []byte, err error)
+	Callback   func(sdk.Context, contract.Outcome) error
+	Rollback   func(sdk.Context, contract.Outcome) error
+}
+
+// The texts that callers see. They are in receipts and in the state, so they must not change.
+const (
+	codeOutOfGas = "out_of_gas"
+	codeNoApps   = "the service takes no calls from apps"
+)
+
+type brokerContextKey struct{}
+
+// Broker returns the broker's side of a handler's run, with which it can make further calls. It returns
+// nil outside a handler.
+func Broker(ctx sdk.Context) contract.Context {
+	inner, _ := ctx.Value(brokerContextKey{}).(contract.Context)
+	return inner
+}
+
+// Register adds a contract, which the ledger's admin can then give to services. It is for the app's
+// constructor, and panics if the name is taken.
+func (k *Keeper) Register(name string, handlers Handlers) Caller {
+	wrapped := contract.Contract{
+		Send: func(inner contract.Context, call contract.Call) error {
+			return k.running.send(inner, &handlers, call)
+		},
+		Callback: k.wrapOutcome(handlers.Callback), Rollback: k.wrapOutcome(handlers.Rollback),
+	}
+	if handlers.Execute != nil {
+		wrapped.Execute = func(inner contract.Context, call contract.Call) (result []byte, err error) {
+			err = k.running.run(inner, &k.running.queuedGas, func(ctx sdk.Context) (err error) {
+				result, err = handlers.Execute(ctx, call)
+				return err
+			})
+			return result, err
+		}
+	}
+	k.add(name, wrapped)
+	return Caller{k, name}
+}
+
+func (k *Keeper) wrapOutcome(handler func(sdk.Context, contract.Outcome) error) func(contract.Context, contract.Outcome) error {
+	if handler == nil {
+		return nil
+	}
+	return func(inner contract.Context, outcome contract.Outcome) error {
+		return k.running.run(inner, &k.running.queuedGas, func(ctx sdk.Context) error { return handler(ctx, outcome) })
+	}
+}
+
+// runner runs the handlers of one block.
+type runner struct {
+	ctx    sdk.Context
+	params *modulev1.Params
+	// fromModule is set while the broker runs a call from [Caller.Send].
+	fromModule bool
+	// sendGas is what Send handlers have used, and queuedGas what the others have.
+	sendGas, queuedGas uint64
+	// keep makes the last run take effect.
+	keep func()
+}
+
+func (r *runner) send(inner contract.Context, handlers *Handlers, call contract.Call) error {
+	handler := handlers.SendForApp
+	if r.fromModule {
+		handler = handlers.Send
+	}
+	switch {
+	case handler == nil && r.fromModule:
+		return nil
+	case handler == nil:
+		return errors.New(codeNoApps)
+	}
+	return r.run(inner, &r.sendGas, func(ctx sdk.Context) error { return handler(ctx, call) })
+}
+
+func (r *runner) run(inner contract.Context, used *uint64, handler func(sdk.Context) error) error {
+	meter := storetypes.NewGasMeter(r.params.HandlerGas)
+	var branch sdk.Context
+	branch, r.keep = r.ctx.CacheContext()
+	defer func() {
+		*used += meter.GasConsumedToLimit()
+		// The meter is asked, and not the panic, because the handler may have recovered from it.
+		if meter.IsPastLimit() {
+			panic(codeOutOfGas)
+		}
+	}()
+	return handler(branch.WithGasMeter(meter).WithValue(brokerContextKey{}, inner))
+}
+
+// finish is the broker's word on the last run. It may discard one that succeeded, if the result is over the terms.
+func (r *runner) finish(kept bool) {
+	if kept && r.keep != nil {
+		r.keep()
+	}
+	r.keep = nil
+}
+
+// allow leaves queued work for the next block, and refuses new calls, once this block's gas for them is spent.
+func (r *runner) allow(work broker.Work) broker.Allowance {
+	used := r.queuedGas
+	if work.Send {
+		used = r.sendGas
+	}
+	if used >= r.params.BlockHandlerGas {
+		return broker.Spent
+	}
+	return broker.Unlimited
+}

@@ -1,0 +1,120 @@
+// Package ferry is the Cosmos SDK module that hosts Ferry's broker.
+//
+// Transactions only queue work. The end of the chain's block runs one whole block of the broker, so no
+// submitter's gas has a say in any call. Each such block adds an entry to a log, whose head the chain's
+// next header proves. docs/cosmos.md takes a chain's developer through the wiring.
+package ferry
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/internal/attest"
+	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/txn"
+)
+
+const (
+	// ModuleName is also the name that the module's store must have, since peers check it in every proof.
+	ModuleName = attestation.StoreName
+	// TransientName is the name of the store that holds the work of one block.
+	TransientName = "transient_" + ModuleName
+
+	// parsedTransactions is more than the transactions that wait for one block.
+	parsedTransactions = 256
+)
+
+// Config is what an app gives the module.
+type Config struct {
+	Store     *storetypes.KVStoreKey
+	Transient *storetypes.TransientStoreKey
+	Staking   Staking
+	// Authority is the account that may join a network and change the parameters, usually that of governance.
+	Authority string
+	// Contracts are those written for any Ferry ledger. Other modules add theirs with [Keeper.Register].
+	Contracts map[string]contract.Contract
+}
+
+// Keeper is the module's state, and its door for other modules.
+type Keeper struct {
+	config    Config
+	contracts map[string]contract.Contract
+	verifiers *route.Verifiers
+	// parsed saves hashing a transaction again at each step from the mempool to the end of its block.
+	parsed *lru.Cache[parsedKey, *txn.Tx]
+
+	mu      sync.Mutex
+	brokers map[txn.Target]*broker.Broker
+
+	// running is set during EndBlock, of which there is one at a time.
+	running *runner
+	deleted atomic.Pointer[deletions]
+}
+
+type parsedKey struct {
+	target txn.Target
+	hash   [sha256.Size]byte
+}
+
+// NewKeeper panics if the store has another name than ModuleName.
+func NewKeeper(config Config) *Keeper {
+	if config.Store.Name() != ModuleName {
+		panic(fmt.Sprintf("ferry: the store is named %q, and must be named %q", config.Store.Name(), ModuleName))
+	}
+	parsed, _ := lru.New[parsedKey, *txn.Tx](parsedTransactions) // It fails only for a size below 1.
+	k := &Keeper{
+		config: config, verifiers: attest.NewVerifiers(), parsed: parsed,
+		contracts: map[string]contract.Contract{}, brokers: map[txn.Target]*broker.Broker{},
+	}
+	k.deleted.Store(&deletions{})
+	for name, handlers := range config.Contracts {
+		k.add(name, handlers)
+	}
+	return k
+}
+
+func (k *Keeper) add(name string, handlers contract.Contract) {
+	if _, taken := k.contracts[name]; taken || name == broker.Echo || name == broker.Worker {
+		panic(fmt.Sprintf("ferry: there is already a contract named %q", name))
+	}
+	k.contracts[name] = handlers
+}
+
+func targetOf(params *modulev1.Params) txn.Target {
+	return txn.Target{Network: params.Network, Ledger: params.Ledger}
+}
+
+// broker is found by name, because the names are in the state and a transaction that sets them may yet fail.
+func (k *Keeper) broker(params *modulev1.Params) *broker.Broker {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	target := targetOf(params)
+	if k.brokers[target] == nil {
+		clear(k.brokers)
+		k.brokers[target] = broker.New(broker.Config{
+			Network: params.Network, Ledger: params.Ledger, Contracts: k.contracts, Verifier: k.verifiers,
+		})
+	}
+	return k.brokers[target]
+}
+
+func (k *Keeper) parse(params *modulev1.Params, raw []byte) (*txn.Tx, error) {
+	key := parsedKey{targetOf(params), sha256.Sum256(raw)}
+	if tx, found := k.parsed.Get(key); found {
+		return tx, nil
+	}
+	tx, err := txn.Parse(key.target, raw)
+	if err == nil {
+		k.parsed.Add(key, tx)
+	}
+	return tx, err
+}

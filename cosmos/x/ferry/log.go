@@ -1,0 +1,56 @@
+package ferry
+
+import (
+	"fmt"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	"tidewater.example/ferry/internal/route"
+)
+
+// ReadHashes implements tlog.HashReader.
+func (s state) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		value := s.Get(numbered(hashPrefix, uint64(index)))
+		if len(value) != tlog.HashSize {
+			return nil, fmt.Errorf("the log lacks hash %d", index)
+		}
+		hashes[i] = tlog.Hash(value)
+	}
+	return hashes, nil
+}
+
+// Attested is what a block's attestation proves.
+func Attested(record *ledgerv1.Block) route.Attested {
+	commitment := route.Commit(record.GetStatements()).Root()
+	return route.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitment}
+}
+
+// appendBlock keeps the next block's record, and moves the head of the log.
+func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block) error {
+	// The record has only numbers and bytes, which every version of the library writes alike.
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+	if err != nil {
+		return err
+	}
+	height := record.GetHeight()
+	s.save(numbered(blockPrefix, height), &modulev1.Block{ChainHeight: ctx.BlockHeight(), Record: encoded})
+
+	hashes, err := tlog.StoredHashes(int64(height), attestation.Entry(Attested(record)), s)
+	if err != nil {
+		return err
+	}
+	first := uint64(tlog.StoredHashIndex(0, int64(height)))
+	for i := range hashes {
+		s.Set(numbered(hashPrefix, first+uint64(i)), hashes[i][:])
+	}
+	tree, err := tlog.TreeHash(int64(height+1), s)
+	s.Set([]byte(attestation.HeadKey), attestation.Head{Blocks: height + 1, Tree: tree}.Encode())
+	return err
+}

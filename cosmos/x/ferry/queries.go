@@ -1,0 +1,85 @@
+package ferry
+
+import (
+	"context"
+	"slices"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/internal/registry"
+)
+
+// queries implements modulev1.QueryServer.
+type queries struct{ keeper *Keeper }
+
+func (q queries) open(ctx context.Context) (state, *modulev1.Params, *registry.Registry, error) {
+	s := q.keeper.state(sdk.UnwrapSDKContext(ctx))
+	params, err := s.params()
+	if err != nil {
+		return s, nil, nil, err
+	}
+	return s, params, q.keeper.broker(params).View(brokerReader{s}).Registry(), nil
+}
+
+func (q queries) Status(ctx context.Context, _ *modulev1.StatusRequest) (*modulev1.StatusResponse, error) {
+	s, params, registered, err := q.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &modulev1.StatusResponse{
+		Params: params, Height: s.head().Blocks - 1, ChainHeight: sdk.UnwrapSDKContext(ctx).BlockHeight(),
+		Root: registered.Root.Data,
+	}
+	for _, height := range registered.Rotations[max(0, len(registered.Rotations)-recentRotations):] {
+		if handover := s.handover(height); handover.Anchor == nil {
+			response.Unkept = append(response.Unkept, handover)
+		}
+	}
+	return response, nil
+}
+
+// recentRotations bounds the rotations for which adapters go on seeking an anchor.
+const recentRotations = 16
+
+func (q queries) Value(ctx context.Context, request *modulev1.ValueRequest) (*modulev1.ValueResponse, error) {
+	sdkCtx := sdk.UnwrapSDKContext(ctx)
+	s := q.keeper.state(sdkCtx)
+	if s.head().Blocks == 0 {
+		return nil, ErrNotJoined
+	}
+	value, err := q.keeper.readCommitted(brokerReader{s}, sdkCtx.BlockHeight(), request.Key)
+	return &modulev1.ValueResponse{Value: value, Height: s.head().Blocks - 1}, err
+}
+
+func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*modulev1.RecordResponse, error) {
+	s, _, registered, err := q.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &modulev1.RecordResponse{Block: new(modulev1.Block), Root: registered.Root.Data}
+	if !s.load(numbered(blockPrefix, request.Height), response.Block) {
+		return nil, status.Errorf(codes.NotFound, "the ledger has no block %d", request.Height)
+	}
+	if next, _ := slices.BinarySearch(registered.Rotations, request.Height); next < len(registered.Rotations) {
+		response.Handover = s.handover(registered.Rotations[next])
+		response.Root = response.Handover.FormerRoot
+	}
+	return response, nil
+}
+
+func (q queries) Path(ctx context.Context, request *modulev1.PathRequest) (*modulev1.PathResponse, error) {
+	s := q.keeper.state(sdk.UnwrapSDKContext(ctx))
+	if request.Height >= request.Blocks || request.Blocks > s.head().Blocks {
+		return nil, status.Errorf(codes.NotFound, "there is no block %d in a log of %d", request.Height, request.Blocks)
+	}
+	path, err := tlog.ProveRecord(int64(request.Blocks), int64(request.Height), s)
+	response := new(modulev1.PathResponse)
+	for i := range path {
+		response.Path = append(response.Path, path[i][:])
+	}
+	return response, err
+}
