@@ -27,15 +27,17 @@ import (
 const (
 	// Name is the engine's name in the network file.
 	Name = "cosmos"
-	// MaxTransactionBytes leaves room, in the 1 MiB that a node's mempool takes by default, for the SDK's wrapping.
-	MaxTransactionBytes = 1<<20 - 4<<10
+	// MaxTransactionBytes fits, in base64 and with the SDK's wrapping, the 1,000,000 bytes that a node's RPC takes by default.
+	MaxTransactionBytes = 720 << 10
 
-	// The keys of a node's `chain` table.
+	recentAnchors = 64
+)
+
+// The keys of a node's `chain` table.
+const (
 	SettingRPC      = "rpc"
 	SettingGRPC     = "grpc"
 	SettingGasPrice = "gas_price"
-
-	recentAnchors = 64
 )
 
 // Engine returns the engine, for node.Options.

@@ -76,7 +76,7 @@ func configure(t *testing.T, spec chain.Spec, count int) (configs []chain.Config
 		key, ports := identity.NewKey(), network.Ledgers[0].Gateways[3*i:]
 		nodes[i] = chain.Node{Name: fmt.Sprint("node", i), Key: key.Public().(ed25519.PublicKey), Settings: map[string]string{
 			adapter.SettingRPC: ports[0].Address, adapter.SettingGRPC: ports[1].Address, local.SettingP2P: ports[2].Address,
-			adapter.SettingGasPrice: local.GasPrice, 
+			adapter.SettingGasPrice: local.GasPrice,
 		}}
 		if i == 0 {
 			spec.Genesis.Root = local.Root("test", []ed25519.PublicKey{nodes[0].Key}, local.DefaultUnbonding)

@@ -86,15 +86,15 @@ func (a *Account) Send(ctx context.Context, gas uint64, msgs ...sdk.Msg) (hash s
 	if err != nil {
 		return "", err
 	}
-	request := &tx.BroadcastTxRequest{TxBytes: signed, Mode: tx.BroadcastMode_BROADCAST_MODE_SYNC}
-	response, err := tx.NewServiceClient(a.node.GRPC).BroadcastTx(ctx, request)
+	// The gRPC service would do too, but it prints each request for its debug log, even with that off.
+	result, err := a.node.RPC.BroadcastTxSync(ctx, signed)
 	if err != nil {
 		return "", err
 	}
-	if result := response.TxResponse; result.Code != 0 {
-		return "", fmt.Errorf("the node refused: %w", errorsmod.ABCIError(result.Codespace, result.Code, result.RawLog))
+	if result.Code != 0 {
+		return "", fmt.Errorf("the node refused: %w", errorsmod.ABCIError(result.Codespace, result.Code, result.Log))
 	}
-	return response.TxResponse.TxHash, nil
+	return result.Hash.String(), nil
 }
 
 // Simulate returns the error that a message would meet in a block now.

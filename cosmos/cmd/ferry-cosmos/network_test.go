@@ -97,16 +97,21 @@ func (n *network) restart(name string) {
 	must(n.TB, p.WaitReady(n.ctx))
 }
 
-// ferry runs a command, and returns what it printed.
 func (n *network) ferry(args ...string) string {
 	n.Helper()
-	command := exec.CommandContext(n.ctx, os.Args[0], append(args, "--dir", n.layout.Dir)...)
+	return ferry(n.TB, append(args, "--dir", n.layout.Dir)...)
+}
+
+// ferry runs a command, and returns what it printed.
+func ferry(t testing.TB, args ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), os.Args[0], args...)
 	command.Env = append(os.Environ(), asCommand+"=1")
 	var problems strings.Builder
 	command.Stderr = &problems
 	output, err := command.Output()
 	if err != nil {
-		n.Fatalf("ferry %s: %v\n%s%s", strings.Join(args, " "), err, output, &problems)
+		t.Fatalf("ferry %s: %v\n%s%s", strings.Join(args, " "), err, output, &problems)
 	}
 	return strings.TrimSpace(string(output))
 }

@@ -46,6 +46,8 @@ const (
 	// A node keeps the states of keptStates blocks, and prunes every pruneEvery, the SDK's least.
 	keptStates = 50
 	pruneEvery = 10
+	// cachedNodes holds several busy blocks' part of the tree. The collector pays for a larger cache.
+	cachedNodes = 100_000
 )
 
 // Node is a full node of the example chain.
@@ -80,6 +82,7 @@ func Start(config chain.Config) (n *Node, err error) {
 	logger := sdkslog.NewCustomLogger(slog.New(warnings{config.Logger.Handler()}))
 	n.App, err = app.New(app.Config{Authority: link.AddressOf(config.Genesis.Admin[:]), Contracts: contracts}, logger, db,
 		baseapp.SetChainID(root.ChainID), baseapp.SetMinGasPrices(GasPrice), baseapp.SetMinRetainBlocks(keep),
+		baseapp.SetIAVLDisableFastNode(true), baseapp.SetIAVLCacheSize(cachedNodes),
 		baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(cmp.Or(keep, keptStates), pruneEvery)))
 	if err != nil {
 		return n, err

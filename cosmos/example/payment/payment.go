@@ -7,11 +7,13 @@ package payment
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
+	"cosmossdk.io/core/address"
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -62,15 +64,16 @@ type Bank interface {
 	BlockedAddr(sdk.AccAddress) bool
 }
 
-// Keeper has no store of its own. It keeps each open order in its service's state, under the call's key.
+// Keeper has no store of its own. It keeps each open order in its service's state.
 type Keeper struct {
-	bank   Bank
-	caller ferry.Caller
+	bank      Bank
+	addresses address.Codec
+	caller    ferry.Caller
 }
 
 // NewKeeper registers the contract.
-func NewKeeper(broker *ferry.Keeper, bank Bank) *Keeper {
-	k := &Keeper{bank: bank}
+func NewKeeper(broker *ferry.Keeper, bank Bank, addresses address.Codec) *Keeper {
+	k := &Keeper{bank: bank, addresses: addresses}
 	k.caller = broker.Register(Name, ferry.Handlers{
 		Send: k.send, SendForApp: k.sendForApp, Execute: k.execute, Callback: k.callback, Rollback: k.rollback,
 	})
@@ -98,7 +101,7 @@ func (k *Keeper) send(ctx sdk.Context, call contract.Call) error {
 	if err != nil {
 		return err
 	}
-	return k.lock(ctx, call.Key, payer, order)
+	return k.lock(ctx, call, payer, order)
 }
 
 func (k *Keeper) sendForApp(ctx sdk.Context, call contract.Call) error {
@@ -109,11 +112,17 @@ func (k *Keeper) sendForApp(ctx sdk.Context, call contract.Call) error {
 	if order.Payer != "" {
 		return errors.New("an app pays from the till, and cannot name a payer")
 	}
-	return k.lock(ctx, call.Key, Till, order)
+	return k.lock(ctx, call, Till, order)
+}
+
+// heldKey ends with the index, because keys that differ only at the end are stored together, and cheaply.
+func heldKey(pair contract.Pair, index uint64) string {
+	key := append([]byte(pair.To.String()), 0, pair.Lane)
+	return string(binary.BigEndian.AppendUint64(key, index))
 }
 
 // lock checks the payee now, because a callback that could never succeed would hold up the pair.
-func (k *Keeper) lock(ctx sdk.Context, key string, payer sdk.AccAddress, order Order) error {
+func (k *Keeper) lock(ctx sdk.Context, call contract.Call, payer sdk.AccAddress, order Order) error {
 	payee, err := k.account("payee", order.Payee)
 	if err != nil {
 		return err
@@ -122,7 +131,7 @@ func (k *Keeper) lock(ctx sdk.Context, key string, payer sdk.AccAddress, order O
 	if err != nil {
 		return err
 	}
-	ferry.Broker(ctx).Set(key, held)
+	ferry.Broker(ctx).Set(heldKey(call.Pair, call.Index), held)
 	return k.bank.SendCoins(ctx, payer, Escrow, order.coins())
 }
 
@@ -139,11 +148,11 @@ func (k *Keeper) execute(ctx sdk.Context, call contract.Call) ([]byte, error) {
 }
 
 func (k *Keeper) callback(ctx sdk.Context, outcome contract.Outcome) error {
-	return k.release(ctx, outcome.Key, (*paymentv1.Held).GetPayee)
+	return k.release(ctx, heldKey(outcome.Pair, outcome.Index), (*paymentv1.Held).GetPayee)
 }
 
 func (k *Keeper) rollback(ctx sdk.Context, outcome contract.Outcome) error {
-	return k.release(ctx, outcome.Key, (*paymentv1.Held).GetPayer)
+	return k.release(ctx, heldKey(outcome.Pair, outcome.Index), (*paymentv1.Held).GetPayer)
 }
 
 func (k *Keeper) release(ctx sdk.Context, key string, to func(*paymentv1.Held) []byte) error {
@@ -155,8 +164,8 @@ func (k *Keeper) release(ctx sdk.Context, key string, to func(*paymentv1.Held) [
 	return k.bank.SendCoins(ctx, Escrow, to(held), (&Order{Amount: held.Amount}).coins())
 }
 
-func (k *Keeper) account(role, address string) (sdk.AccAddress, error) {
-	account, err := sdk.AccAddressFromBech32(address)
+func (k *Keeper) account(role, text string) (sdk.AccAddress, error) {
+	account, err := k.addresses.StringToBytes(text)
 	if err != nil || k.bank.BlockedAddr(account) {
 		return nil, fmt.Errorf("the %s is not an account that may hold coins", role)
 	}

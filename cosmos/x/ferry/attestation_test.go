@@ -31,7 +31,7 @@ import (
 // anchor proves the last block with a header whose validators have these keys and equal power. They all sign it.
 func (f *fixture) anchor(chainID string, keys ...ed25519.PrivateKey) []byte {
 	request := &abci.RequestQuery{Path: "/store/ferry/key", Data: []byte(attestation.HeadKey), Height: f.LastBlockHeight(), Prove: true}
-	proven, err := f.Query(f.T.Context(), request)
+	proven, err := f.Query(f.Context(), request)
 	must(f.T, err)
 	var inStore, inChain ics23.CommitmentProof
 	must(f.T, inStore.Unmarshal(proven.ProofOps.Ops[0].Data))

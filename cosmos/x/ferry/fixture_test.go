@@ -132,7 +132,7 @@ func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte {
 	builder.SetFeeAmount(sdk.NewCoins(sdk.NewInt64Coin(sdk.DefaultBondDenom, fee)))
 	must(f.T, builder.SetSignatures(signing.SignatureV2{PubKey: key.PubKey(), Data: &signing.SingleSignatureData{SignMode: mode}}))
 	signer := authsigning.SignerData{ChainID: chainID, AccountNumber: adminAccount, PubKey: key.PubKey()}
-	signature, err := clienttx.SignWithPrivKey(f.T.Context(), mode, signer, builder, key, f.TxConfig, 0)
+	signature, err := clienttx.SignWithPrivKey(f.Context(), mode, signer, builder, key, f.TxConfig, 0)
 	must(f.T, err)
 	must(f.T, builder.SetSignatures(signature))
 	encoded, err := f.TxConfig.TxEncoder()(builder.GetTx())
@@ -177,7 +177,7 @@ func (f *fixture) ask(method string, request, response proto.Message) {
 	f.Helper()
 	encoded, err := proto.Marshal(request)
 	must(f.T, err)
-	answer, err := f.Query(f.T.Context(), &abci.RequestQuery{Path: "/ferry.module.v1.Query/" + method, Data: encoded})
+	answer, err := f.Query(f.Context(), &abci.RequestQuery{Path: "/ferry.module.v1.Query/" + method, Data: encoded})
 	if must(f.T, err); answer.Code != 0 {
 		f.Fatal(answer.Log)
 	}

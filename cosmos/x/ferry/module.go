@@ -21,7 +21,7 @@ import (
 type AppModule struct{ keeper *Keeper }
 
 var (
-	_ module.AppModule        = AppModule{}
+	_ module.AppModuleBasic   = AppModule{}
 	_ module.HasGenesis       = AppModule{}
 	_ module.HasServices      = AppModule{}
 	_ appmodule.HasEndBlocker = AppModule{}
@@ -57,8 +57,8 @@ func (AppModule) RegisterInterfaces(interfaces codectypes.InterfaceRegistry) {
 
 // RegisterServices implements module.HasServices.
 func (m AppModule) RegisterServices(configurator module.Configurator) {
-	modulev1.RegisterMsgServer(configurator.MsgServer(), messages{m.keeper})
-	modulev1.RegisterQueryServer(configurator.QueryServer(), queries{m.keeper})
+	modulev1.RegisterMsgServer(configurator.MsgServer(), messages(m))
+	modulev1.RegisterQueryServer(configurator.QueryServer(), queries(m))
 }
 
 // DefaultGenesis is that of a chain which has not joined a network.

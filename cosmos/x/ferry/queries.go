@@ -51,8 +51,9 @@ func (q queries) Value(ctx context.Context, request *modulev1.ValueRequest) (*mo
 	if s.head().Blocks == 0 {
 		return nil, ErrNotJoined
 	}
-	value, err := q.keeper.readCommitted(brokerReader{s}, sdkCtx.BlockHeight(), request.Key)
-	return &modulev1.ValueResponse{Value: value, Height: s.head().Blocks - 1}, err
+	store := &committed{store: s, chainHeight: sdkCtx.BlockHeight(), deleted: &q.keeper.deleted}
+	value := brokerReader{store}.Get(request.Key)
+	return &modulev1.ValueResponse{Value: value, Height: s.head().Blocks - 1}, store.err
 }
 
 func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*modulev1.RecordResponse, error) {

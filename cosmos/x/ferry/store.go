@@ -14,7 +14,8 @@ import (
 
 // The store's keys. They are part of the stored format.
 const (
-	brokerPrefix   = "b/" // the broker's own keys
+	pagePrefix     = "b/" // a page of the broker's keys
+	largePrefix    = "l/" // one of the broker's keys: its value, if that is large
 	blockPrefix    = "r/" // height: a modulev1.Block
 	hashPrefix     = "t/" // index: a node of the log's tree
 	handoverPrefix = "v/" // height: a modulev1.Handover
