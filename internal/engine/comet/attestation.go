@@ -33,6 +33,8 @@ type unattested struct {
 	attestation []byte
 	// own is this node's signature as a message, once it is made.
 	own []byte
+	// barred says that this node has signed another block at this height.
+	barred bool
 }
 
 func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
@@ -47,7 +49,7 @@ func (u *unattested) height() int64 { return int64(u.header.Height) }
 // sign adds this node's signature if it has a key of the root. The block must be in the store and the watermark.
 func (u *unattested) sign(keys *validatorKeys) {
 	for position, public := range quorum.Validators(u.root.Data) {
-		if key := keys.find(public); key != nil && u.own == nil {
+		if key := keys.find(public); key != nil && u.own == nil && !u.barred {
 			signature := u.header.Sign(u.root, ed25519.PrivateKey(key))
 			u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
 			u.own = append(append(u.own, u.header.Commitment[:]...), signature...)

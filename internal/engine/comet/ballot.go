@@ -51,8 +51,8 @@ type ballot struct {
 // offer is a proposal as this node received it.
 type offer struct {
 	*proposal
-	source        int
-	timely, given bool
+	source                 int
+	timely, refused, given bool
 }
 
 func (n *node) newBallot() {

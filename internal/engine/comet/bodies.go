@@ -48,7 +48,7 @@ func (b *bodies) add(raw []byte, position uint64) {
 	for w := range b.wants {
 		w.take(id, raw)
 	}
-	if _, known := b.held[id]; !known && b.bytes+len(raw) <= b.maxBytes {
+	if _, known := b.held[id]; !known && b.bytes+len(raw)+len(b.held)*heldBytes <= b.maxBytes {
 		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
 	}
 }

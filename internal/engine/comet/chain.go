@@ -137,9 +137,15 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 	return stored, c.mark(stored)
 }
 
-// mark records a block beside the keys, before it is signed or shown. It refuses a second block at that height.
+// mark records a block beside the keys, before it is signed or shown. A second block at that height is barred
+// from being signed, and waits for the others' attestation. That is how a node that once executed it wrongly comes back.
 func (c *chain) mark(block *unattested) error {
-	if block.header.Height < c.disk.watermark.Mark().Height {
+	last := c.disk.watermark.Mark()
+	if block.header.Height == last.Height && block.header.Commitment != last.Digest && !block.barred {
+		block.barred = true
+		c.cfg.Logger.Warn("this node once signed another result for this block, so it leaves this one to the others", "height", last.Height)
+	}
+	if block.header.Height <= last.Height {
 		return nil
 	}
 	return c.disk.watermark.Advance(watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment})

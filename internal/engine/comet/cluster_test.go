@@ -46,6 +46,8 @@ type cluster struct {
 	ended []atomic.Bool
 	log   sharedLog
 	sent  int
+	// twins says that two nodes hold one key, so that it may sign twice.
+	twins bool
 }
 
 type sharedLog struct {
@@ -79,7 +81,7 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 	t.Cleanup(func() {
 		defer cancel()
 		c.stop(c.all()...)
-		if text := c.log.String(); strings.Contains(text, "conflicting vote") {
+		if text := c.log.String(); strings.Contains(text, "conflicting vote") && !c.twins {
 			t.Error("a validator signed twice")
 		}
 		if t.Failed() {
@@ -226,8 +228,10 @@ func (c *cluster) dial(key string, nodes ...int) *ledger.Client {
 
 // gateway is a client of these nodes alone.
 func (c *cluster) gateway(nodes ...int) *ledger.Client {
-	return c.dial(c.layout.ProcessKey(c.ledger.Gateways[0].Name), nodes...)
+	return c.dial(c.gatewayKey(), nodes...)
 }
+
+func (c *cluster) gatewayKey() string { return c.layout.ProcessKey(c.ledger.Gateways[0].Name) }
 
 func (c *cluster) until(what string, condition func() bool) {
 	c.t.Helper()

@@ -49,12 +49,14 @@ func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
 }
 
 // submit gives a node one call, and returns once that is in its mempool.
-func (c *cluster) submit(node int) {
-	key := c.key(c.layout.ProcessKey(c.ledger.Gateways[0].Name))
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent)}}, Sequence: 1, Ops: []txn.Op{c.nextCall()}}
+func (c *cluster) submit(node int) { c.submitAs(c.gatewayKey(), node, c.nextCall()) }
+
+func (c *cluster) submitAs(keyPath string, node int, op txn.Op) {
+	key := c.key(keyPath)
+	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent)}}, Sequence: 1, Ops: []txn.Op{op}}
 	raw := batch.Sign(txn.Target{Network: c.network.Name, Ledger: c.ledger.Name}, key)
 	c.firstAnswer(node)
-	response, err := c.gateway(node).Submit(c.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{raw}})
+	response, err := c.dial(keyPath, node).Submit(c.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{raw}})
 	if err != nil || response.GetAdmission() != ledgerv1.Admission_ADMISSION_ACCEPTED {
 		c.t.Fatalf("submit: %v, %v", response, err)
 	}

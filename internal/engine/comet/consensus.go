@@ -15,6 +15,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -75,7 +76,7 @@ type (
 // startMachine starts consensus at a height. The parent is nil for an epoch's first block.
 func startMachine(log logger, path consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook) (*machine, error) {
 	before := e.stateBefore(height, parent)
-	if err := path.rewrite(height, before.LastBlockHeight); err != nil {
+	if err := path.rewrite(e, height, before.LastBlockHeight); err != nil {
 		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
 	}
 	m := &machine{
@@ -158,8 +159,16 @@ func (m *machine) give(input func(*consensus.State)) {
 
 // giveVote passes on a vote that the driver has checked and bounded. CometBFT lets each peer open only two
 // future rounds, so each round passes for a peer of its own.
+//
+// CometBFT leaves the prevote step only when a prevote arrives in it, and counts on its own being one. So a prevote
+// from this validator's earlier life is dropped until that step, and given again when the height stalls.
 func (m *machine) giveVote(vote *types.Vote, contested bool) {
 	m.give(func(s *consensus.State) {
+		if vote.Type == cmtproto.PrevoteType && address(vote.ValidatorAddress) == m.self {
+			if now := s.GetRoundState(); vote.Round > now.Round || vote.Round == now.Round && now.Step < cstypes.RoundStepPrevote {
+				return
+			}
+		}
 		// CometBFT counts a validator's second vote only for a block that some peer says has a majority.
 		if contested {
 			_ = s.GetRoundState().Votes.SetPeerMaj23(vote.Round, vote.Type, p2p.ID(vote.BlockID.Key()), vote.BlockID)

@@ -7,22 +7,27 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cometbft/cometbft/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // consensusLog is the path of CometBFT's write-ahead log. Replaying it gives a validator back its lock.
 type consensusLog string
 
-// read returns what the log holds for one height, and the votes among it.
-func (path consensusLog) read(height int64) (entries []*consensus.TimedWALMessage, votes []*cmtproto.Vote, err error) {
+// logged is one entry of the log, with its vote if it is one.
+type logged struct {
+	*consensus.TimedWALMessage
+	vote *types.Vote
+}
+
+// read returns what the log holds for one height.
+func (path consensusLog) read(height int64) (entries []logged, err error) {
 	var written []byte
 	for _, name := range append(path.rotated(), string(path)) {
 		more, err := os.ReadFile(name)
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return nil, nil, fmt.Errorf("read CometBFT's log: %w", err)
+			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
 		written = append(written, more...)
 	}
@@ -30,21 +35,22 @@ func (path consensusLog) read(height int64) (entries []*consensus.TimedWALMessag
 		// There is no entry at the end of the log, or where its last write was torn.
 		entry, _ := decoder.Decode()
 		if entry == nil {
-			return entries, votes, nil
+			return entries, nil
 		}
 		encoded, err := consensus.WALToProto(entry.Msg)
 		if err != nil {
-			return nil, nil, fmt.Errorf("read CometBFT's log: %w", err)
+			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
 		of := encoded.GetTimeoutInfo().GetHeight()
+		var vote *types.Vote
 		if info := encoded.GetMsgInfo(); info != nil {
-			vote := info.Msg.GetVote().GetVote()
-			if of = max(vote.GetHeight(), info.Msg.GetProposal().GetProposal().Height, info.Msg.GetBlockPart().GetHeight()); of == height && vote != nil {
-				votes = append(votes, vote)
+			cast := info.Msg.GetVote().GetVote()
+			if of = max(cast.GetHeight(), info.Msg.GetProposal().GetProposal().Height, info.Msg.GetBlockPart().GetHeight()); cast != nil {
+				vote, _ = types.VoteFromProto(cast) // the decoder has done the same
 			}
 		}
 		if of == height {
-			entries = append(entries, entry)
+			entries = append(entries, logged{entry, vote})
 		}
 	}
 }
@@ -57,10 +63,19 @@ func (path consensusLog) rotated() []string {
 
 // rewrite leaves only one height's entries, after the mark that CometBFT looks for. Without that mark
 // CometBFT would skip the replay, and so it would with a mark for the height's own end.
-func (path consensusLog) rewrite(height, lastBlock int64) error {
-	entries, _, err := path.read(height)
+//
+// A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
+// its first is left out.
+func (path consensusLog) rewrite(e *epoch, height, lastBlock int64) error {
+	entries, err := path.read(height)
 	if err != nil {
 		return err
+	}
+	votes := newTally(e)
+	for _, entry := range entries {
+		if entry.vote != nil && votes.wants(entry.vote) {
+			votes.add(entry.vote)
+		}
 	}
 	file, err := os.Create(string(path) + ".new")
 	if err != nil {
@@ -68,8 +83,11 @@ func (path consensusLog) rewrite(height, lastBlock int64) error {
 	}
 	out := bufio.NewWriter(file)
 	encoder := consensus.NewWALEncoder(out)
-	for _, entry := range slices.Insert(entries, 0, &consensus.TimedWALMessage{Msg: consensus.EndHeightMessage{Height: lastBlock}}) {
-		err = errors.Join(err, encoder.Encode(entry))
+	err = encoder.Encode(&consensus.TimedWALMessage{Msg: consensus.EndHeightMessage{Height: lastBlock}})
+	for _, entry := range entries {
+		if entry.vote == nil || !votes.overruled(entry.vote) {
+			err = errors.Join(err, encoder.Encode(entry.TimedWALMessage))
+		}
 	}
 	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
 		return err

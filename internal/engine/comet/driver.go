@@ -73,6 +73,9 @@ func (n *node) due(at time.Time) bool {
 func (n *node) advance() error {
 	defer n.report()
 	if n.ballot == nil {
+		if n.standing.canFollow() {
+			n.stopCopying()
+		}
 		return nil
 	}
 	for moved := true; moved; {
@@ -152,9 +155,11 @@ func (n *node) resume() error {
 	}
 	n.newBallot()
 	n.seat()
-	_, votes, err := n.disk.log.read(height + 1)
-	for _, vote := range votes {
-		n.takeVote(vote)
+	entries, err := n.disk.log.read(height + 1)
+	for _, entry := range entries {
+		if entry.vote != nil {
+			n.takeVote(entry.vote.ToProto())
+		}
 	}
 	n.backfill()
 	return err

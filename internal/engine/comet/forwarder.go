@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/route"
 )
 
 // These are the first bytes of the messages on the lane for transactions.
@@ -147,6 +148,9 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		switch r := codec.NewReader(message[1:]); message[0] {
 		case forwardMessage:
 			position, carrier, raw := r.Uint(), string(r.Bytes()), r.Rest()
+			if len(carrier) > route.MaxNameBytes {
+				continue // the transaction would keep the whole message in memory
+			}
 			if position >= told+receiptBytes {
 				told = position
 				link.Send(codec.AppendUints([]byte{receivedMessage}, position), nil)

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -155,4 +158,51 @@ func TestAForeignGenesisGetsNoVote(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestAPeerCannotHoldMuchMemoryWithFewBytes(t *testing.T) {
+	held := newBodies(1 << 20)
+	for i := range uint32(100_000) {
+		held.add(binary.BigEndian.AppendUint32(nil, i), 0)
+	}
+	if count := len(held.held); count*64 > 1<<20 {
+		t.Errorf("1 MiB holds %d transactions", count)
+	}
+
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	await(t, "they connect", func() bool { return len(first.forwarder.connected()) > 0 })
+	first.forwarder.forward([]byte("padded"), strings.Repeat("x", 1<<20))
+	first.forwarder.forward([]byte("plain"), "relay-0")
+	await(t, "both have arrived", func() bool { return second.forwarder.bodies.get(sha256.Sum256([]byte("plain"))).raw != nil })
+	if second.forwarder.bodies.get(sha256.Sum256([]byte("padded"))).raw != nil {
+		t.Error("six bytes keep a message of 1 MiB")
+	}
+}
+
+// The first request gets one small transaction every 50 ms. Only a second request gets the rest.
+func TestADripOfTransactionsPutsOffNoRequest(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	var txs [][]byte
+	for i := range uint32(4000) {
+		txs = append(txs, binary.BigEndian.AppendUint32(nil, i))
+	}
+	block := contentOf(2, txs...)
+	await(t, "they connect", func() bool { return len(second.forwarder.connected()) > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var dripping sync.WaitGroup
+	dripping.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			time.Sleep(50 * time.Millisecond)
+			if second.forwarder.bodies.add(txs[i], 0); i == 3 {
+				must(0, first.forwarder.recent.keep(block))
+			}
+		}
+	})
+	if second.collect(ctx, block.manifest, 0, 0) == nil {
+		t.Error("it never asked again")
+	}
+	cancel()
+	dripping.Wait()
 }

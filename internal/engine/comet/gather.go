@@ -14,6 +14,9 @@ import (
 // quiet is how long the links must carry nothing before a missing transaction is taken not to be on its way.
 const quiet = 20 * time.Millisecond
 
+// slowestFetch is the bytes a second that a peer must keep up, or the next is asked too.
+const slowestFetch = 256 << 10
+
 // gathering is a manifest whose transactions are being collected and synced.
 type gathering struct {
 	// content is set when they are on the disk. refusal is then why this node must not vote for them, if so.
@@ -63,6 +66,8 @@ func (n *node) collect(ctx context.Context, m *manifest, source int, wait time.D
 	defer n.forwarder.bodies.forget(w)
 	fetchAt, poll := time.Now().Add(wait), time.NewTicker(quiet)
 	defer poll.Stop()
+	// The last request went out at askedAt, when askedSize bytes were here.
+	askedAt, askedSize := fetchAt, 0
 	for polled, tries := false, 0; ; {
 		places, size := n.forwarder.bodies.progress(w)
 		if size > n.cfg.BlockBytes && m.height > 1 {
@@ -77,13 +82,15 @@ func (n *node) collect(ctx context.Context, m *manifest, source int, wait time.D
 			first := max(0, slices.IndexFunc(feeds, func(f *feed) bool { return f.Peer == source }))
 			head := append(codec.AppendUints([]byte{fetchMessage}, uint64(m.height)), m.id[:]...)
 			feeds[(first+tries)%len(feeds)].Send(head, codec.AppendUints(nil, places...))
-			tries++
+			tries, askedAt, askedSize = tries+1, time.Now(), size
 			fetchAt = time.Now().Add(n.pacer.patience() / 4 * time.Duration(min(tries, 16)))
 		}
 		select {
 		case <-w.arrived:
 			if tries > 0 {
-				fetchAt = time.Now().Add(n.pacer.patience()) // the answer is coming, however slowly
+				_, size := n.forwarder.bodies.progress(w)
+				earned := time.Duration(size-askedSize) * time.Second / slowestFetch
+				fetchAt = time.Now().Add(n.pacer.patience() - max(0, time.Since(askedAt)-earned)) // the answer is coming
 			}
 		case <-poll.C:
 			polled = true

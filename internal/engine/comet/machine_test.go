@@ -103,13 +103,13 @@ func TestDerivedTurnsAreCometBFTsOwn(t *testing.T) {
 
 // Whatever the log held before, as when the node has just copied its peers' state, a restart keeps the lock.
 func TestRestartKeepsTheLock(t *testing.T) {
-	for name, first := range map[string]bool{"first block of an epoch": true, "after catching up": false} {
+	for _, name := range []string{"first block of an epoch", "after catching up", "by a faulty validator's second vote"} {
 		t.Run(name, func(t *testing.T) {
 			const height = 40
 			c, dir := newCouncil(4), t.TempDir()
 			self, others := c.proposer(height, 3), []address{c.proposer(height, 0), c.proposer(height, 1), c.proposer(height, 2)}
 			var parent *types.Commit
-			if !first {
+			if name != "first block of an epoch" {
 				parent = c.commit(height-1, someBlock("parent"))
 			}
 			key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
@@ -129,8 +129,12 @@ func TestRestartKeepsTheLock(t *testing.T) {
 
 			m, locked := start(), c.propose(0, parent, contentOf(height, []byte("first")).manifest)
 			m.giveProposal(locked)
-			for _, other := range others[:2] {
-				m.giveVote(c.vote(other, step{height, 0, cmtproto.PrevoteType}, locked.blockID), false)
+			contested := name == "by a faulty validator's second vote"
+			if contested {
+				m.giveVote(c.vote(others[0], step{height, 0, cmtproto.PrevoteType}, types.BlockID{}), false)
+			}
+			for i, other := range others[:2] {
+				m.giveVote(c.vote(other, step{height, 0, cmtproto.PrevoteType}, locked.blockID), contested && i == 0)
 			}
 			if vote := voteAt(m, step{height, 0, cmtproto.PrecommitType}); !vote.BlockID.Equals(locked.blockID) {
 				t.Fatalf("it precommitted %v", vote.BlockID)

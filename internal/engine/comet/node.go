@@ -69,8 +69,8 @@ type node struct {
 	doubleSigners []string
 
 	// whole says that the history has no gap.
-	whole, answering, tidied bool
-	stopBackfill             func()
+	whole, answering, tidied  bool
+	stopCopying, stopBackfill func()
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {

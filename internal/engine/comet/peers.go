@@ -161,7 +161,7 @@ func (n *node) take(m message) error {
 	return nil
 }
 
-// heldBytes is what a held message costs beside its body.
+// heldBytes is what a held message or transaction costs beside its own bytes.
 const heldBytes = 128
 
 func (p *peer) hold(m message) {

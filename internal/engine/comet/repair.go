@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -50,11 +51,16 @@ func (n *node) repair() {
 	n.askedFor, n.askedAt = lacking, time.Now()
 	n.due(n.askedAt.Add(patience / 4))
 	n.broadcast(askMessage, lacking.height, nil)
-	if lacking.kind == voteMessage {
-		n.seat() // the ledger may be waiting for a key that has just been put in place
-		if b.joined {
-			n.giveVotes()
-		}
+	if lacking.kind == attestationMessage {
+		return
+	}
+	// A peer's word that the block is decided may be false, so the node gets ready to decide it all the same.
+	if lacking.height == b.height && n.lacksParent() {
+		n.broadcast(askMessage, b.height-1, nil)
+	}
+	n.seat() // the ledger may be waiting for a key that has just been put in place
+	if b.joined {
+		n.giveVotes()
 	}
 }
 
@@ -82,7 +88,7 @@ func (n *node) answer(p *peer, height int64) {
 }
 
 // level copies the peers' state, for a node whose next block is no longer to be had. Until that is done
-// the node has no ballot, and its host no state.
+// the node has no ballot, and its host no state. The driver calls it off if a quorum shows that it was misled.
 func (n *node) level() {
 	n.cfg.Logger.Info("too far behind to follow, so copying from the other nodes", "height", n.chain.height())
 	n.stopMachine()
@@ -92,8 +98,14 @@ func (n *node) level() {
 	n.setAnswering()
 	n.host.Unload()
 	atLeast := uint64(n.chain.attested() + 1)
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.stopCopying = cancel
 	n.workers.Go(func() {
-		err := n.catchup.Level(n.ctx, atLeast)
+		defer cancel()
+		err := n.catchup.Level(ctx, atLeast)
+		if calledOff := errors.Is(err, context.Canceled); calledOff {
+			err = nil
+		}
 		n.post(n.ctx, func() error {
 			if err != nil {
 				return err

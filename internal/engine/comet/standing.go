@@ -168,17 +168,29 @@ func (s *standing) mayAnswer() bool {
 	return s.cleared && !s.lagging && 3*(size-s.reached) <= 2*size && s.height > 0
 }
 
+// isPast reports whether a peer has gone on, and can no longer give the next block whole.
+func (s *standing) isPast(p *heard) bool {
+	return p.connected && p.Height > s.height && p.Oldest > s.height+1
+}
+
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
-// its peers' state. Over a third of the validators must say so, unless the node has no work to lose by it.
+// its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
+// validators, or of the nodes, whose keys may all have changed since this node's last block.
 func (s *standing) tooFarBehind() bool {
-	gone, offered := 0, false
-	isGone := func(p *heard) bool { return p.connected && p.Height > s.height && p.Oldest > s.height+1 }
+	past, offered := 0, false
 	for _, p := range s.peers {
-		if isGone(p) {
-			gone++
+		if s.isPast(p) {
+			past++
 		} else if p.connected && p.Height > s.height {
 			offered = true
 		}
 	}
-	return gone > 0 && (3*s.count(isGone) > len(s.validators) || !offered && (!s.cleared || s.lagging))
+	size := len(s.validators)
+	return past > 0 && (3*s.count(s.isPast) > size || 3*past > max(size, len(s.peers)+1) || !offered && (!s.cleared || s.lagging))
+}
+
+// canFollow reports whether a quorum is within this node's reach without any copying.
+func (s *standing) canFollow() bool {
+	near := s.self() + s.count(func(p *heard) bool { return p.connected && !s.isPast(p) })
+	return 3*near > 2*len(s.validators) && !s.tooFarBehind()
 }

@@ -132,7 +132,7 @@ func (n *node) giveVotes() {
 }
 
 // giveProposal shows the machine its round's proposal, once this node has it whole and would vote for it.
-// A stamp that has grown old is no objection to a block that a quorum has backed, for they found it timely.
+// No objection stands against a block that a quorum has backed: some may be locked on it, and could vote for no other.
 // An early proposal is kept waiting, with a quarter of the interval allowed for clocks that differ.
 func (n *node) giveProposal() {
 	b := n.ballot
@@ -141,13 +141,17 @@ func (n *node) giveProposal() {
 		return
 	}
 	g := n.gather(p.manifest, p.source, nil)
-	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) || n.withholds(p) {
+	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) || !p.refused && n.withholds(p) {
 		return
 	}
-	if p.given = true; g.refusal != nil {
-		n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", g.refusal)
+	if g.refusal != nil && !b.votes.backed(p.blockID) {
+		if !p.refused {
+			n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", g.refusal)
+		}
+		p.refused = true
 		return
 	}
+	p.given = true
 	n.machine.giveProposal(p.proposal)
 }
 

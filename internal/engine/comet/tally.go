@@ -61,14 +61,24 @@ func (t *tally) all() (votes []*types.Vote) {
 }
 
 // backed reports whether over two thirds prevoted for a block in one round.
-func (t *tally) backed(block types.BlockID) bool {
-	rounds := map[int32]int{}
+func (t *tally) backed(block types.BlockID) bool { return len(t.backing(block)) > 0 }
+
+// backing lists the rounds in which they did.
+func (t *tally) backing(block types.BlockID) (rounds []int32) {
+	counts := map[int32]int{}
 	for at, cast := range t.cast {
 		if at.kind == cmtproto.PrevoteType && slices.ContainsFunc(cast, func(vote *types.Vote) bool { return vote.BlockID.Equals(block) }) {
-			if rounds[at.round]++; rounds[at.round] >= quorum.Threshold(len(t.epoch.turns)) {
-				return true
+			if counts[at.round]++; counts[at.round] == quorum.Threshold(len(t.epoch.turns)) {
+				rounds = append(rounds, at.round)
 			}
 		}
 	}
-	return false
+	return rounds
+}
+
+// overruled reports whether a prevote's validator cast another in its place, which helped to back a block.
+func (t *tally) overruled(vote *types.Vote) bool {
+	return vote.Type == cmtproto.PrevoteType && slices.ContainsFunc(t.cast[seatOf(vote)], func(other *types.Vote) bool {
+		return !other.BlockID.Equals(vote.BlockID) && slices.Contains(t.backing(other.BlockID), vote.Round)
+	})
 }

@@ -16,6 +16,8 @@ const (
 	pingAfter   = 1500 * time.Millisecond
 	maxSilence  = 4 * time.Second
 	bufferBytes = 16 << 10
+	// queuedBytes is what a queued message costs beside its own bytes.
+	queuedBytes = 64
 )
 
 // Link is one open connection. Each message is its length as a varint, and then its bytes.
@@ -50,7 +52,7 @@ func newLink(conn *tls.Conn, peer int, lane Lane) *Link {
 func (l *Link) Send(head, body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queued += len(head) + len(body); l.queued > l.lane.MaxQueuedBytes {
+	if l.queued += queuedBytes + len(head) + len(body); l.queued > l.lane.MaxQueuedBytes {
 		l.Drop()
 		return
 	}
@@ -126,7 +128,7 @@ func (l *Link) write() {
 			size := len(message.head) + len(message.body)
 			_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(size)), message.head...))
 			_, _ = out.Write(message.body)
-			written += size
+			written += queuedBytes + size
 		}
 		if out.Flush() != nil {
 			return

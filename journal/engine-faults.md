@@ -1,0 +1,30 @@
+# Faults in driving CometBFT's state machine
+
+## The problem, and how we knew
+
+The engine gives CometBFT every message itself, so it takes on duties that CometBFT's reactor had. Reading it beside
+`consensus/state.go` gave a list of suspects. A proxy that holds every node's key (`switchboard_test.go`) then drops, changes or
+forges single messages between real nodes. Each fault in the table failed its test before the change. None gave a wrong answer.
+
+| Fault | Result | Change |
+|---|---|---|
+| A validator prevotes, loses its log, and is needed for the quorum | A halt. It was given its old prevote too early, and CometBFT leaves the prevote step only when one arrives in it. | Its own prevote waits for that step. |
+| Two validators lock on an upgrade, the third that had it dies, and the fourth lacks it | A halt: two could vote for nothing else, and one never for that. | No objection stands against a backed block. |
+| One peer claims to be far ahead while the others start | A halt. All three began to copy a state that did not exist, and stopped voting. | A copy is called off once a quorum is in reach. |
+| A lock that rests on a faulty validator's second prevote, and a restart | The lock was lost, because the log does not record the permission to count that vote. | The rewritten log leaves out the first vote. |
+| A node that executed a block wrongly is mended and comes to that block again | It exited at each start, on its watermark. | It follows that block without signing it. |
+
+## Options
+
+For the false claim, a starting node could have needed over a third of its peers before it copies. But one peer's attested
+blocks are enough for a node that is a little behind, and that recovers a ledger on which two disks are old and a third is dead.
+
+For the early prevote, timeouts could have been written into the log to walk CometBFT to the right step. That signs precommits
+on the way, and leans on more of its internals.
+
+## Wrong guesses
+
+- The first test of the lost log passed. Its fourth node was dead, so the round was given up at once and the machine reached its
+  step before the votes did. A node that reports but never proposes makes it wait, and shows the fault.
+- Limits on queued and held bytes did not bound memory: an entry costs more than a four-byte transaction, and one slice kept a whole
+  padded message.
