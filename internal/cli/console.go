@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -41,14 +42,9 @@ func (a *app) consoleCommand() *cobra.Command {
 	return cmd
 }
 
-// openConsole listens, and returns the console's address and the function that serves it. The token is
-// kept with the keys, so that the address stays good across restarts on a fixed port.
+// openConsole listens, and returns the console's address and the function that serves it.
 func (a *app) openConsole(ctx context.Context, source *console.Source, port uint16) (url string, serve func(context.Context) error, err error) {
-	path := filepath.Join(a.layout().Keys, "console.token")
-	if err := identity.WriteSecret(path, []byte(identity.NewToken()+"\n")); err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", nil, err
-	}
-	token, err := identity.LoadToken(path)
+	token, err := a.consoleToken()
 	if err != nil {
 		return "", nil, err
 	}
@@ -59,6 +55,20 @@ func (a *app) openConsole(ctx context.Context, source *console.Source, port uint
 	return console.URL(listener, token), func(ctx context.Context) error {
 		return console.Serve(ctx, listener, source, token)
 	}, nil
+}
+
+// consoleToken is kept with the keys, so that the address stays good across restarts on a fixed port.
+// Where they are read-only, it lasts for one run.
+func (a *app) consoleToken() (string, error) {
+	path, token := filepath.Join(a.layout().Keys, "console.token"), identity.NewToken()
+	err := identity.WriteSecret(path, []byte(token+"\n"))
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		return identity.LoadToken(path)
+	case errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission):
+		return token, nil
+	}
+	return token, err
 }
 
 // startConsole serves the console in the background until stop is called. A machine that holds no

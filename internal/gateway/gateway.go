@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +51,8 @@ type Config struct {
 	Origins []string
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits Limits
-	// Ready, if set, hears true at the start, and then whenever the ledger is lost or found.
+	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
+	// hears true and at once false, so that a launcher need not wait for a ledger on another machine.
 	Ready   func(bool)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -114,7 +116,6 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Ready(ready)
 		}
 	}
-	g.ready(true)
 	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
 	g.metrics = newMetrics(g.queue, g.feed, cfg.Metrics)
 	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key, g.metrics, log)
@@ -129,7 +130,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	group.Go(func() error { return rpc.Serve(running, cfg.Listener, services, server) })
 	group.Go(func() error {
+		launched := sync.OnceFunc(func() { g.ready(true) })
 		err := persist(running, g.start, func(err error) {
+			launched()
 			g.ready(false)
 			log.Warn("waiting for the ledger", "error", err)
 		})

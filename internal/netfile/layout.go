@@ -1,6 +1,11 @@
 package netfile
 
-import "path/filepath"
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
 
 // Layout says where one machine keeps a network's files. Keys are apart from data, so that a data
 // directory can be lost, copied or restored without touching a secret or a signer's watermark.
@@ -40,7 +45,7 @@ func (l Layout) Token(ledger, name string) string {
 	return filepath.Join(l.LedgerKeys(ledger), "tokens", name+".token")
 }
 
-// ProcessKeys is the directory of a process's key. A node keeps its signer's watermark there too.
+// ProcessKeys is the directory of a process's key.
 func (l Layout) ProcessKeys(process string) string {
 	return filepath.Join(l.Keys, "processes", process)
 }
@@ -50,9 +55,23 @@ func (l Layout) ProcessKey(process string) string {
 	return filepath.Join(l.ProcessKeys(process), "identity.key")
 }
 
+// NodeState is the directory of what a node writes that must outlive its data, such as its signer's watermark.
+// That is its key directory, unless this has an entry named state: a link or a mount, so that the keys can be
+// read-only. The pointer is with the keys so that no way of starting the node can miss it.
+func (l Layout) NodeState(node string) string {
+	apart := filepath.Join(l.ProcessKeys(node), "state")
+	if _, err := os.Lstat(apart); errors.Is(err, fs.ErrNotExist) {
+		return l.ProcessKeys(node)
+	}
+	return apart
+}
+
+// Watermark is the file of the last block that a node signed.
+func (l Layout) Watermark(node string) string { return filepath.Join(l.NodeState(node), "watermark") }
+
 // DecryptionKeys is the directory in which a node keeps the secret that opens its ledger's deliveries.
 func (l Layout) DecryptionKeys(node string) string {
-	return filepath.Join(l.ProcessKeys(node), "decryption")
+	return filepath.Join(l.NodeState(node), "decryption")
 }
 
 // NodeData is a node's data directory.

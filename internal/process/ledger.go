@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,9 @@ func runLedger(ctx context.Context, p *process) error {
 		return hint.Next(fmt.Errorf("this binary has no engine %q, which ledger %s needs", p.Ledger.Engine, p.Ledger.Name),
 			"run the node with the binary that registers that engine; see docs/engines.md")
 	}
+	if err := checkState(p); err != nil {
+		return err
+	}
 	if err := keepName(p); err != nil {
 		return err
 	}
@@ -58,7 +62,7 @@ func runLedger(ctx context.Context, p *process) error {
 // keepName refuses a network file that names another network than the one that the node has served.
 // The name is in every seal, so a ledger that took a new one could never again prove an old segment.
 func keepName(p *process) error {
-	path := filepath.Join(p.Layout.ProcessKeys(p.Name), "network")
+	path := filepath.Join(p.Layout.NodeState(p.Name), "network")
 	if served, _ := os.ReadFile(path); len(served) == 0 {
 		ready, record := p.Ready, sync.OnceFunc(func() {
 			if err := os.WriteFile(path, []byte(p.Network.Name), 0o600); err != nil {
@@ -77,6 +81,10 @@ func keepName(p *process) error {
 func afterLedger(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 		return hint.Next(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
+	}
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+
+			"to keep the keys read-only, give that a link named state, as docs/deployment.md shows")
 	}
 	return hint.Next(err, "check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes through each cause")
 }

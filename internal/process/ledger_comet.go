@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"path/filepath"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet"
@@ -38,7 +37,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		Contracts: p.Contracts, Verifiers: p.Verifiers,
 		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
-		Watermark: filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"), DataDir: p.Layout.NodeData(p.Name),
+		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name),
 		Keyring: keyringOf(p), History: past,
 		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.

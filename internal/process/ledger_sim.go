@@ -24,7 +24,7 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		History:        past,
 		DataDir:        p.Layout.NodeData(p.Name),
 		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),
-		Watermark:      filepath.Join(p.Layout.ProcessKeys(p.Name), "watermark"),
+		Watermark:      p.Layout.Watermark(p.Name),
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
 		Key:            p.PrivateKey, Listener: p.Listener,
 		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) }, Stuck: p.Stuck,

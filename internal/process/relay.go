@@ -28,7 +28,7 @@ func runRelay(ctx context.Context, p *process) error {
 		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
 		Verifiers: p.Verifiers,
 		Topology:  topologyOf(p.Network), Changes: changes,
-		Ready: func() { p.Ready(true) }, Logger: p.Logger, Metrics: p.Metrics,
+		Ready: func() { p.Ready(true) }, Carrying: p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
 }
 

@@ -34,6 +34,9 @@ import (
 // startTimeout keeps a silent ledger from holding up Config.Ready.
 const startTimeout = 3 * time.Second
 
+// checkEvery is how often Config.Carrying is told.
+const checkEvery = time.Second
+
 // Topology is the part of a network that may change while a relay runs.
 type Topology struct {
 	// Roster names every relay. One that is taken off it hands over its routes.
@@ -54,8 +57,10 @@ type Config struct {
 	// Changes, if set, brings each later topology.
 	Changes <-chan Topology
 	// Ready, if set, is called once every ledger has been tried, or after startTimeout.
-	Ready  func()
-	Logger *slog.Logger
+	Ready func()
+	// Carrying, if set, is told from then on, every checkEvery, whether the relay reaches both ends of any route.
+	Carrying func(bool)
+	Logger   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -134,8 +139,15 @@ func Run(ctx context.Context, config Config) error {
 		r.awaitLinks(ctx)
 		config.Ready()
 	}
+	var checks <-chan time.Time
+	if config.Carrying != nil {
+		config.Carrying(r.canCarry())
+		checks = time.Tick(checkEvery)
+	}
 	for changes := config.Changes; ; {
 		select {
+		case <-checks:
+			config.Carrying(r.canCarry())
 		case <-ctx.Done():
 			return nil
 		case topology, open := <-changes:
@@ -146,6 +158,17 @@ func Run(ctx context.Context, config Config) error {
 			}
 		}
 	}
+}
+
+// canCarry reports whether two ledgers are in reach, or the only one that there is.
+func (r *relay) canCarry() bool {
+	links, up := r.view.Load().links, 0
+	for _, l := range links {
+		if l.stream.Load() != nil {
+			up++
+		}
+	}
+	return up >= min(2, len(links))
 }
 
 func (r *relay) awaitLinks(ctx context.Context) {

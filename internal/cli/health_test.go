@@ -1,0 +1,47 @@
+package cli_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/cli/clitest"
+)
+
+func awaitReadiness(o *clitest.Operator, process string, want int) {
+	o.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		response, err := http.Get("http://" + o.Group.Process(process).Telemetry() + "/readyz")
+		o.Must(err)
+		if o.Must(response.Body.Close()); response.StatusCode == want {
+			return
+		}
+		if time.Now().After(deadline) {
+			o.Fatalf("/readyz of %s stays %s", process, response.Status)
+		}
+	}
+}
+
+func TestARelayWithNoRouteInReachIsNotReady(t *testing.T) {
+	o := clitest.Running(t, "--ledgers", "port,customs,bank")
+	o.Stop("bank.node0")
+	o.Expect("call port/echo customs/echo", 0, "executed")
+	awaitReadiness(o, "relay-0", http.StatusOK)
+	o.Stop("customs.node0")
+	awaitReadiness(o, "relay-0", http.StatusServiceUnavailable)
+	o.Start()
+	awaitReadiness(o, "relay-0", http.StatusOK)
+}
+
+func TestDoctorNamesAGatewayThatRunsButCannotServe(t *testing.T) {
+	o := clitest.Running(t)
+	o.Stop("port.gateway0")
+	astray, file := o.Network(), filepath.Join(t.TempDir(), "network.toml")
+	astray.Ledgers[0].Nodes[0].Address = spareAddress(o)
+	o.Must(astray.Write(file))
+	gateway := o.Command(t.Context(), "gateway", "port.gateway0", "--network", file)
+	o.Must(gateway.Start())
+	t.Cleanup(func() { _ = gateway.Wait() })
+	o.Eventually("doctor", "process down: port.gateway0", "it runs, but cannot reach its ledger")
+}
