@@ -48,6 +48,8 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
+	// AfterHandlers, if set, hears when the block will run no more handlers.
+	AfterHandlers func()
 }
 
 // Stats counts what a block did.
@@ -206,6 +208,9 @@ func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
 func (b *Block) End() Output {
 	b.retryHeld()
 	b.workReady()
+	if b.env.AfterHandlers != nil {
+		b.env.AfterHandlers()
+	}
 
 	if b.rotation != nil {
 		for _, peer := range b.settings.Peers {

@@ -25,6 +25,8 @@ type executor struct {
 	parse func(raw []byte) (*txn.Tx, error)
 	// afterRun, if set, follows each run of a handler, and may stop the block by panicking with a kv.Failure.
 	afterRun func(kept bool)
+	// afterHandlers, if set, follows the last.
+	afterHandlers func()
 }
 
 func newExecutor(cfg *Config) executor {
@@ -67,7 +69,7 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	blockTime := time.UnixMilli(max(c.stamp.UnixMilli(), last.GetTimeUnixMs()+1))
 	block := e.broker.Begin(draft, broker.Env{
 		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
-		Proposal: c.choices, Limits: c.limits, AfterRun: e.afterRun,
+		Proposal: c.choices, Limits: c.limits, AfterRun: e.afterRun, AfterHandlers: e.afterHandlers,
 	})
 	skipped := len(txs)
 	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).

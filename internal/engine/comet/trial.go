@@ -2,6 +2,7 @@ package comet
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,15 +15,16 @@ const judgeEvery = 20 * time.Millisecond
 var errAbandoned = errors.New("another block was decided")
 
 // trial is the run of a height's first content, ahead of any decision. A proposer cuts its block before anybody
-// has run it, so only this shows that a quick service has turned slow. The node holds its prevote meanwhile.
-// If the handlers overrun it casts none, and the next round's proposer, who has seen the same, limits them.
+// has run it, so only this shows that a quick service has turned slow. The node holds its prevote until the handlers have run.
+// If they overrun it casts none, and the next round's proposer, who has seen the same, limits them.
 //
 // A height has one trial, and the hold has a bound, so a trial never costs more than one round.
 type trial struct {
 	manifest *manifest
 	began    time.Time
-	// ended is set once block may be read. That is nil after an error, which comes again if the block is decided.
-	ended atomic.Bool
+	// passed is set once no handler is left to run.
+	passed atomic.Bool
+	// block may be read once the ballot's jobs have ended. It is nil after an error, which comes again if the block is decided.
 	block *executed
 	// abandoned stops the run after the handler in hand.
 	abandoned atomic.Bool
@@ -45,9 +47,12 @@ func (n *node) try(b *ballot, c *content) {
 				panic(kv.Failure{Err: errAbandoned})
 			}
 		}
+		e.afterHandlers = sync.OnceFunc(func() {
+			t.passed.Store(true)
+			b.jobs.Go(func() { n.post(b.ctx, func() error { return nil }) })
+		})
 		t.block, _ = e.execute(n.disk.store.Begin(), b.last, c)
-		t.ended.Store(true)
-		n.post(b.ctx, func() error { return nil })
+		e.afterHandlers()
 	})
 }
 
@@ -55,7 +60,7 @@ func (n *node) try(b *ballot, c *content) {
 func (n *node) judgeTrial(tolerated time.Duration) {
 	b := n.ballot
 	t := b.trial.Load()
-	if t == nil || t.failed || t.ended.Load() || !n.due(t.began.Add(tolerated)) {
+	if t == nil || t.failed || t.passed.Load() || !n.due(t.began.Add(tolerated)) {
 		return
 	}
 	services := n.host.Overrun(uint64(b.height), t.manifest.limits, tolerated)
@@ -77,7 +82,7 @@ func (n *node) withholds(p *offer) bool {
 	if t.heldSince.IsZero() {
 		t.heldSince = time.Now()
 	}
-	if !b.votes.backed(p.blockID) && (t.failed || !t.ended.Load() && !n.due(t.began.Add(n.pacer.patience()*5/4))) {
+	if !b.votes.backed(p.blockID) && (t.failed || !t.passed.Load() && !n.due(t.began.Add(n.pacer.patience()*5/4))) {
 		return true
 	}
 	n.metrics.held.Observe(time.Since(t.heldSince).Seconds())
