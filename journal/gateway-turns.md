@@ -18,7 +18,14 @@ A session's batches run in order, and the gateway signed everything that it admi
 | one service | 7,667, 8,191 | 1,138, 2,910 | 9,948, 9,962 |
 | eight services | 12,632, 13,193 | 1,117, 2,162 | 9,987, 10,298 |
 
-The p99 of 2,910 ms is more than a block over that alone. Traces of other runs put such calls in the flood's first seconds: the window starts at a whole block, and the ledger takes half of one once receipts come back. Starting at half would cost every large burst a block, so it was left.
+The p99 of 2,910 ms is more than a block over that alone. Traces put such calls in the flood's first seconds. Its first whole block comes back as a whole block of receipts, to which new calls give way, and after that the ledger takes half. Starting at half would cost every large burst a block. Instead the window is under half for the four blocks after a backlog begins, grows slowly past half, and may be exceeded a little by services that have no backlog.
+
+| Flood | Then: p50, p99 | Flood saved a second |
+|---|---|---|
+| one service | 1,076, 1,908 | 9,712 |
+| eight services | 1,051, 1,665 | 9,901 |
+
+The cap alone was not enough. In a model with receipts, one block that gave way shrank the window, which then overshot, so a quiet call was two blocks late at the 12th second.
 
 ## What I got wrong
 

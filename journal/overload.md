@@ -73,6 +73,28 @@ window in the broker that follows a route's receipts. The duplicates were a symp
 one run past the ceiling saved about 2 µs of relay CPU in 40 µs a call, and kept half of its duplicates. That does not pay
 for a slower takeover, so standbys are as they were, and 15% to 20% of deliveries are duplicates past the ceiling.
 
+## CometBFT
+
+`overload-comet.toml`, once, with the network and its load on four shared cores and its data in memory. Offered 20,000, 50,000 and
+100,000 calls/s, it settled 19,200, 27,400 and 23,300, at 136, 125 and 123 µs a call. Memory stayed under 4.5 GiB, and the gateway
+refused the rest before any block.
+
+## Starved machines
+
+`starved.toml` confines the peak's 420 processes to two cores, which other programs used too. Each row is one run, and they were
+confined 3 s into the load for the first and 8 s for the others, so only large differences count.
+
+| | Outcomes/s under load | Links that relays gave up | The profile's largest part |
+|---|---|---|---|
+| Fixed timeouts | 0 to 600 | 12,000 of 18,000 | |
+| Waits that grow with [strain](../docs/relays.md), and longer for pings | 1,000 to 2,100 | 680 | 43% of gateways' time in TLS handshakes |
+| And one dial at a time from a client | 600 to 1,800 | 920 | Gateways serving requests, and collecting garbage |
+
+The second row's load generator had used all its 20,000 descriptors, on a connection for each withdrawal. The third has no such storm, but
+is no faster. Gateways admit about 400,000 calls before their ledgers' first slow blocks tell them to stop. Those outwait their
+clients, whose resends and withdrawals, one to a request, then take half of the CPU. No run drained, so there is no draining rate to
+compare with. The next things to try are a throttle that closes on silence, and withdrawals in batches.
+
 ## Still open
 
 - On a quiet 32-core machine, `ceiling.toml` at 700,000 offered settled 303,000, 546,000 and 321,000 a second at `1429446`, and
@@ -83,5 +105,5 @@ for a slower takeover, so standbys are as they were, and 15% to 20% of deliverie
   A call writes about 1.4 KB for its 770 bytes in blocks, so writing less is the next step.
 - A refusal costs the gateway about 2.5 µs, nearly all of it to receive and decode the call, and the load generator as much
   again. At twice the ceiling on one machine, that is a tenth of the CPU.
-- A destination that alone is overloaded keeps its blocks short, but its sources are not throttled. Their calls wait on
-  disk until the route's window is full. No scenario measures this.
+- A destination that alone is short of CPU should have its sources [refuse the excess](fan-in.md), as one with full blocks does.
+  No scenario measures this.

@@ -12,16 +12,30 @@ beside the 3,000. Alone, those took 1.6 s at the median and 2.0 s at most; on Co
 | CometBFT, `99ee7c5` | 21.1 s | 36.1 s | 36 s |
 | CometBFT, limits from earlier blocks; the service has never run | 1.7 s | 3.0 s | 64 s |
 | The same, after 200 quick calls to that service | 18.1 s | 33.0 s | 33 s |
+| That again, with the prevote held | 2.3 s | 3.0 s | |
 
 **Why a limit for each service.** One limit on all queued work would keep the interval, but turns go by pair, so a busy quick
 pair would get no more of them than the slow one.
 
 **Why half an interval.** It leaves the rest for other work and for agreement. A slow service's backlog takes twice as long.
 
-**What is not solved.** The last row: a CometBFT proposer cuts its block before anyone runs it, so it cannot know that a quick
-service has turned slow. Two answers were not built. A proposer that runs each block first adds an execution to every call's
-latency. A cap on how fast a service's runs may grow slows every recovery from a backlog, and does nothing for a service that was
-already busy.
+**A quick service that turns slow.** A CometBFT proposer cuts its block before anyone runs it. Having it run each block first
+would add a whole execution to every hop. A cap on how fast a service's runs may grow would slow every recovery from a backlog, and
+do nothing for a service that was already busy. Holding the precommit comes too late: the block is then backed, and is proposed again.
+So validators hold the *prevote*, and lose only the overlap of running with voting.
+
+Three ledgers of four validators at 2,500 calls/s, two runs of each design, all side by side on a shared machine:
+
+| The prevote waits for | Slot to attested, mean |
+|---|---|
+| nothing | 42.0, 41.4 ms |
+| the whole run | 48.6, 49.3 ms |
+| **the last handler** | 45.2, 45.2 ms |
+
+Releasing it after a sample of quick runs would cost less still, but would miss slow calls that come behind them.
+
+**`Send` handlers.** A batch cannot stop half way, so a call past the limit is refused. A false limit thus costs more than for
+queued work, and it takes more evidence. The limit is apart from that of queued work, or new calls would starve their own callbacks.
 
 **Held pairs.** They are asked first in a block, so those of a limited service would use up its runs for ever. They join its
 ready pairs instead, in one rotation.

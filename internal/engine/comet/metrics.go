@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		decided:      seconds("ferry_comet_decide_seconds", "From a block's cut until it was decided, while this node answers."),
 		published:    seconds("ferry_comet_publish_seconds", "From storing a block until it was attested and published."),
 		execute:      seconds("ferry_comet_execute_seconds", "Time to execute a block."),
-		held:         seconds("ferry_comet_vote_held_seconds", "How long a prevote waited for its block's run to end."),
+		held:         seconds("ferry_comet_vote_held_seconds", "How long a prevote waited for its block's handlers."),
 		skipped:      counter("ferry_comet_skipped_transactions_total", "Transactions in decided blocks that were invalid, out of turn or without room."),
 		lostRounds:   counter("ferry_comet_lost_rounds_total", "Rounds that decided nothing, as when their proposer was absent."),
 		doubleSigned: counter("ferry_comet_double_signatures_total", "Pairs of conflicting votes by one validator that this node has seen."),
