@@ -84,15 +84,15 @@ refused the rest before any block.
 `starved.toml` confines the peak's 420 processes to two cores, which other programs used too. Each row is one run, and they were
 confined 3 s into the load for the first and 8 s for the others, so only large differences count.
 
-| | Outcomes/s under load | Links that relays gave up | The profile's largest part |
+| | Outcomes/s under load | Times that a relay gave up one of the 18,000 links | The profile's largest part |
 |---|---|---|---|
-| Fixed timeouts | 0 to 600 | 12,000 of 18,000 | |
+| Fixed timeouts | 0 to 600 | 12,000 | |
 | Waits that grow with [strain](../docs/relays.md), and longer for pings | 1,000 to 2,100 | 680 | 43% of gateways' time in TLS handshakes |
 | And one dial at a time from a client | 600 to 1,800 | 920 | Gateways serving requests, and collecting garbage |
 
 The second row's load generator had used all its 20,000 descriptors, on a connection for each withdrawal. The third has no such storm, but
 is no faster. Gateways admit about 400,000 calls before their ledgers' first slow blocks tell them to stop. Those outwait their
-clients, whose resends and withdrawals, one to a request, then take half of the CPU. No run drained, so there is no draining rate to
+clients, whose resends and withdrawals, one to a request, then take half of the CPU. Each run was stopped before it had drained, so there is no draining rate to
 compare with. The next things to try are a throttle that closes on silence, and withdrawals in batches.
 
 ## Still open
