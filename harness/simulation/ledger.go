@@ -187,10 +187,12 @@ func (l *ledger) cut() {
 
 // workAhead makes every third block as a busy simulated ledger does.
 func workAhead(draft *broker.Block, env broker.Env) {
-	if env.Height%3 == 0 {
+	if worksAhead(env) {
 		draft.Work(env.Steps*3/8, env.Bytes/2)
 	}
 }
+
+func worksAhead(env broker.Env) bool { return env.Height%3 == 0 }
 
 // replay makes the block again as another validator would, from the transactions that it took. So a
 // transaction that was turned down must have changed nothing (promise 4).

@@ -265,13 +265,29 @@ func (m *monitor) stalls(l *ledger, b *block) {
 		}
 		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
 	}
-	// Held heads claim room only after a block in which work moved, or which had no room to ask them.
-	heads := 2 * b.Stats.Steps
-	if b.Stats.Steps > 0 {
+	// Held heads claim twice the steps that they have just taken, and one more if the block had no room to ask them all.
+	heads := 2 * b.Stats.Resumed
+	if b.Stats.Crowded {
 		heads++
 	}
-	most, least := l.blockSteps-min(movable, l.blockSteps/2), l.blockSteps-min(movable+min(heads, len(held)), l.blockSteps/2)
-	if room := l.broker.Begin(b.state, b.env).Room(); room < least || room > most {
+	// A block that works ahead can both hold a pair and move it.
+	if moved := m.movedHeads(l, b); b.Stats.Resumed < moved || b.Stats.Resumed > moved+b.Stats.Saved && !worksAhead(b.env) {
+		m.fail("R5: %s counts %d steps of held pairs, and %d of those moved", l, b.Stats.Resumed, moved)
+	}
+	movable += min(heads, len(held))
+	if room := l.broker.Begin(b.state, b.env).Room(); room != l.blockSteps-min(movable, l.blockSteps/2) {
 		m.fail("R5: %s leaves %d of %d steps for new calls, with %d messages that can move", l, room, l.blockSteps, movable)
 	}
+}
+
+// movedHeads counts the pairs that were held before a block, and took a step in it.
+func (m *monitor) movedHeads(l *ledger, b *block) (moved int) {
+	held, _ := l.chain[b.env.Height-1].view.Held("", 1000)
+	for _, before := range held {
+		after, err := b.view.Pair(before.GetPair())
+		if m.must(err); after.GetInbound()+after.GetCallback() > before.GetInbound()+before.GetCallback() {
+			moved++
+		}
+	}
+	return moved
 }

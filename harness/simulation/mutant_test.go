@@ -52,7 +52,7 @@ var mutants = []mutant{
 	{"failed handler keeps its slots", "internal/broker/send.go", "window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", ""},
 	{"withdrawal bars nothing", "internal/broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},
 	{"conflict passes for a resend", "internal/broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
-	{"after key is ignored", "internal/broker/send.go", `op.After != "" &&`, "false &&", ""},
+	{"after key is ignored", "internal/broker/send.go", `if op.After != "" {`, "if false {", ""},
 	{"batch can run twice", "internal/broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
 	{"sweep finds nothing", "internal/relay/sweep/sweep.go", "ends.Cursor <= l.Cursor", "ends.Cursor < 0", ""},
 	{"sweep doubts nothing", "internal/relay/sweep/doubt.go", "return !had", "return had || !had", "has not frozen"},
@@ -60,6 +60,9 @@ var mutants = []mutant{
 
 // A simulation that passes proves little until it is seen to fail.
 func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run("applies: "+m.name, func(t *testing.T) { m.overlay(t) })
+	}
 	chosen := mutants[:3]
 	if *allMutants {
 		chosen = mutants

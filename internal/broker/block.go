@@ -59,6 +59,9 @@ type Stats struct {
 	TransactionBytes, ProofBytes   int
 	// Held pairs and the Backlog of messages in inboxes are what the block leaves behind.
 	Held, Backlog uint64
+	// Resumed is the steps that held pairs took when they were asked again. Crowded says that the block was then full.
+	Resumed int
+	Crowded bool
 }
 
 // Output is what a block made.

@@ -139,6 +139,14 @@ func TestR15PardonedNonsenseCannotHoldUpARoute(t *testing.T) {
 	f.equal(f.b.State, before)
 }
 
+// The first form of a thaw pardoned nothing, and ran only under rules 1.
+func TestR15ABareThawThawsNothing(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.freezes(f.lie(route.Cursor{}, gap))
+	f.codes(f.b.Step(f.b.Sign("admin", txn.Op{Kind: txn.Admin, Body: []byte(`{"thaw":"a"}`)})).Results, event.Rejected)
+	f.unchanged(f.b, f.lie(route.Cursor{}, gap), broker.ErrFrozen)
+}
+
 // A thaw is up to people. An app is not told to retry until then, but work that was taken waits for it.
 func TestR15AFreezeRefusesAppsForGoodAndHoldsHandlers(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())

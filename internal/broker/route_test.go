@@ -164,7 +164,7 @@ func TestR15ARestoredSourceIsFrozenAndTakesNoWrongReceipt(t *testing.T) {
 	decoded, _ := route.DecodeDelivery(fork)
 	_, err := f.b.View().Rewound("a", 1).Check(brokertest.Verifiers(), decoded)
 	f.equal(errors.Is(err, route.ErrFork), true)
-	f.b.Step(fork)
+	f.equal(frozenFor(f.b.Step(fork)), "attested fork of the route at segment 1")
 	f.equal(f.b.View().Routes()[0].Frozen, "attested fork of the route")
 	f.a.Receive(f.b)
 	f.runs(f.a, "lock1")

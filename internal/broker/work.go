@@ -48,7 +48,8 @@ func (b *Block) retryHeld() {
 		r.unasked--
 		return r.unasked > 0
 	})
-	if b.agenda.expected = 2 * uint64(b.stats.Steps-before); b.full() {
+	b.stats.Resumed, b.stats.Crowded = b.stats.Steps-before, b.full()
+	if b.agenda.expected = 2 * uint64(b.stats.Resumed); b.stats.Crowded {
 		b.agenda.expected++
 	}
 }

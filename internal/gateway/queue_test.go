@@ -44,6 +44,15 @@ func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
 	}
 }
 
+func TestAServiceLeavesRoomForOthersOfItsTokenR8(t *testing.T) {
+	q, box := testQueue(Limits{Calls: 64, Bytes: 1 << 30}), newMailbox(new(usage))
+	for i, want := range []int{32, 16, 8, 0} {
+		if got := 100 - q.add(box, 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
+			t.Errorf("service %d got %d, want %d", i, got, want)
+		}
+	}
+}
+
 // plannedLedger admits batches after a delay, and cuts a block each second of a test's fake time.
 type plannedLedger struct {
 	start    time.Time

@@ -163,8 +163,11 @@ func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 						send(other, "quiet", 1)
 					}
 				})
-				if worst := slices.Max(l.lateAtFirst["quiet"]); worst > onset {
+				if worst := slices.Max(l.lateAtFirst["quiet"]); worst >= onset {
 					t.Errorf("at the flood's start a quiet call was %d blocks late", worst)
+				}
+				if worst := slices.Max(l.lateAtFirst["sibling"]); worst > onset {
+					t.Errorf("at the flood's start a call with the flood's token was %d blocks late", worst)
 				}
 				total := 0
 				for service, calls := range l.late {

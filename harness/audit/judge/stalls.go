@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/history"
@@ -11,7 +12,8 @@ import (
 // no time, so the verdicts around it bound it. After an expiry, a worker's pair may give up the calls
 // whose deadlines are within a stall limit of it (W4).
 func (j *court) checkShortStalls() {
-	for _, calls := range j.pairs {
+	for pair, calls := range j.pairs {
+		_, service, _ := strings.Cut(pair.To, "/")
 		var since, stalls, givenUpBefore int64
 		for _, c := range calls {
 			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline >= givenUpBefore {
@@ -21,7 +23,7 @@ func (j *court) checkShortStalls() {
 			if !known {
 				continue
 			}
-			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED {
+			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED && slices.Contains(history.Workers, service) {
 				givenUpBefore = at + history.StallLimitMs
 			}
 			if since > 0 && stalls > 0 {

@@ -32,12 +32,18 @@ func (j *court) checkWorkers() {
 	for pair, calls := range j.pairs {
 		over := map[uint64]bool{} // the rounds that are known to have ended
 		var current *uint64
+		var reached []uint64 // the rounds of this call and the earlier ones
 		for _, c := range calls {
 			if c.verdict == nil {
 				continue
 			}
 			j.Seen["workers' verdicts"]++
 			s, refused := slot{pair, c.locked.Index}, c.verdict.Reason == ferryv1.Reason_REASON_REFUSED
+			for _, round := range offered[s] {
+				if !slices.Contains(reached, round) {
+					reached = append(reached, round)
+				}
+			}
 			if !c.verdict.Executed() && !refused {
 				for _, round := range offered[s] {
 					if !over[round] && !slices.ContainsFunc(votes[s], func(v history.Vote) bool { return v.Refuse && v.Round == round }) {
@@ -48,7 +54,7 @@ func (j *court) checkWorkers() {
 				continue
 			}
 			n := slices.IndexFunc(votes[s], func(v history.Vote) bool { return v.Refuse == refused && v.Result == c.verdict.Result })
-			if n < 0 || over[votes[s][n].Round] || slices.ContainsFunc(offered[s], func(round uint64) bool { return follows(round, votes[s][n].Round) }) {
+			if n < 0 || over[votes[s][n].Round] || slices.ContainsFunc(reached, func(round uint64) bool { return follows(round, votes[s][n].Round) }) {
 				j.broken("workers", "%v ended as %+v on no vote that counted, and the votes were %+v", c, c.verdict.End, votes[s])
 				continue
 			}

@@ -29,7 +29,11 @@ func TestOneWrongClockMovesNeitherThePaceNorBlockTime(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(fmt.Sprint(skew), func(t *testing.T) {
 			const interval, count = 250 * time.Millisecond, 24
-			c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.AllowFaults, cfg.Interval = true, interval })
+			c := newCluster(t, 4, func(node int, cfg *comet.Config) {
+				if cfg.AllowFaults, cfg.Interval = true, interval; node == 3 {
+					cfg.MoveClock(skew)
+				}
+			})
 			c.skew(3, skew)
 			began := time.Now()
 			first := c.save(0)

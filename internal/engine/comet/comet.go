@@ -93,6 +93,9 @@ type Config struct {
 	Answering func(bool)
 	// Stuck is as in host.Config.
 	Stuck func(run string)
+
+	// skew is how wrong the machine's clock is from the start, in tests.
+	skew time.Duration
 }
 
 func (c *Config) self() Node {

@@ -15,6 +15,9 @@ import (
 	"tidewater.example/ferry/internal/codec"
 )
 
+// MoveClock makes a node's clock wrong from its start.
+func (c *Config) MoveClock(by time.Duration) { c.skew = by }
+
 // Packet is one message between two nodes, as a test's proxy sees it.
 type Packet struct {
 	From, To, Lane int
@@ -96,15 +99,15 @@ func NewForger(cfg *Config) Forger {
 // Turn is the validator's place in the order of proposers.
 func (f Forger) Turn() int { return slices.Index(f.turns, f.self) }
 
-// Vary turns a proposal of this validator into a valid one for a block that only its receiver is shown.
-func (f Forger) Vary(p *Packet) bool {
+// Vary turns a proposal of this validator into a valid one for the same block with its stamp moved.
+func (f Forger) Vary(p *Packet, by time.Duration) bool {
 	old := must(decodeProposal(p.Height(), p.message().body))
 	if f.proposer(old.height, old.signed.Round) != f.self || old.height == 1 {
 		return false
 	}
 	var block cmtproto.Block
 	must(0, block.Unmarshal(old.part.Bytes))
-	m := newManifest(old.height, old.stamp.Add(time.Duration(p.To)*time.Millisecond), old.choices, old.limits, old.txs)
+	m := newManifest(old.height, old.stamp.Add(by), old.choices, old.limits, old.txs)
 	p.setBody(f.propose(old.signed.Round, must(types.CommitFromProto(block.LastCommit)), m).encode())
 	return true
 }

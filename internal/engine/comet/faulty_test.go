@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -57,7 +58,7 @@ func TestAProposerThatShowsEachNodeAnotherBlock(t *testing.T) {
 	s.settle()
 	forger, varied := comet.NewForger(s.config(3)), 0
 	s.follow(func(p *comet.Packet) [][]byte {
-		if p.From == 3 && p.Kind() == "proposal" && forger.Vary(p) {
+		if p.From == 3 && p.Kind() == "proposal" && forger.Vary(p, time.Duration(p.To)*time.Millisecond) {
 			varied++
 		}
 		return [][]byte{p.Raw}
@@ -65,6 +66,31 @@ func TestAProposerThatShowsEachNodeAnotherBlock(t *testing.T) {
 	s.await("it has had two turns", func() bool { return varied > 3 })
 	for _, node := range s.all() {
 		s.audit(node, s.save(node))
+	}
+}
+
+// R3: all three others are shown the same block, so only its stamp can make them refuse it.
+func TestAProposerWithAFalseStampGetsNoBlock(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			began := time.Now()
+			s := newSwitchboard(t, 4, nil)
+			s.settle()
+			forger, varied := comet.NewForger(s.config(3)), 0
+			s.drop(func(p *comet.Packet) bool {
+				if p.From == 3 && p.Kind() == "proposal" && forger.Vary(p, by) {
+					varied++
+				}
+				return false
+			})
+			s.await("it has had two turns", func() bool { return varied > 3 })
+			for _, block := range s.blocks(0, 1, s.save(0)) {
+				if cut := time.UnixMicro(block.GetCutUnixUs()); cut.Before(began) || cut.After(time.Now()) {
+					t.Errorf("block %d was cut at %v", block.GetHeight(), cut)
+				}
+			}
+		})
 	}
 }
 

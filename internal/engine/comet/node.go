@@ -82,6 +82,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		events: make(chan func() error, 256), pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase},
 		keys: newValidatorKeys(cfg.ValidatorKeys), misses: map[address]misses{},
 	}
+	n.clock.setSkew(cfg.skew)
 	for _, other := range cfg.others() {
 		n.peers = append(n.peers, &peer{name: other.Name})
 	}

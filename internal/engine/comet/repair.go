@@ -127,11 +127,13 @@ func (n *node) backfill() {
 		defer close(done)
 		err := n.catchup.Backfill(ctx)
 		n.post(ctx, func() error {
-			if stopped := ctx.Err() != nil; stopped {
+			select {
+			case <-ctx.Done():
 				return nil
+			default:
+				n.whole = true
+				return err
 			}
-			n.whole = true
-			return err
 		})
 	})
 }

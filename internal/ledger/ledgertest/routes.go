@@ -137,6 +137,14 @@ func checkFork(s *session) {
 	if err != nil || !bytes.Equal(kept.GetDelivery(), evidence) || kept.GetAttestedUnixMs() == 0 {
 		s.Fatalf("the evidence is %v: %v", kept, err)
 	}
+	statements := s.blocks(kept.GetHeight(), kept.GetHeight(), ledgerv1.Section_SECTION_PROOF)[0].GetStatements()
+	if !slices.ContainsFunc(statements, func(statement []byte) bool {
+		claim, notClaim := route.DecodeClaim(route.FreezeTopic, statement)
+		freeze, notFreeze := route.DecodeFreeze(claim.Value)
+		return notClaim == nil && notFreeze == nil && freeze.Peer == s.name && freeze.Taken.Segment == 1
+	}) {
+		s.Fatalf("block %d does not state that it froze the peer with one segment taken", kept.GetHeight())
+	}
 
 	unseen := twin.Call(echoService, "more of it")
 	// The peer's clock is the wall's, which block time may trail.
