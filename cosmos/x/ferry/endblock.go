@@ -25,6 +25,10 @@ func (k *Keeper) EndBlock(ctx sdk.Context) error {
 
 func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error) {
 	s, q := k.state(ctx), k.queue(ctx)
+	// The SDK cannot load a version of an empty store, and then fails every query on the chain, to any module.
+	if !s.Has([]byte(formatKey)) {
+		s.Set([]byte(formatKey), []byte{1})
+	}
 	params, err := s.params()
 	if errors.Is(err, ErrNotJoined) {
 		return nil, nil

@@ -85,8 +85,10 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) newApp() {
-	var err error
-	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: f.world.Contracts}, log.NewNopLogger(), dbm.NewMemDB(), baseapp.SetChainID(chainID))
+	db, err := dbm.NewDB("app", dbm.GoLevelDBBackend, f.TempDir())
+	must(f.T, err)
+	f.Cleanup(func() { _ = db.Close() })
+	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: f.world.Contracts}, log.NewNopLogger(), db, baseapp.SetChainID(chainID))
 	must(f.T, err)
 	f.Ferry.Register("tester", ferry.Handlers{Execute: f.execute})
 }

@@ -177,6 +177,9 @@ func TestJoin(t *testing.T) {
 	f.genesis[ferry.ModuleName] = ferry.AppModule{}.DefaultGenesis(f.Codec)
 	f.newApp()
 	f.initChain()
+	if till := f.balance(payment.Till, payment.Denom); till != local.Funds {
+		t.Errorf("before the chain joins, the till has %d coins", till)
+	}
 	delivery := f.peer.Call("tester", "call")
 	join := func() []byte {
 		return f.sign(ampleGas, &modulev1.MsgJoin{Authority: f.admin.String(), Params: genesis.Params, Registry: genesis.Registry})

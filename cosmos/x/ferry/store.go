@@ -20,6 +20,7 @@ const (
 	hashPrefix     = "t/" // index: a node of the log's tree
 	handoverPrefix = "v/" // height: a modulev1.Handover
 	paramsKey      = "params"
+	formatKey      = "format"
 	seedKey        = "seed"
 )
 
