@@ -9,6 +9,7 @@ import (
 
 	"cosmossdk.io/log/v2"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	clienttx "github.com/cosmos/cosmos-sdk/client/tx"
@@ -117,7 +118,11 @@ func (f *fixture) execute(ctx sdk.Context, call contract.Call) ([]byte, error) {
 func (f *fixture) initChain() {
 	state, err := json.Marshal(f.genesis)
 	must(f.T, err)
-	_, err = f.InitChain(&abci.RequestInitChain{ChainId: chainID, Time: time.Now(), AppStateBytes: state, InitialHeight: 1})
+	params := cmttypes.DefaultConsensusParams().ToProto()
+	params.Block.MaxGas = -1
+	_, err = f.InitChain(&abci.RequestInitChain{
+		ChainId: chainID, Time: time.Now(), AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params,
+	})
 	must(f.T, err)
 	f.block()
 	f.block()
