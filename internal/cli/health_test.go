@@ -2,7 +2,9 @@ package cli_test
 
 import (
 	"net/http"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,4 +46,19 @@ func TestDoctorNamesAGatewayThatRunsButCannotServe(t *testing.T) {
 	o.Must(gateway.Start())
 	t.Cleanup(func() { _ = gateway.Wait() })
 	o.Eventually("doctor", "process down: port.gateway0", "it runs, but cannot reach its ledger")
+}
+
+func TestAProcessUnderNohupOutlivesItsTerminal(t *testing.T) {
+	o := clitest.Running(t)
+	o.Stop("relay-0")
+	relay := o.Command(t.Context(), "relay", "relay-0")
+	nohup, err := exec.LookPath("nohup")
+	o.Must(err)
+	relay.Path, relay.Args = nohup, append([]string{"nohup"}, relay.Args...)
+	o.Must(relay.Start())
+	o.Expect("call port/echo customs/echo", 0, "executed")
+	o.Must(relay.Process.Signal(syscall.SIGHUP))
+	o.Expect("call port/echo customs/echo", 0, "executed")
+	o.Must(relay.Process.Signal(syscall.SIGTERM))
+	o.Must(relay.Wait())
 }

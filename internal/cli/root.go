@@ -50,9 +50,13 @@ type app struct {
 }
 
 // Main runs the process's command line and exits. The first SIGINT, SIGTERM or SIGHUP ends the
-// command's context; a second ends the process.
+// command's context; a second ends the process. Under nohup, SIGHUP stays ignored.
 func Main(options Options) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	stoppers := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) {
+		stoppers = append(stoppers, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stoppers...)
 	context.AfterFunc(ctx, stop)
 	launch.WatchParent(stop)
 	a := &app{Options: options}

@@ -72,7 +72,8 @@ function drawHeld(now) {
 
 /** @param {Overview} now */
 function drawRelays(now) {
-  const rows = now.relays.map(({ name, reaches = [], misses = [] }) => {
+  const lostFirst = now.relays.toSorted((a, b) => Number(!a.misses) - Number(!b.misses));
+  const rows = lostFirst.map(({ name, reaches = [], misses = [] }) => {
     const button = element("button", "", name);
     button.setAttribute("aria-pressed", String(name === chosen("relay")));
     button.onclick = () => choose({ relay: name === chosen("relay") ? "" : name });

@@ -56,7 +56,7 @@ export function drawMap(now) {
     pen.fillText(ledger.name, 5 - labelWidth, middle, labelWidth - 5);
     pen.restore();
   });
-  const legend = `Rows send to columns. Darkest is ${number(most)} ${units[measure]}, on a log scale. Red has a problem, and grey is not seen.`;
+  const legend = `Rows send to columns. Darkest is ${number(most)} ${units[measure]}, on a log scale. Red: a problem. Grey: not seen.`;
   show(byId("legend"), new Text(legend));
   drawFigures();
 }
