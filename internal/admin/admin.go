@@ -18,6 +18,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/identity"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
@@ -48,7 +49,8 @@ func Held(network *netfile.Network, layout netfile.Layout) (held []*netfile.Ledg
 func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*Admin, error) {
 	key, err := identity.LoadKey(layout.AdminKey(l.Name))
 	if err != nil {
-		return nil, fmt.Errorf("the admin key of ledger %s: %w", l.Name, err)
+		return nil, hint.Next(fmt.Errorf("the admin key of ledger %s: %w", l.Name, err),
+			"put the key there from its backup, with mode 600 and this user as its owner, or name another keys directory with --keys")
 	}
 	return dial(network, layout, l, key)
 }

@@ -64,7 +64,10 @@ func (a *app) consoleToken() (string, error) {
 	err := identity.WriteSecret(path, []byte(token+"\n"))
 	switch {
 	case errors.Is(err, fs.ErrExist):
-		return identity.LoadToken(path)
+		if token, err = identity.LoadToken(path); err == nil && token == "" {
+			err = fmt.Errorf("%s is empty", path)
+		}
+		return token, WithNext(err, "delete that file, and the console makes another")
 	case errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission):
 		return token, nil
 	}

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
@@ -61,4 +62,20 @@ func TestAProcessUnderNohupOutlivesItsTerminal(t *testing.T) {
 	o.Expect("call port/echo customs/echo", 0, "executed")
 	o.Must(relay.Process.Signal(syscall.SIGTERM))
 	o.Must(relay.Wait())
+}
+
+func TestARefusalToStartNamesItsRemedy(t *testing.T) {
+	t.Parallel()
+	o := clitest.New(t)
+	o.OK("init", "--relays", "1")
+	o.Expect("--version", 0, "ferry ")
+	o.Expect("gateway port --certificate none", 2, "next: see `ferry gateway --help`")
+	o.Expect("gateway port --certificate none --certificate-key none", 1, "next: ", "--certificate-key")
+	o.Expect("relay relay-0 --cpuprofile "+o.Layout.Keys, 1, "next: give --cpuprofile")
+	o.Must(os.WriteFile(filepath.Join(o.Layout.Keys, "console.token"), nil, 0o600))
+	o.Expect("console", 1, "console.token is empty", "next: delete that file")
+	o.Must(os.WriteFile(o.Layout.AdminKey("port"), nil, 0o600))
+	o.Expect("up", 1, "admin key of ledger port", "from its backup")
+	o.Must(os.WriteFile(o.Layout.File, []byte("torn"), 0o600))
+	o.Expect("relay relay-0", 1, "network.toml", "next: correct the file")
 }

@@ -68,11 +68,13 @@ func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ferry",
 		Short:         "Ordered, exactly-once calls between services on different ledgers",
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 
-		PersistentPreRunE: refuseEmpty,
+		PersistentPreRunE: checkFlags,
 	}
+	root.SetVersionTemplate("ferry {{.Version}}\n")
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print the result, or a node's log, as JSON")
 	flags.StringVar(&a.paths.Dir, "dir", defaultDir(), "the network's directory, also set by $FERRY_DIR")
@@ -123,7 +125,7 @@ func (a *app) layout() netfile.Layout {
 // network loads the network file.
 func (a *app) network() (*netfile.Network, error) {
 	network, err := netfile.Load(a.layout().File)
-	return network, a.unloaded(err)
+	return network, a.unloaded(WithNext(err, "correct the file or put back a good copy, and check it with `ferry validate%s`", a.pathFlags()))
 }
 
 // unloaded explains a failure to open the network file.
@@ -138,9 +140,17 @@ func (a *app) unloaded(err error) error {
 	return err
 }
 
+// checkFlags makes the checks of cobra's own first, so that they too exit as mistakes in the command line.
+func checkFlags(cmd *cobra.Command, _ []string) error {
+	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+		return usageError{err}
+	}
+	return refuseEmpty(cmd)
+}
+
 // refuseEmpty catches a shell variable that was not set. Taking it for the default would put secrets
 // in the wrong directory, or send a call under a random key that its sender thinks is fixed.
-func refuseEmpty(cmd *cobra.Command, _ []string) error {
+func refuseEmpty(cmd *cobra.Command) error {
 	for _, name := range []string{"dir", "network", "keys", "data", "key", "after", "token-file", "payload-file", "host"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == "" {
 			return usageError{fmt.Errorf("--%s is empty: give it a value, or leave it out", name)}

@@ -18,22 +18,26 @@ func (a *app) versionCommand() *cobra.Command {
 		Short: "Print the version of this binary, and those of its rules and contracts",
 		Args:  Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			version := "(devel)"
-			if info, ok := debug.ReadBuildInfo(); ok {
-				version = info.Main.Version
-				// In a binary built with package node, the main module is the user's.
-				for _, module := range info.Deps {
-					if module.Path == "tidewater.example/ferry" {
-						version = fmt.Sprintf("%s in %s %s", cmp.Or(module.Replace, module).Version, info.Main.Path, info.Main.Version)
-					}
-				}
-			}
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			build := broker.BuildWith(a.Contracts)
-			return Print(cmd, map[string]any{"version": version, "go": runtime.Version(), "platform": platform, "build": build}, func(w io.Writer) {
-				fmt.Fprintln(w, "ferry", version, runtime.Version(), platform)
+			return Print(cmd, map[string]any{"version": version(), "go": runtime.Version(), "platform": platform, "build": build}, func(w io.Writer) {
+				fmt.Fprintln(w, "ferry", version(), runtime.Version(), platform)
 				fmt.Fprintln(w, build)
 			})
 		},
 	}
+}
+
+func version() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "(devel)"
+	}
+	// In a binary built with package node, the main module is the user's.
+	for _, module := range info.Deps {
+		if module.Path == "tidewater.example/ferry" {
+			return fmt.Sprintf("%s in %s %s", cmp.Or(module.Replace, module).Version, info.Main.Path, info.Main.Version)
+		}
+	}
+	return cmp.Or(info.Main.Version, "(devel)")
 }

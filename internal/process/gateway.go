@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"connectrpc.com/connect/v2"
+
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/ledger"
@@ -26,5 +28,8 @@ func runGateway(ctx context.Context, p *process) error {
 	if errors.Is(err, gateway.ErrOtherHistory) {
 		return hint.Next(err, "if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data", l.Name)
 	}
-	return err
+	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
+		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)
+	}
+	return hint.Next(err, "check the network file, and any --certificate and --certificate-key, which take PEM files")
 }

@@ -97,7 +97,7 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 	if p.CPUProfile != "" {
 		file, err := os.Create(p.CPUProfile)
 		if err != nil {
-			return err
+			return hint.Next(err, "give --cpuprofile a file that this user can write")
 		}
 		defer file.Close()
 		if err := pprof.StartCPUProfile(file); err != nil {

@@ -115,11 +115,12 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(m.carried, carried[role], role)
 	}
 	for name, l := range m.relay.view.Load().links {
-		up := 0.0
-		if l.stream.Load() != nil {
-			up = 1
+		// A ledger that is out of reach has no other series, since zeros would pass for health.
+		if l.stream.Load() == nil {
+			gauge(m.up, 0, name)
+			continue
 		}
-		gauge(m.up, up, name)
+		gauge(m.up, 1, name)
 		gauge(m.backlog, backlog[l], name)
 		gauge(m.roundTrip, l.roundTrip().Seconds(), name)
 	}
