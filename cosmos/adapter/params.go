@@ -12,6 +12,7 @@ func ParamsOf(spec chain.Spec, adapters []string) *modulev1.Params {
 		Network: spec.Network, Ledger: spec.Ledger, Adapters: adapters,
 		BlockMs: spec.Interval.Milliseconds(), EmptyBlocks: spec.EmptyBlocks,
 		BlockSteps: int64(spec.BlockSteps), BlockBytes: int64(spec.BlockBytes),
-		StepGas: ferry.DefaultStepGas, HandlerGas: ferry.DefaultHandlerGas, BlockHandlerGas: ferry.DefaultBlockHandlerGas,
+		StepGas: ferry.DefaultStepGas, TransactionStepGas: ferry.DefaultTransactionStepGas,
+		HandlerGas: ferry.DefaultHandlerGas, BlockHandlerGas: ferry.DefaultBlockHandlerGas,
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,9 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 	replace := cmd.Flags().Int("replace", 0, "how many validators get new keys (default all)")
 	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` of the whole new set")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		if l := s.network.Ledger(args[0]); l != nil && l.Traits().Attached {
+			return WithNext(fmt.Errorf("the validators of %s are not Ferry's to rotate", l.Name), "change them on the %s chain itself", l.Engine)
+		}
 		var validators []identity.PublicKey
 		if cmd.Flags().Changed("validators") {
 			if *replace != 0 {

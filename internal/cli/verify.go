@@ -104,6 +104,12 @@ func (a *app) verifyCommand() *cobra.Command {
 
 // validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
 func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][]identity.PublicKey, error) {
+	if ledger.Traits().Attached {
+		if cmd.Flags().Changed(flag) {
+			return nil, usageError{fmt.Errorf("--%s is not for %s, whose trust root is in the network file", flag, ledger.Name)}
+		}
+		return [][]identity.PublicKey{nil}, nil // Its trust root takes the place of any set.
+	}
 	if cmd.Flags().Changed(flag) {
 		texts, _ := cmd.Flags().GetStringSlice(flag) // the flag is of that type
 		validators, err := parseKeys(texts)

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -49,4 +52,10 @@ func TestTrustIsRenewedOrExpires(t *testing.T) {
 		t.Errorf("%d coins were paid, want 3", paid)
 	}
 	n.checkCoins(node, paid, 0)
+
+	// An outcome's proof leads from the root in the network file through every renewal.
+	file := filepath.Join(t.TempDir(), "proof.json")
+	proof, err := n.client("bank").Prove(n.ctx, "payment", load.sent[1].Key())
+	must(t, errors.Join(err, os.WriteFile(file, proof, 0o600)))
+	n.ferry("verify", file)
 }

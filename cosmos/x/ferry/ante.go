@@ -13,6 +13,7 @@ import (
 	attestation "tidewater.example/ferry/internal/attest/cosmos"
 	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/member"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -105,11 +106,20 @@ func (a *admission) submit(raw []byte) error {
 	if err := a.charge(stepsGas(a.params, tx)); err != nil {
 		return err
 	}
+	// Without this the ledger's admin could stop the whole chain, by an upgrade to versions that it lacks (R17).
+	if err := a.keeper.broker(a.params).MayAccept(tx); err != nil {
+		return ErrInvalid.Wrap(err.Error())
+	}
 	list := proofList
-	if tx.Batch != nil {
+	switch {
+	case tx.Batch != nil:
 		list, err = batchList, a.placeBatch(tx.Batch)
-	} else {
+	case tx.Record != nil:
+		err = a.placeRecord(tx.Record)
+	case tx.Delivery != nil || tx.Announcement != nil:
 		err = a.placeProof(tx)
+	default:
+		err = ErrInvalid.Wrap("the module does not take this kind of transaction")
 	}
 	if err != nil {
 		return err
@@ -137,6 +147,21 @@ func (a *admission) placeBatch(batch *txn.Batch) error {
 		return ErrGap
 	}
 	a.queue.setNumber(key, batch.Sequence+1)
+	return nil
+}
+
+// placeRecord lets a block have one record of each member, since that may change the key which signs the next (R20).
+func (a *admission) placeRecord(record *member.Record) error {
+	key := recordPrefix + record.Name
+	switch err, queued := a.view.Registry().Takes(a.params.Ledger, record), a.queue.number(key); {
+	case errors.Is(err, member.ErrOld) || err == nil && queued >= record.Number:
+		return ErrDuplicate
+	case err != nil:
+		return ErrInvalid.Wrap(err.Error())
+	case queued > 0:
+		return ErrGap
+	}
+	a.queue.setNumber(key, record.Number)
 	return nil
 }
 

@@ -41,7 +41,8 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 		return "", errors.New("a handler makes its calls with ferry.Broker(ctx).Send")
 	}
 	s, q := c.keeper.state(ctx), c.keeper.queue(ctx)
-	if q.Has([]byte(endedKey)) {
+	// A simulation runs beside the block, and may see its marks.
+	if ctx.ExecMode() == sdk.ExecModeFinalize && q.Has([]byte(endedKey)) {
 		return "", errors.New("this block's calls have been made; put the module's end blocker before Ferry's")
 	}
 	params, err := s.params()

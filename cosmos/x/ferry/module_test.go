@@ -2,14 +2,17 @@ package ferry_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
@@ -20,6 +23,8 @@ import (
 	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/ledger/ledgertest"
+	"tidewater.example/ferry/internal/member"
+	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/txn"
 )
 
@@ -56,8 +61,7 @@ func TestOnlyUsefulTransactionsCostAFee(t *testing.T) {
 	first, second, third := f.peer.Call("tester", "1"), f.peer.Call("tester", "2"), f.peer.Call("tester", "3")
 	altered := bytes.Clone(second)
 	altered[len(altered)-1] ^= 1
-	batch := txn.Batch{Session: ledgertest.NewSession(f.world.Gateway), Sequence: 1, Ops: []txn.Op{ledgertest.Send("peer", "echo", "key", nil)}}
-	signed := batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
+	signed := f.batch(f.world.Gateway, ledgertest.Send("peer", "echo", "key", nil))
 
 	f.want(f.block(f.submit(first), f.submit(first), f.submit(third), f.submit(altered), f.submit(nil), f.submit(signed), f.submit(signed)),
 		nil, ferry.ErrDuplicate, ferry.ErrGap, ferry.ErrInvalid, ferry.ErrInvalid, nil, ferry.ErrDuplicate)
@@ -111,13 +115,13 @@ func TestModuleSendsThroughTheKeeper(t *testing.T) {
 func TestAGatewayCannotSpendAnAccountsCoins(t *testing.T) {
 	f := newFixture(t)
 	theft, _ := json.Marshal(payment.Order{Amount: 5, Payer: f.admin.String(), Payee: shop.String()})
-	batch := txn.Batch{Session: ledgertest.NewSession(f.world.Gateway), Sequence: 1}
+	var ops []txn.Op
 	for _, service := range []string{payment.Name, "tester"} {
 		op := ledgertest.Send("peer", "echo", "key", theft)
 		op.Service = service
-		batch.Ops = append(batch.Ops, op)
+		ops = append(ops, op)
 	}
-	f.want(f.block(f.submit(batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway))), nil)
+	f.want(f.block(f.submit(f.batch(f.world.Gateway, ops...))), nil)
 	if sealed := f.record(f.status().Height).GetStatements(); len(sealed) > 0 || f.balance(f.admin, payment.Denom) != local.Funds {
 		t.Errorf("the block made %d statements, and left the admin %d coins", len(sealed), f.balance(f.admin, payment.Denom))
 	}
@@ -189,4 +193,60 @@ func TestJoin(t *testing.T) {
 	if height, paid := f.status().Height, f.balance(shop, payment.Denom); height != 2 || paid != 1 {
 		t.Errorf("the ledger is at block %d and the shop has %d coins, want 2 and 1", height, paid)
 	}
+}
+
+func (f *fixture) batch(signer ed25519.PrivateKey, ops ...txn.Op) []byte {
+	batch := txn.Batch{Session: ledgertest.NewSession(signer), Sequence: 1, Ops: ops}
+	return batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, signer)
+}
+
+// R17, R22: the ledger's admin can neither stop the chain nor name other validators for it.
+func TestWhatTheAdminCannotDo(t *testing.T) {
+	f := newFixture(t)
+	root, other := f.status().Root, local.Root(chainID, []ed25519.PublicKey{f.world.Genesis.Admin[:]}, time.Hour)
+	change := func(c registry.Change) []byte {
+		return f.submit(f.batch(f.world.Admin, txn.Op{Kind: txn.Admin, Body: c.Encode()}))
+	}
+	upgrade := registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: 99}}}
+	f.want(f.block(change(upgrade), change(registry.Change{Rotate: &other})), ferry.ErrInvalid, nil)
+	if f.block(); !bytes.Equal(f.status().Root, root) {
+		t.Error("the admin changed the trust root")
+	}
+}
+
+// Gas grows with the steps, up to a limit that keeps any transaction within a block's.
+func TestGasFollowsTheSteps(t *testing.T) {
+	f := newFixture(t)
+	params := f.status().Params
+	params.TransactionStepGas = 50 * params.StepGas
+	f.want(f.block(f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})), nil)
+	used := func(steps int) (forSteps int64) {
+		raw := f.batch(f.world.Gateway, slices.Repeat([]txn.Op{{Kind: txn.Cancel, Service: "echo", Key: "key"}}, steps)...)
+		tx := f.submit(raw)
+		response := f.block(tx)
+		f.want(response, nil)
+		return response.TxResults[0].GasUsed - int64(ferry.BytesGas(len(raw))) - int64(authtypes.DefaultTxSizeCostPerByte)*int64(len(tx))
+	}
+	used(1) // The first transaction of an account also stores its key.
+	few, more, most := used(10), used(40), used(200)
+	if step := int64(params.StepGas); (more-few+step/2)/step != 30 || (most-few+step/2)/step != 40 {
+		t.Errorf("10, 40 and 200 steps took %d, %d and %d gas", few, more, most)
+	}
+}
+
+// R20: anyone may bring an approved member's later record, once.
+func TestMembersRecords(t *testing.T) {
+	f := newFixture(t)
+	record := func(number uint64, signer ed25519.PrivateKey) *member.Record {
+		r := &member.Record{Network: f.world.Network, Name: "peer", Number: number}
+		r.Sign(signer)
+		return r
+	}
+	key := f.validators[0]
+	bring := func(r *member.Record) []byte { return f.submit(r.Encode()) }
+	approve := txn.Op{Kind: txn.Admin, Body: registry.Change{SetMember: record(1, key)}.Encode()}
+	f.want(f.block(bring(record(2, key)), f.submit(f.batch(f.world.Admin, approve))), ferry.ErrInvalid, nil)
+	f.want(f.block(bring(record(2, f.world.Gateway)), bring(record(2, key)), bring(record(2, key)), bring(record(3, key))),
+		ferry.ErrInvalid, nil, ferry.ErrDuplicate, ferry.ErrGap)
+	f.want(f.block(bring(record(2, key)), bring(record(3, key))), ferry.ErrDuplicate, nil)
 }

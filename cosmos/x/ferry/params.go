@@ -16,6 +16,8 @@ import (
 const (
 	// DefaultStepGas is about what the SDK charges for the three small writes of a step.
 	DefaultStepGas = 10_000
+	// DefaultTransactionStepGas makes the largest transaction cost under 50 million in all.
+	DefaultTransactionStepGas = 20_000_000
 	// DefaultHandlerGas is some twenty transfers of coins.
 	DefaultHandlerGas = 1_000_000
 	// DefaultBlockHandlerGas keeps a block's handlers to about a second.
@@ -41,7 +43,7 @@ func stepsGas(params *modulev1.Params, tx *txn.Tx) uint64 {
 	if tx.Delivery != nil {
 		steps = len(tx.Delivery.Bodies) + tx.Delivery.Messages()
 	}
-	return params.StepGas * uint64(max(steps, 1))
+	return min(params.StepGas*uint64(max(steps, 1)), params.TransactionStepGas)
 }
 
 func interval(params *modulev1.Params) time.Duration {
@@ -60,8 +62,8 @@ func checkParams(params *modulev1.Params) error {
 		return errors.New("block_steps must be between 2 and 2^30")
 	case params.BlockBytes < registry.MinSegmentBytes+route.MaxProofBytes || params.BlockBytes > 1<<30:
 		return errors.New("block_bytes must be between 128 KiB and 1 GiB")
-	case params.StepGas > maxStepGas:
-		return errors.New("step_gas must be at most 2^32")
+	case params.StepGas > maxStepGas || params.TransactionStepGas < params.StepGas:
+		return errors.New("step_gas must be at most 2^32, and at most transaction_step_gas")
 	case params.HandlerGas == 0 || params.BlockHandlerGas < params.HandlerGas:
 		return errors.New("handler_gas must be positive, and at most block_handler_gas")
 	case len(params.Adapters) == 0:

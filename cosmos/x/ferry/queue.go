@@ -11,12 +11,13 @@ import (
 // The transient store's keys.
 const (
 	// These are lists, in the order in which the block runs them.
-	proofList = "p/" // deliveries and announcements
+	proofList = "p/" // deliveries, announcements and members' records
 	callList  = "c/" // other modules' calls
 	batchList = "b/"
 
 	routePrefix    = "r/" // peer: its receiver as it will be
 	sessionPrefix  = "s/" // session: its next sequence as it will be
+	recordPrefix   = "n/" // member: the number of its record
 	admittedPrefix = "m/" // hash of a message that the ante handler took
 	proposalKey    = "proposal"
 	endedKey       = "ended"
