@@ -185,7 +185,7 @@ def restore(hosts: Hosts) -> None:
     """Puts back old data and old keys, but for the last signature, as the manual says."""
     assert not kill(hosts), "a process had ended by itself"
     for h in hosts:
-        sh(f"rm -r {h}/net && cp -a {h}.backup {h}/net && rm -f {h}/net/keys/processes/*/last-signed")
+        sh(f"rm -r {h}/net && cp -a {h}.backup {h}/net && rm -f {h}/net/keys/processes/*/last-signed && sync -f {h}")
     start(hosts)
 
 
