@@ -303,7 +303,8 @@ def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
             fault(*arguments)
         return load.wait()
     finally:
-        load.kill()
+        load.terminate()  # It then stops its own guests.
+        load.wait()
 
 
 def main() -> None:
