@@ -64,6 +64,69 @@ A ledger's four validators lost power one after another, within about 2 s. The r
 off and then swapped for a new one. It caught up in 17 s and in 25 s, and the ledger then ran on its vote while another
 was paused. The relays' machine was destroyed, and replaced 90 and 120 s later.
 
+## Under rules version 2
+
+The audit at `6815959` passed while workers could oversell and any relay could read every call: it had an ideal worker and
+looked for neither. A model that wrote none of the new engine, catching up, encryption, shifts, dated keys, history or
+membership added checks for them. Unlike the first audit, it also read that code for ways to break each promise.
+
+| Question | Options | Choice |
+|---|---|---|
+| How is a worker's safety seen from outside? | Model the rounds; or run a worker that breaks if they are wrong. | Both. A model of rounds repeats the design's idea of them. Two copies of a shop keep their stock near zero, and each vote states how many of its pair's calls it counts on, so one void vote that counts shows. |
+| How is a copied history checked? | Read through the gateways; or ask each node. | Each node. A gateway uses one node, and would hide the other three. |
+| When are keys forgotten? | Move clocks; or use the shortest window. | A window of 10 s, which works on any machine. The Go client then gives up some calls in an outage, and the judge demands only that they are never saved. |
+
+### Found by reading, and fixed
+
+No run broke a promise of safety. These came from the code and from the manual's warnings.
+
+| Finding | Seen | Fix |
+|---|---|---|
+| A node that `node add --replace` had removed still held the ledger's decryption key, since the rotation came while it was listed. | With real processes: the same key file on the removed node, and another after the fix. | Each node replaces the keys that it held when it learns of a departure. Retiring the key in the removal's block would not do: nodes hear of it up to 2 s later, and share the new key meanwhile. |
+| The manual's recovery from one surviving disk left the other validators waiting, with no end, for a second witness. | With real processes, once the log had been retired. | The data is copied to a second node, and the log says so. Believing one peer would let one faulty node supply a state. |
+| Nodes deleted their blocks without checking the archive's attestations or seeds, which proofs need. | In a test with a forged span. | Both are checked first. |
+| A `Sender`'s call that outwaited the key window of the call before it would be out of order for ever. | In the code. | A resend names no call that is known to be saved. |
+
+### The judge's checks of workers
+
+The author of the shifts had rewritten them. They held W1 and W3 for each pair, and fell short in two ways, both closed:
+
+- Nothing checked W2 across pairs.
+- An offer could pass over any call that later stalled, so starving a call was excused. Now only one near its deadline is.
+
+The excuse for W4's early stalls reaches a stall limit past any expiry. That is the widest margin that the rule allows, and it stays.
+
+The check for privacy looked for one pair of names that no call has, so it could not fail. It now looks for names and
+payloads that nearly every call has. Four bugs were planted with a build overlay, and `TestPromises` caught each: a floor
+that ignores decisions, a round that never ends, no horizon for dated keys, and a client that calls an unknown fate a refusal.
+
+### Runs
+
+All on imitated hosts, pinned to eight cores of an AMD EPYC that others were using, with 3 simulated ledgers, 2 CometBFT
+ledgers and 30 relays. From the second on, the disks' images were in memory.
+
+| Run | On | Calls | Longest wait | Breaches |
+|---|---|---|---|---|
+| `--disks` | `7b6f95e` | 314,862 | 44.7 s | P5, recovery and workers, all for time |
+| `--disks` | `431c4c6` | 329,570 | 5.6 s | 0 |
+| `--disks`, with guests | `40511bc` | 329,526 | 5.7 s | 0 |
+| `--storm` | `7effed2` | not judged | | The script stopped at 200 s. |
+| Power losses at 6,000 calls/s | `1a956a5` | 639,875 | 6.3 s | 0 |
+| `--storm` | `a2e4976` | 278,090 | 5.4 s | 0 |
+
+- In the first, another program stalled every sync on the machine three times, for 25 to 50 s. Ledgers that no fault touched
+  slowed to a block in several seconds at the same moments. The schedule and the limits were not changed for the second.
+- The first storm's script restored a disk without syncing it, and a later power loss emptied the network file. It now syncs.
+- `TestPromises` keeps every relay paused while two `admin rotate` commands run, and P5's bound assumes a relay. So it fails if
+  those commands take most of 20 s. It was not changed.
+
+### Still weak
+
+- A node that came back empty believes an archive that any node of its ledger can overwrite.
+- A validator restored with an old `last-signed` can vote twice, if the ledger needs it while another is absent.
+- A node that never proposes, or dies just then, does not replace a key that it gave to a departing node.
+- One rotation, while one validator heard nothing, cost seven slots of 0.5 s.
+
 ## Where the audit was wrong
 
 - It reported that a proof verified with an altered `path`. It had changed one base64 digit. An outcome that is alone in
@@ -96,7 +159,7 @@ was paused. The relays' machine was destroyed, and replaced 90 and 120 s later.
 - **The sweep's prompts.** The liar surveys every ledger, which mostly silences them, so the relays' turns are what is tested.
 - **Machines.** They were virtual, their power losses drop whole writes and tear none, and a pause stops programs and not
   the kernel.
-- The hold on unacked results, the deletion of segments, raised terms, members that join, and memory.
+- The hold on unacked results, the deletion of segments, raised terms, upgrades, attached ledgers, and memory.
 
 ## Tests that changed after they failed
 
