@@ -28,3 +28,15 @@ on the way, and leans on more of its internals.
   step before the votes did. A node that reports but never proposes makes it wait, and shows the fault.
 - Limits on queued and held bytes did not bound memory: an entry costs more than a four-byte transaction, and one slice kept a whole
   padded message.
+
+## One validator down, and another's data lost
+
+`storm_test.go` leaves four nodes in different rounds, keeps one down and cuts the others' power. All 150 seeds of three storms
+each finished. With one of the three also losing its data, 11 of 100 seeds halted until the fourth returned. Mostly that node
+had signed the block, which no other running node had seen decided, and its watermark then kept it from voting at all. In the rest,
+its earlier votes had reached nobody.
+
+It now votes on that one height if a quorum of witnesses is behind it, and repeats its last two votes, which `last-signed`
+held already in its two slots. Then 3 of 90 seeds halted. Earlier runs had shown two causes that these changes leave: peers that have just
+restarted do not count it as a witness, and a vote older than those two can be missing. Keeping every vote of a height beside the keys would
+cure the second; it was not built.

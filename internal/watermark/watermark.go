@@ -40,6 +40,8 @@ type File struct {
 	lock io.Closer
 	mark Mark
 	slot int // the one that holds mark
+	// previous is in the other slot, or zero if that is torn.
+	previous Mark
 }
 
 // Open reads the watermark at path on a disk, usually vfs.Default, and keeps every other opener out.
@@ -93,6 +95,9 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 	if f.slot < 0 {
 		return errors.New("it is damaged")
 	}
+	if mark, ok := decode(contents[(1-f.slot)*slotBytes:]); ok {
+		f.previous = mark
+	}
 	// A killed process may have left the file, or its last mark, in the page cache alone.
 	dir, err := disk.OpenDir(disk.PathDir(path))
 	if err != nil {
@@ -103,6 +108,9 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 
 // Mark returns the last mark.
 func (f *File) Mark() Mark { return f.mark }
+
+// Previous returns the mark before the last, or zero if that is lost.
+func (f *File) Previous() Mark { return f.previous }
 
 // Advance records a block that is about to be signed, and has synced when it returns. It refuses a
 // lower height, and another block at the same height.
@@ -120,7 +128,7 @@ func (f *File) Advance(mark Mark) error {
 	if err := f.file.SyncData(); err != nil {
 		return err
 	}
-	f.mark, f.slot = mark, slot
+	f.previous, f.mark, f.slot = f.mark, mark, slot
 	return nil
 }
 

@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/history"
@@ -13,7 +12,7 @@ import (
 // whose deadlines are within a stall limit of it (W4).
 func (j *court) checkShortStalls() {
 	for pair, calls := range j.pairs {
-		_, service, _ := strings.Cut(pair.To, "/")
+		_, service := history.Split(pair.To)
 		var since, stalls, givenUpBefore int64
 		for _, c := range calls {
 			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline >= givenUpBefore {

@@ -34,6 +34,8 @@ type ballot struct {
 	own     *manifest
 	// joined says that the machine has had the votes so far, and begun that its wait in round 0 was ended.
 	joined, begun bool
+	// repeated says that the last votes of a machine that has stopped were cast again.
+	repeated bool
 	// skipped has the proposers that were not waited for.
 	skipped map[address]bool
 

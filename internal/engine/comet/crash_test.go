@@ -137,6 +137,52 @@ func TestAValidatorThatLostItsLogGoesOnFromItsPrevote(t *testing.T) {
 	s.audit(2, s.save(2))
 }
 
+// Node 2 loses its data while node 3 is down, and the other two cannot decide the block in hand without it.
+func TestAValidatorThatLostItsDataFinishesTheBlockInHand(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lost func(p *comet.Packet) bool
+		last string
+	}{
+		"nobody has its two votes": {func(p *comet.Packet) bool {
+			return (p.Kind() == "prevote" || p.Kind() == "precommit") && (p.From == 3 || p.From == 2) || p.Kind() == "ask"
+		}, "precommit"},
+		"it alone saw the decision": {func(p *comet.Packet) bool {
+			return p.Kind() == "precommit" && (p.From == 3 || p.From == 2) || p.Kind() == "decision" || p.Kind() == "ask"
+		}, "signature"},
+		"it signed the block without a precommit": {func(p *comet.Packet) bool {
+			vote := p.Kind() == "prevote" || p.Kind() == "precommit"
+			return vote && p.To == 2 || p.Kind() == "precommit" && p.From == 3 || p.To < 2 && p.Kind() == "decision" || p.From < 2 && p.Kind() == "ask"
+		}, "signature"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwitchboard(t, 4, nil)
+			s.settle()
+			var height int64
+			sent := false
+			s.drop(func(p *comet.Packet) bool {
+				if height == 0 && p.Kind() == "draft" && p.Transactions() > 0 {
+					height = p.Height()
+				}
+				if height == 0 || p.Lane != 0 || p.Height() != height {
+					return false
+				}
+				sent = sent || p.From == 2 && p.Kind() == test.last
+				return test.lost(p)
+			})
+			call := s.nextCall()
+			s.submitAs(s.gatewayKey(), 0, call)
+			s.await("node 2 sends its "+test.last, func() bool { return sent })
+			s.stop(2, 3)
+			s.check(os.RemoveAll(s.data(2)))
+			s.drop(func(p *comet.Packet) bool { return p.From == 3 })
+			s.start(2)
+			s.resend(2, call)
+			s.audit(2, s.save(2))
+		})
+	}
+}
+
 // R3: neither the last block before the stop nor a proposal that it cut short gives a new call its time.
 func TestAnIdleLedgerThatRestartsSavesNoCallAtAStaleTime(t *testing.T) {
 	s := newSwitchboard(t, 4, whenIdle)

@@ -167,14 +167,22 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	kept := c.signer(t, dir, self)
+	kept := &signer{must(openLastSigned(filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
 	for name, at := range map[string]step{"the same step": prevote, "an earlier height": {9, 5, cmtproto.PrecommitType}} {
 		if _, err := sign(kept, at, "two"); !errors.Is(err, errWithheld) {
 			t.Errorf("with its disk, it signed another block at %s: %v", name, err)
 		}
 	}
-	if again := kept.lastVote(10); !kept.last.recorded || again.String() != earlier.String() || c.checkVote(again) != nil {
+	if again := kept.lastVotes(10)[0]; !kept.last.recorded || again.String() != earlier.String() || c.checkVote(again) != nil {
 		t.Errorf("with its disk, it cast %v, not the earlier vote that no peer has", again)
+	}
+
+	later := must(sign(kept, step{10, 0, cmtproto.PrecommitType}, "one"))
+	if err := kept.last.file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if again := c.signer(t, dir, self).lastVotes(10); fmt.Sprint(again) != fmt.Sprint([]*types.Vote{earlier, later}) {
+		t.Errorf("after its precommit it cast %v, not both votes of the round", again)
 	}
 
 	emptied := c.signer(t, t.TempDir(), self)

@@ -95,10 +95,14 @@ type signer struct {
 
 func (s *signer) address() address { return address(s.key.PubKey().Address()) }
 
-func (s *signer) signVote(vote *cmtproto.Vote) (_ *types.Vote, err error) {
+func (s *signer) signVote(vote *cmtproto.Vote) (*types.Vote, error) {
 	if err := s.last.record(step{vote.Height, vote.Round, vote.Type}, vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash); err != nil {
 		return nil, err
 	}
+	return s.sign(vote)
+}
+
+func (s *signer) sign(vote *cmtproto.Vote) (_ *types.Vote, err error) {
 	vote.Timestamp = voteTime(vote.Height)
 	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(s.epoch.chainID, vote)); err != nil {
 		return nil, err
@@ -106,23 +110,27 @@ func (s *signer) signVote(vote *cmtproto.Vote) (_ *types.Vote, err error) {
 	return types.VoteFromProto(vote)
 }
 
-// lastVote makes the last signature again, if that was a vote at this height. It may have reached nobody,
-// and nothing else can be signed in its place.
-func (s *signer) lastVote(height int64) *types.Vote {
+// lastVotes makes the last two signatures again, if they were votes at this height. They may have reached
+// nobody, and nothing else can be signed in their places.
+func (s *signer) lastVotes(height int64) (votes []*types.Vote) {
 	s.last.mu.Lock()
-	mark := s.last.file.Mark()
+	marks := []watermark.Mark{s.last.file.Previous(), s.last.file.Mark()}
 	s.last.mu.Unlock()
-	at := stepNumbered(mark.Height)
-	if at.height != height || at.kind == cmtproto.ProposalType {
-		return nil
+	for _, mark := range marks {
+		at := stepNumbered(mark.Height)
+		if at.height != height || at.kind == cmtproto.ProposalType {
+			continue
+		}
+		vote := &cmtproto.Vote{Type: at.kind, Height: height, Round: at.round, ValidatorAddress: []byte(s.address())}
+		vote.ValidatorIndex, _ = s.epoch.set.GetByAddress(vote.ValidatorAddress)
+		if mark.Digest != (hash{}) {
+			vote.BlockID = cmtproto.BlockID{Hash: mark.Digest[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: mark.Detail[:]}}
+		}
+		if signed, err := s.sign(vote); err == nil {
+			votes = append(votes, signed)
+		}
 	}
-	vote := &cmtproto.Vote{Type: at.kind, Height: height, Round: at.round, ValidatorAddress: []byte(s.address())}
-	vote.ValidatorIndex, _ = s.epoch.set.GetByAddress(vote.ValidatorAddress)
-	if mark.Digest != (hash{}) {
-		vote.BlockID = cmtproto.BlockID{Hash: mark.Digest[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: mark.Detail[:]}}
-	}
-	signed, _ := s.signVote(vote) // the last signature is always allowed
-	return signed
+	return votes
 }
 
 // voter is the signer as CometBFT sees it. A vote goes to the driver as soon as it is signed.

@@ -94,7 +94,9 @@ func (s *standing) lose(peer string) {
 func (s *standing) judge() {
 	size, self := len(s.validators), s.self()
 	s.reached = self + s.count(func(p *heard) bool { return p.connected })
-	if size == 0 || s.forgetful() {
+	// A block that it signed and lost may be one that no running peer saw decided. It helps witnesses to decide
+	// that height again: one of them is locked on the block, and the watermark bars it from signing any other.
+	if size == 0 || s.height+1 < s.marked {
 		return
 	}
 	level := 0
@@ -103,7 +105,7 @@ func (s *standing) judge() {
 			level++
 		}
 	}
-	everyone := level >= s.awaited && self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
+	everyone := !s.forgetful() && level >= s.awaited && self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
 	witnesses := s.count(func(p *heard) bool { return p.witnessed >= 0 && p.witnessed <= s.height })
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
@@ -124,7 +126,7 @@ func (s *standing) forgetful() bool { return s.height < s.marked }
 
 // witness reports whether others may rely on this node's height.
 func (s *standing) witness() bool {
-	return s.cleared || s.height > 0 && !s.forgetful() && s.awaited == 0
+	return !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0)
 }
 
 func (s *standing) self() int {
@@ -165,7 +167,7 @@ func (s *standing) maySign(height int64, stalled bool) bool {
 // Nothing is published before block 1, which holds the registry.
 func (s *standing) mayAnswer() bool {
 	size := len(s.validators)
-	return s.cleared && !s.lagging && 3*(size-s.reached) <= 2*size && s.height > 0
+	return s.cleared && !s.forgetful() && !s.lagging && 3*(size-s.reached) <= 2*size && s.height > 0
 }
 
 // isPast reports whether a peer has gone on, and can no longer give the next block whole.

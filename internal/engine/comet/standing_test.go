@@ -129,3 +129,18 @@ func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
 		t.Error("one peer's offer holds it back")
 	}
 }
+
+func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
+	for _, witnesses := range []bool{true, false} {
+		for _, marked := range []int64{10, 11} {
+			s := newStanding(marked, 2)
+			s.advance(9, fourValidators, []address{"a"})
+			for _, peer := range []string{"b", "c", "d"} {
+				s.hear(peer, from(peer, 9, witnesses))
+			}
+			if s.maySign(10, true) != (witnesses && marked == 10) || s.maySign(10, false) || s.mayAnswer() || s.witness() {
+				t.Errorf("having signed block %d, with witnesses %v: %+v", marked, witnesses, s)
+			}
+		}
+	}
+}

@@ -25,6 +25,13 @@ func (n *node) steer() error {
 	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 || n.host.Backlogged()) {
 		b.busy = time.Now()
 	}
+	// Repeating its last votes contradicts nothing, so even a node that may not sign does that.
+	if n.signer != nil && !b.repeated {
+		b.repeated = true
+		for _, vote := range n.signer.lastVotes(b.height) {
+			n.cast(vote)
+		}
+	}
 	if n.signing = n.signer != nil && n.maySign() && !n.lacksParent(); !n.signing {
 		n.stopMachine()
 		return nil
@@ -67,9 +74,6 @@ func (n *node) startMachine(view *outlook) (err error) {
 	if !n.chain.beginsEpoch() {
 		parent = n.disk.recent.decision(b.height - 1).commit
 	}
-	if vote := n.signer.lastVote(b.height); vote != nil {
-		n.cast(vote)
-	}
 	n.machine, err = startMachine(n.log, n.disk.log, n.chain.epoch, n.signer, b.height, parent, view)
 	return err
 }
@@ -81,7 +85,7 @@ func (n *node) stopMachine() {
 	n.machine.stop()
 	n.machine, n.at, n.wanted = nil, position{}, nil
 	b := n.ballot
-	b.joined, b.begun, b.own = false, false, nil
+	b.joined, b.begun, b.repeated, b.own = false, false, false, nil
 	for _, p := range b.proposals {
 		p.given = false
 	}
