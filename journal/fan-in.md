@@ -34,6 +34,11 @@ the hot pair stalled for 25 s, refused nothing.
 The peer first stayed behind while an eighth of its receipts were *late*. The limits aim just under that, so in a steady test they
 lapsed every 20 s and the queue came back. They now last while they refuse something.
 
+The least slow delay and the least late age were first 1 s and 4 s on every ledger. But ages come in whole blocks. With 2 s blocks,
+a receipt that just misses one goes from 2 s to a little over 4 s, which was both slow and late. Any growth of the queue counted too,
+and chance gives three rises running. So a healthy route could be refused. The bounds are now in blocks, and growth must exceed
+chance. After that change `fan-in.toml` again refused 33.7% from 35 to 45 s, and settled 19,950 calls a second.
+
 ## Still open
 
 - The first ten seconds. An overload cannot be told from a burst until it has lasted, so 2% of the run's saved calls took over 10 s.

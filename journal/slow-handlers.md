@@ -35,7 +35,8 @@ Three ledgers of four validators at 2,500 calls/s, two runs of each design, all 
 Releasing it after a sample of quick runs would cost less still, but would miss slow calls that come behind them.
 
 **`Send` handlers.** A batch cannot stop half way, so a call past the limit is refused. A false limit thus costs more than for
-queued work, and it takes more evidence. The limit is apart from that of queued work, or new calls would starve their own callbacks.
+queued work, and it takes more evidence. Counting eight slow runs and their total time was not enough: a busy block has eight
+runs of 50 µs by chance, and one pause then supplied the time. So each run gives an eighth of the proof at most. The limit is apart from that of queued work, or new calls would starve their own callbacks.
 
 **Held pairs.** They are asked first in a block, so those of a limited service would use up its runs for ever. They join its
 ready pairs instead, in one rotation.

@@ -22,9 +22,10 @@ const (
 	slowParts = 8
 
 	// A receipt is slow if it takes half as long again as is usual, and late if it takes twice as long.
-	// These are the least delay that is slow, and the least age that is late.
-	leastSlowMs = 1000
-	leastLateMs = 4000
+	// Ages come in whole blocks, and where two ledgers' blocks fall can add one for good. So a slow receipt is
+	// also over one block later than usual, and a late one is leastLateBlocks old. A block counts as leastBlockMs or more.
+	leastLateBlocks = 4
+	leastBlockMs    = 1000
 	// The usual age falls by this part of the difference in one survey, and rises by this.
 	usualFallParts, usualRiseParts = 4, 64
 )
@@ -57,7 +58,17 @@ func (l *lag) read(r *codec.Reader) {
 	*l = lag{r.Uint(), r.Uint(), r.Int(), lagSurvey{r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}}
 }
 
-func (l *lag) lateMs() uint64 { return max(leastLateMs, 2*l.usualMs) }
+func (b *Block) lagBlockMs() uint64 { return max(leastBlockMs, uint64(b.env.Interval.Milliseconds())) }
+
+func (b *Block) slowMs(l *lag) uint64 { return l.usualMs + max(3*b.lagBlockMs(), l.usualMs)/2 }
+
+func (b *Block) lateMs(l *lag) uint64 { return max(leastLateBlocks*b.lagBlockMs(), 2*l.usualMs) }
+
+// grew reports whether the queue has grown by more than chance moves it: the square root of the calls that passed.
+func (s *lagSurvey) grew(openCalls uint64) bool {
+	growth := openCalls - min(openCalls, s.openCalls)
+	return growth*growth > s.receipts
+}
 
 func (l *lag) behind(nowMs int64) bool { return nowMs < l.behindUntilMs }
 
@@ -76,12 +87,12 @@ func (b *Block) timeReceipt(p *pair, call *callRecord, reason contract.Reason) {
 	if l.usualMs == 0 {
 		return
 	}
-	if ageMs > l.usualMs+max(leastSlowMs, l.usualMs/2) {
+	if ageMs > b.slowMs(l) {
 		s.slow++
 	}
 	// The pair got through this call and those ahead of it in ageMs, which gives its pace.
-	switch inTime := (call.ahead+1)*l.lateMs()/ageMs + 1; {
-	case ageMs > l.lateMs():
+	switch inTime := (call.ahead+1)*b.lateMs(l)/ageMs + 1; {
+	case ageMs > b.lateMs(l):
 		p.allowed = inTime
 	case behind && p.allowed > 0:
 		p.allowed = max(p.allowed, inTime)
@@ -96,11 +107,11 @@ func (b *Block) surveyLag(r *peerRoutes) {
 	if r.receivedMs != b.nowMs || s.receipts < lagSurveyReceipts || b.nowMs < s.beganMs+lagSurveyMs {
 		return
 	}
-	if l.losing++; 2*s.slow <= s.receipts || r.outbound.calls <= s.openCalls {
+	if l.losing++; 2*s.slow <= s.receipts || !s.grew(r.outbound.calls) {
 		l.losing = 0
 	}
 	if l.losing >= losingSurveys || l.behind(b.nowMs) && s.refused > 0 && slowParts*s.slow >= s.receipts {
-		l.behindUntilMs = b.nowMs + int64(2*l.lateMs())
+		l.behindUntilMs = b.nowMs + int64(2*b.lateMs(l))
 	}
 	switch meanMs := s.timedMs / max(1, s.timed); {
 	case s.timed == 0:
@@ -110,7 +121,7 @@ func (b *Block) surveyLag(r *peerRoutes) {
 		l.usualMs -= (l.usualMs - meanMs) / usualFallParts
 	default:
 		// A long outage must not pass for distance.
-		l.usualMs += (min(meanMs, l.lateMs()) - l.usualMs) / usualRiseParts
+		l.usualMs += (min(meanMs, b.lateMs(l)) - l.usualMs) / usualRiseParts
 	}
 	l.survey, r.dirty = lagSurvey{beganMs: b.nowMs, openCalls: r.outbound.calls}, true
 }

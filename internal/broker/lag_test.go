@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/broker/brokertest"
 	"tidewater.example/ferry/internal/event"
@@ -94,4 +95,33 @@ func TestR8APeerThatCatchesUpIsNotThrottled(t *testing.T) {
 
 	f.allSaved(1, true, func() []txn.Op { return f.echoes(10 * peerSteps) })
 	f.allSaved(30, true, steady)
+}
+
+func TestR8APeerThatHasMovedFarAwayIsNotThrottled(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.allSaved(5, true, func() []txn.Op { return f.echoes(100) })
+	for block := range 20 {
+		// Receipts now take five times as long, and the load wanders up by one call in a hundred.
+		f.a.Env.Time, f.b.Env.Time = f.a.Env.Time.Add(4*time.Second), f.b.Env.Time.Add(4*time.Second)
+		f.allSaved(1, true, func() []txn.Op { return f.echoes(100 + block) })
+	}
+}
+
+// Where two ledgers' blocks fall decides whether a receipt makes one block or the next, and that can change for good.
+func TestR8ReceiptsThatSlipByABlockAreNotThrottled(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Env.Interval, f.b.Env.Interval = interval, interval
+		f.allSaved(5, true, func() []txn.Op { return f.echoes(100) })
+		for block := range 20 {
+			// Jitter makes these blocks a little late, and the load is rising.
+			f.a.Env.Time, f.b.Env.Time = f.a.Env.Time.Add(interval/20), f.b.Env.Time.Add(interval/20)
+			earlier, calls := f.b.Pending(f.a), f.echoes(100+40*block)
+			f.b.Receive(f.a)
+			if got := saved(f.a.Step(append(earlier, f.a.Sign("gateway", calls...))...).Results); got != len(calls) {
+				t.Errorf("with blocks of %v, %d of %d calls were refused", interval, len(calls)-got, len(calls))
+				break
+			}
+		}
+	}
 }

@@ -14,8 +14,8 @@ const (
 	rememberedRuns = 64
 	// trialRuns is the limit on the queued work of a service that this node has never timed.
 	trialRuns = 64
-	// A limit on Send refuses calls, so it needs this many slow runs in one block, which take half of their share.
-	// Less than that may be a busy machine.
+	// A limit on Send refuses calls, so it needs slow runs that take half of their share in one block. Less may be
+	// a busy machine. One run may be a pause, so it gives this part of the proof at most.
 	provingRuns = 8
 	// A block overruns if a service's limit would let it take this many of the slow services' shares.
 	overrunShares = 4
@@ -27,6 +27,8 @@ type timing struct {
 	recent runs
 	// long has those of that block that took slowRun or more.
 	long runs
+	// proof is the time that those count for toward a limit on Send.
+	proof time.Duration
 	// doubted keeps the work from counting as slow.
 	doubted bool
 }
@@ -60,7 +62,7 @@ func (h *handlers) timingOfRun() *timing {
 	}
 	if t.height != h.run.Height {
 		t.doubted = work.Send && !t.slow()
-		if t.height, t.long = h.run.Height, (runs{}); t.recent.count > rememberedRuns {
+		if t.height, t.long, t.proof = h.run.Height, (runs{}), 0; t.recent.count > rememberedRuns {
 			t.recent = runs{rememberedRuns, t.recent.took * rememberedRuns / time.Duration(t.recent.count)}
 		}
 	}
@@ -70,8 +72,9 @@ func (h *handlers) timingOfRun() *timing {
 func (h *handlers) charge(took time.Duration) {
 	t := h.timingOfRun()
 	if t.recent = t.recent.and(took); took >= slowRun {
-		t.long = t.long.and(took)
-		t.doubted = t.doubted && (t.long.count < provingRuns || t.long.took < h.shareOf(h.run.Work())/2)
+		part := h.shareOf(h.run.Work()) / 2 / provingRuns
+		t.long, t.proof = t.long.and(took), t.proof+min(took, part)
+		t.doubted = t.doubted && t.proof < provingRuns*part
 	}
 	if h.height != h.run.Height {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0

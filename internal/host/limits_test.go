@@ -71,6 +71,18 @@ func TestASendIsLimitedOnlyWhenManyRunsAreSlow(t *testing.T) {
 }
 
 // R9
+func TestAPauseInABusyBlockDoesNotLimitAQuickSend(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Send", 3000, time.Microsecond)
+	h.ran(1, "one", "Send", 50, 4*slowRun)
+	h.ran(1, "one", "Send", 2, 300*time.Millisecond)
+	if got := h.allow(1, broker.Work{Service: "one", Send: true}); got != broker.Unlimited {
+		t.Errorf("the allowance is %v", got)
+	}
+	h.expect(1, "two runs were descheduled", 0, trialRuns, trialRuns)
+}
+
+// R9
 func TestAnOverrunNamesTheServiceAndSetsItsLimit(t *testing.T) {
 	h := newTimed(t)
 	h.ran(1, "one", "Execute", 5000, time.Microsecond)
