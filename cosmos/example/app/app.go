@@ -100,7 +100,7 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 	a.Ferry = ferry.NewKeeper(ferry.Config{
 		Store: keys[ferry.ModuleName], Transient: transient, Staking: a.Staking, Authority: authority, Contracts: config.Contracts,
 	})
-	payments := payment.NewKeeper(a.Ferry, a.Bank, accountCodec)
+	payments := payment.NewKeeper(a.Ferry, a.Bank, sdk.Bech32PrefixAccAddr)
 	a.SetParamStore(parameters.ParamsStore)
 
 	// This is also the order of their genesis and their blockers, so Ferry's comes after staking.

@@ -13,9 +13,10 @@ import (
 	"fmt"
 	"strings"
 
-	"cosmossdk.io/core/address"
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/address"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"tidewater.example/ferry/contract"
@@ -66,14 +67,14 @@ type Bank interface {
 
 // Keeper has no store of its own. It keeps each open order in its service's state.
 type Keeper struct {
-	bank      Bank
-	addresses address.Codec
-	caller    ferry.Caller
+	bank   Bank
+	prefix string
+	caller ferry.Caller
 }
 
-// NewKeeper registers the contract.
-func NewKeeper(broker *ferry.Keeper, bank Bank, addresses address.Codec) *Keeper {
-	k := &Keeper{bank: bank, addresses: addresses}
+// NewKeeper registers the contract. The prefix is that of the chain's addresses.
+func NewKeeper(broker *ferry.Keeper, bank Bank, prefix string) *Keeper {
+	k := &Keeper{bank: bank, prefix: prefix}
 	k.caller = broker.Register(Name, ferry.Handlers{
 		Send: k.send, SendForApp: k.sendForApp, Execute: k.execute, Callback: k.callback, Rollback: k.rollback,
 	})
@@ -164,9 +165,10 @@ func (k *Keeper) release(ctx sdk.Context, key string, to func(*paymentv1.Held) [
 	return k.bank.SendCoins(ctx, Escrow, to(held), (&Order{Amount: held.Amount}).coins())
 }
 
+// account does not use the SDK's parser, which makes a system call for each address to find its configuration.
 func (k *Keeper) account(role, text string) (sdk.AccAddress, error) {
-	account, err := k.addresses.StringToBytes(text)
-	if err != nil || k.bank.BlockedAddr(account) {
+	prefix, account, err := bech32.DecodeAndConvert(text)
+	if err != nil || prefix != k.prefix || len(account) == 0 || len(account) > address.MaxAddrLen || k.bank.BlockedAddr(account) {
 		return nil, fmt.Errorf("the %s is not an account that may hold coins", role)
 	}
 	return account, nil
