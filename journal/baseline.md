@@ -1,13 +1,13 @@
 # The baseline, and where its time went
 
-The tag `baseline` is commit `884f57c`, the main line as it stood when `peak.toml` first ran to its end. That run, on a
+The *baseline* is commit `884f57c`; a clone has no tag for it. It is the main line as it stood when `peak.toml` first ran to its end. That run, on a
 32-core AMD EPYC that was also compiling, had no violation and nothing unresolved among 4,301,132 calls. In its window:
 
 | Outcomes/s | On floor | p99 excess | Duplicates | Steps | Proof bytes | CPU a call | Largest relay, ledger |
 |---|---|---|---|---|---|---|---|
 | 49,961 | 99.09% | 75 ms | 0.15% | 3.00 | 33 | 225 µs: ledgers 102, relays 34, gateways 89 | 253 MiB, 747 MiB |
 
-[Performance](../docs/performance.md) has it on a quiet machine, beside the present figures.
+[Performance](../docs/performance.md) has the present figures.
 
 ## Finding the cost
 

@@ -1,6 +1,6 @@
 # Cacti's bottleneck, and what Ferry does instead
 
-The figures for other systems come from the design study: one shared machine, loopback, one to three runs each.
+The figures for other systems were measured before Ferry was written: one shared machine, loopback, one to three runs each.
 
 ## The problem
 

@@ -30,7 +30,7 @@ The first design sent each 13.5 times at 80 ms and wrote it to CometBFT's log, t
 | A quick empty block after each full one | The same prototype: 144 ms nearby, but 2,973 ms a call against 1,885 at 80 ms | Doubles the blocks, and loses with distance. |
 | Vote extensions | Not built | They are signed before the decision, and are not checked when late. |
 | CometBFT's state machine alone, agreeing on one hash | 18 ms from slot to attested; `consortium-small.toml` at 51 ms of mean excess and 170 µs on its first run | Chosen. |
-| Another consensus library | Not built | The brief keeps CometBFT, and its state machine turned out to cost little. |
+| Another consensus library | Not built | CometBFT was a requirement, and its state machine turned out to cost little. |
 
 ## What made the chosen design small
 

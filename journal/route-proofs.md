@@ -3,7 +3,7 @@
 ## The problem
 
 At the peak each call is two messages, each checked by a relay and by a ledger: 200,000 checks a second. The budget is
-100 µs of CPU and 60 proof bytes a call. IBC, in the design study, spent 1,860 proof bytes a packet.
+100 µs of CPU and 60 proof bytes a call. IBC, measured before Ferry was written, spent 1,860 proof bytes a packet.
 
 ## Options
 
@@ -17,7 +17,7 @@ is sent beyond the payload.
 | 59 × 280 | 2.7–2.8 µs | 18 B | 8.3–8.7 µs | 540 B |
 | 1 × 1,500 (one hot pair) | 1.9–2.2 µs | 16 B | 7.1–7.2 µs | 401 B |
 
-A third option, the quorum signing each message, cost 178 µs a check in the design study and was not built again.
+A third option, the quorum signing each message, cost 178 µs a check in an early measurement and was not built again.
 
 ## The choice
 

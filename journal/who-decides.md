@@ -3,14 +3,14 @@
 ## The problem
 
 A call has a deadline, and two ledgers with two clocks. If both may act on the deadline, one day the source refunds
-while the destination releases the cargo. The design study found this shipped: BitXHub's hub refunds on its own clock
+while the destination releases the cargo. This has shipped: BitXHub's hub refunds on its own clock
 and undoes the destination afterwards, which cannot be done once a container has left the gate.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| The source times out by itself | A Spin model of one pair, made for the design study, splits an outcome in 6 steps. The seeded simulation keeps this as a mutant that it must catch. |
+| The source times out by itself | A Spin model of one pair, made before the code, splits an outcome in 6 steps. The seeded simulation keeps this as a mutant that it must catch. |
 | A hub ledger decides | The same race, moved to the hub, and every member must trust the hub. |
 | The source proves that the destination has *not* received the call by its deadline, as IBC does | Safe, but needs proofs of absence, so a Merkle tree over all state. It needs the destination to be reachable just as a receipt does, so it frees escrow no sooner. In IBC one such timeout also closes an ordered channel. |
 | **The destination decides everything, expiry included** | The model has 152,588 states and no violation. Expiry is an ordinary receipt, so there is one path, and the pair goes on. |
