@@ -55,7 +55,22 @@ func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallSta
 // Prove returns a call's outcome with its evidence, as the file that `ferry verify` reads. It waits for
 // a saved call to settle.
 func (c *Client) Prove(ctx context.Context, from, key string) ([]byte, error) {
-	res, err := ask(ctx, c, &ferryv1.ProveRequest{Service: from, Key: key}, service.Prove)
+	return c.prove(ctx, &ferryv1.ProveRequest{Service: from, Key: key})
+}
+
+// ProveWithParent is Prove for a handler's call, with a proof that also shows which call's handler made it.
+func (c *Client) ProveWithParent(ctx context.Context, from, key string) ([]byte, error) {
+	return c.prove(ctx, &ferryv1.ProveRequest{Service: from, Key: key, WithParent: true})
+}
+
+// ProveVerdict is Prove for a call to this ledger, which decided it in the block at height. An incoming
+// listing gives all three.
+func (c *Client) ProveVerdict(ctx context.Context, pair *ferryv1.Pair, index, height uint64) ([]byte, error) {
+	return c.prove(ctx, &ferryv1.ProveRequest{Pair: pair, Index: index, Height: height})
+}
+
+func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, error) {
+	res, err := ask(ctx, c, req, service.Prove)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/merkle"
 	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
@@ -102,6 +103,8 @@ type Block struct {
 	worked int
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
+	// settledChild means that one of the block's outcomes has a parent.
+	settledChild bool
 
 	handler handlerContext
 	intake  intake
@@ -254,10 +257,16 @@ func (b *Block) End() Output {
 	}
 
 	seed := &b.env.Proposal.Seed
-	if len(b.events.Outcomes) > 0 {
-		root, _, err := b.hasher.HashSalted(b.events.Outcomes, seed.AppendOutcomeSalt)
-		mustDecode("outcome", err)
-		out.Statements = append(out.Statements, b.claim(route.OutcomesTopic, root[:]))
+	if outcomes := b.events.Outcomes; len(outcomes) > 0 {
+		if b.settledChild {
+			var err error
+			outcomes, err = event.ConcealParents(outcomes, seed)
+			mustDecode("outcome", err)
+		}
+		out.Statements = append(out.Statements, b.claimTree(route.OutcomesTopic, outcomes, seed.AppendOutcomeSalt))
+	}
+	if len(b.events.Verdicts) > 0 {
+		out.Statements = append(out.Statements, b.claimTree(route.VerdictsTopic, b.events.Verdicts, seed.AppendVerdictSalt))
 	}
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
@@ -270,7 +279,7 @@ func (b *Block) End() Output {
 	}
 	b.stats.Backlog = b.agenda.backlog
 	out.Events, out.Stats = b.release(), b.stats
-	if len(out.Events.Outcomes) > 0 {
+	if len(out.Events.Outcomes) > 0 || len(out.Events.Verdicts) > 0 {
 		out.Events.Seed = slices.Clone(seed[:])
 	}
 	b.broker.keepScratch(b.scratch, b.stats.Steps)
@@ -281,6 +290,12 @@ func (b *Block) End() Output {
 func (b *Block) claim(topic route.Topic, value []byte) []byte {
 	config := &b.broker.config
 	return route.Claim{Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value}.Statement()
+}
+
+func (b *Block) claimTree(topic route.Topic, section []byte, salt merkle.Salt) []byte {
+	root, _, err := b.hasher.HashSalted(section, salt)
+	mustDecode("event", err)
+	return b.claim(topic, root[:])
 }
 
 func (b *Block) notice(kind event.NoticeKind, peer, text string) {

@@ -19,6 +19,7 @@ type send struct {
 	key     string
 	id      keyID
 	digest  route.Hash
+	parent  []byte
 }
 
 // send runs an app's call under its key (R7).
@@ -119,8 +120,19 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 	}
 	deadlineMs := b.nowMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest})
+	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest, h.parent()})
 	return contract.Call{Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Deadline: time.UnixMilli(deadlineMs).UTC()}, event.Result{}
+}
+
+// parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
+func (h *handlerContext) parent() []byte {
+	switch {
+	case h.queued:
+		return event.AppendParent(nil, h.stepping.place(h.stepping.done+1), !h.stepping.source)
+	case len(h.sends) > 0:
+		return event.AppendParent(nil, h.sends[0].pair.place(h.sends[0].message.Index), false)
+	}
+	return nil
 }
 
 func (b *Block) unreserve(s *send) {
@@ -134,7 +146,7 @@ func (b *Block) save(s *send) {
 	p, index := s.pair, s.message.Index
 	b.numberPair(p, index-1)
 	record := callRecord{
-		key: s.key, digest: s.digest, size: uint64(len(s.message.Body)),
+		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
 	}
 	b.setCall(p, index, &record)

@@ -31,10 +31,11 @@ func (b *Block) settle(p *pair) bool {
 	b.dropCall(p, receipt.Index, &record)
 	outcome := event.Outcome{
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
-		Reason: receipt.Reason, Waived: m.waived, Result: receipt.Body,
+		Reason: receipt.Reason, Waived: m.waived, Parent: record.parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs), TimeoutMs: record.deadlineMs - record.savedMs,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
+	b.settledChild = b.settledChild || record.parent != nil
 	b.produced += len(receipt.Body)
 	for _, window := range b.windows(p) {
 		window.outcomes, window.resultBytes = window.outcomes-1, window.resultBytes-uint64(len(receipt.Body))

@@ -7,6 +7,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/event"
 	"tidewater.example/ferry/internal/route"
 )
 
@@ -78,7 +79,7 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
 		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,
 		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived, Result: record.result,
-		ContentDigest: record.digest[:],
+		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
 	}
 	switch {
 	case index > p.received:

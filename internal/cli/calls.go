@@ -95,6 +95,11 @@ func writeEnded(w io.Writer, call inspect.EndedCall) {
 	fmt.Fprintf(w, "%s  %s  index %d  %s", call.Time.Format(timeToMillisecond), call.Pair, call.Index, strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "))
 	if call.Key != "" {
 		fmt.Fprintf(w, "  key %q", call.Key)
+	} else {
+		fmt.Fprintf(w, "  height %d", call.Height)
+	}
+	if call.Parent != nil {
+		fmt.Fprintf(w, "  parent %s", call.Parent)
 	}
 	if call.Waived {
 		fmt.Fprint(w, "  handler waived")

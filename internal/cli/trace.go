@@ -39,6 +39,9 @@ func writeTrace(w io.Writer, t inspect.Trace) {
 		fmt.Fprintf(w, "service\t%s\n", t.Service)
 		return
 	}
+	if t.Call.Parent != nil {
+		fmt.Fprintf(w, "parent\t%s\n", t.Call.Parent)
+	}
 	fmt.Fprintln(w)
 	for _, step := range t.Steps {
 		note := ""

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
@@ -29,6 +30,9 @@ type verified struct {
 	Result  inspect.Data `json:"result"`
 	Waived  bool         `json:"waived"`
 	Height  uint64       `json:"settled_height"`
+	Time    time.Time    `json:"time"`
+	// Parent is set if the proof discloses it.
+	Parent *inspect.Parent `json:"parent,omitempty"`
 	// PayloadChecked says that the call had the payload in --payload.
 	PayloadChecked bool `json:"payload_checked"`
 }
@@ -76,9 +80,12 @@ func (a *app) verifyCommand() *cobra.Command {
 			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the proof of a call")}
 		}
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
+		if untrusted.Format == proof.VerdictFormat {
+			return a.verifyVerdict(cmd, trusted, &untrusted)
+		}
 		proven, err := proof.Verify(a.verifiers(), trusted, &untrusted)
 		if err != nil {
-			return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
+			return notProven(err)
 		}
 		if withPayload {
 			payload, err := os.ReadFile(*payloadFile)
@@ -92,7 +99,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		result := verified{
 			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
 			Pair:   inspect.Pair{From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
-			Height: proven.Height, PayloadChecked: withPayload,
+			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent), PayloadChecked: withPayload,
 		}
 		if proven.Reason != contract.Executed {
 			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
@@ -100,6 +107,10 @@ func (a *app) verifyCommand() *cobra.Command {
 		return Print(cmd, result, result.write)
 	}
 	return cmd
+}
+
+func notProven(err error) error {
+	return WithNext(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
 }
 
 // validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
@@ -142,4 +153,8 @@ func (v verified) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
 		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
+	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
+	if v.Parent != nil {
+		fmt.Fprintf(w, "parent\t%s\n", v.Parent)
+	}
 }

@@ -16,7 +16,7 @@ import (
 // Block is the sections of one block.
 type Block struct {
 	Results, Outcomes, Verdicts, Offers, Logs, Notices []byte
-	// Seed salts the Outcomes in their tree, and is empty if there are none.
+	// Seed salts the Outcomes and Verdicts in their trees, and is empty if there are none.
 	Seed []byte
 }
 
@@ -86,7 +86,9 @@ type Outcome struct {
 	CancelSent bool
 	// AgeMs is the time from saving to the outcome's block, and TimeoutMs that from saving to the deadline.
 	AgeMs, TimeoutMs int64
-	Result           []byte
+	// Parent is what AppendParent wrote, if a handler made the call. See ConcealParents for its form in a proof.
+	Parent []byte
+	Result []byte
 }
 
 // The bits of an outcome's flags.
@@ -94,6 +96,7 @@ const (
 	waivedFlag = 1 << iota
 	cancelSentFlag
 	timedFlag
+	parentFlag
 )
 
 func flag(set bool, bit byte) byte {
@@ -108,8 +111,12 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
+		flags |= flag(len(o.Parent) > 0, parentFlag)
 		if out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags); o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
+		}
+		if len(o.Parent) > 0 {
+			out = codec.AppendBytes(out, o.Parent)
 		}
 		return append(out, o.Result...)
 	})
@@ -118,9 +125,14 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 // ReadOutcome decodes one record, without its length.
 func ReadOutcome(r *codec.Reader) Outcome {
 	o := Outcome{Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte())}
-	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag)
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
 	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0, flags&timedFlag != 0; o.Timed {
 		o.AgeMs, o.TimeoutMs = r.Int(), r.Int()
+	}
+	if flags&parentFlag != 0 {
+		if o.Parent = r.Bytes(); len(o.Parent) == 0 {
+			r.Fail()
+		}
 	}
 	o.Result = r.Rest()
 	return o
@@ -144,12 +156,13 @@ func (v *Verdict) AppendTo(section []byte) []byte {
 	})
 }
 
-// Verdicts decodes a section.
-func Verdicts(section []byte) iter.Seq2[Verdict, error] {
-	return records(section, func(r *codec.Reader) Verdict {
-		return Verdict{Place: ReadPlace(r), Reason: contract.Reason(r.Byte()), Payload: r.Bytes(), Result: r.Rest()}
-	})
+// ReadVerdict decodes one record, without its length.
+func ReadVerdict(r *codec.Reader) Verdict {
+	return Verdict{Place: ReadPlace(r), Reason: contract.Reason(r.Byte()), Payload: r.Bytes(), Result: r.Rest()}
 }
+
+// Verdicts decodes a section.
+func Verdicts(section []byte) iter.Seq2[Verdict, error] { return records(section, ReadVerdict) }
 
 // Offer says that a worker's pair changed in this block and still has calls in its inbox.
 type Offer struct {

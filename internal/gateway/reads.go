@@ -1,15 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"math"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/proof"
 	"tidewater.example/ferry/internal/route"
 	"tidewater.example/ferry/internal/txn"
 )
@@ -84,35 +80,6 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 	}
 	res.Call.Result, res.Text, res.Json = render(res.Call.Result, req.Encoding)
 	return res, nil
-}
-
-// Prove implements the API.
-func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
-	found, err := g.Lookup(ctx, &ferryv1.LookupRequest{Service: req.Service, Key: req.Key})
-	switch {
-	case err != nil:
-		return nil, err
-	case unsettled(found.Call):
-		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter, proof.ErrNotSettled.Error()), req.Key)
-	case found.Call.Stage == ferryv1.Stage_STAGE_FORGOTTEN:
-		return nil, failKey(forgotten(), req.Key)
-	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
-		return nil, failKey(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
-	}
-	done, err := g.beginHistoryRead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	// The call is settled, so any failure from here on is that of a node which is down or behind.
-	exported, err := proof.Export(ctx, g.ledger, addressOf(found.Call.Pair.GetFrom()).Service, req.Key)
-	if err != nil {
-		return nil, fail(cmp.Or(archiveFailure(err), unavailable(fmt.Sprintf("cannot read the proof: %v", err))))
-	}
-	encoded, err := json.MarshalIndent(exported, "", "  ")
-	return &ferryv1.ProveResponse{Proof: string(encoded)}, err
 }
 
 // Pairs implements the API.

@@ -167,7 +167,8 @@ func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, st
 			item.pair.From, item.pair.To, item.pair.Lane = items.name(g.name, e.Pair.From), items.name(e.Peer, e.Pair.To), uint32(e.Pair.Lane)
 			item.outcome.Pair, item.outcome.Position = &item.pair, position
 			fillOutcome(&item.outcome, &e, req.Encoding)
-			return &item.outcome, len(e.Key) + len(e.Result)
+			item.outcome.Parent = event.ParentOf(g.name, e.Parent)
+			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result)
 		},
 		send: func(b *ledgerv1.Block, outcomes []*ferryv1.Outcome, next *ferryv1.Cursor) error {
 			return stream.Send(&ferryv1.OutcomesResponse{Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Outcomes: outcomes, Cursor: next})

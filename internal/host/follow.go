@@ -154,12 +154,14 @@ func (wanted *sections) of(block *ledgerv1.Block) *ledgerv1.Block {
 		Steps: block.GetSteps(), TransactionBytes: block.GetTransactionBytes(), ProofBytes: block.GetProofBytes(),
 		Results:     pick(ledgerv1.Section_SECTION_RESULTS, block.GetResults()),
 		Outcomes:    pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetOutcomes()),
-		Seed:        pick(ledgerv1.Section_SECTION_OUTCOMES, block.GetSeed()),
 		Verdicts:    pick(ledgerv1.Section_SECTION_VERDICTS, block.GetVerdicts()),
 		Offers:      pick(ledgerv1.Section_SECTION_OFFERS, block.GetOffers()),
 		Logs:        pick(ledgerv1.Section_SECTION_LOGS, block.GetLogs()),
 		Notices:     pick(ledgerv1.Section_SECTION_NOTICES, block.GetNotices()),
 		Attestation: pick(ledgerv1.Section_SECTION_PROOF, block.GetAttestation()),
+	}
+	if wanted[ledgerv1.Section_SECTION_OUTCOMES] || wanted[ledgerv1.Section_SECTION_VERDICTS] {
+		part.Seed = block.GetSeed()
 	}
 	if wanted[ledgerv1.Section_SECTION_PROOF] {
 		part.Statements = block.GetStatements()

@@ -84,7 +84,24 @@ type Call struct {
 	Settled       time.Time `json:"settled,omitzero"`
 	CancelSent    bool      `json:"cancel_sent,omitempty"`
 	Waived        bool      `json:"waived,omitempty"`
+	Parent        *Parent   `json:"parent,omitempty"`
 }
+
+// Parent is the call whose handler made another.
+type Parent struct {
+	Pair  Pair   `json:"pair"`
+	Index uint64 `json:"index"`
+}
+
+// ParentOf returns nil for nil.
+func ParentOf(p *ferryv1.Parent) *Parent {
+	if p == nil {
+		return nil
+	}
+	return &Parent{pairOf(p.Pair), p.Index}
+}
+
+func (p *Parent) String() string { return fmt.Sprintf("%s index %d", p.Pair, p.Index) }
 
 // CallOf converts a ledger's or a gateway's answer.
 func CallOf(s *ferryv1.CallStatus) Call {
@@ -93,6 +110,7 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		Stage: words(s.Stage), Verdict: words(s.Verdict), Reason: words(s.Reason), Result: s.Result,
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
+		Parent: ParentOf(s.Parent),
 	}
 }
 

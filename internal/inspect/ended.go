@@ -15,12 +15,16 @@ type EndedCall struct {
 	// Verdict is "executed" or "rolled back".
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason,omitempty"`
-	// Key and Waived are known on the source only.
-	Key    string `json:"key,omitempty"`
-	Waived bool   `json:"waived,omitempty"`
+	// Key, Waived and Parent are known on the source only.
+	Key    string  `json:"key,omitempty"`
+	Waived bool    `json:"waived,omitempty"`
+	Parent *Parent `json:"parent,omitempty"`
 }
 
 // EndedCallOf converts a gateway's answer.
 func EndedCallOf(c *ferryv1.EndedCall) EndedCall {
-	return EndedCall{timeOf(c.TimeUnixMs), c.Height, pairOf(c.Pair), c.Index, words(c.Verdict), words(c.Reason), c.Key, c.Waived}
+	return EndedCall{
+		timeOf(c.TimeUnixMs), c.Height, pairOf(c.Pair), c.Index, words(c.Verdict), words(c.Reason),
+		c.Key, c.Waived, ParentOf(c.Parent),
+	}
 }

@@ -30,6 +30,7 @@ type Ledger interface {
 }
 
 // Export proves the outcome of the call that a service of the ledger sent under a key.
+// The proof discloses the call's parent, if it has one, until its Parent is cleared.
 func Export(ctx context.Context, source Ledger, service, key string) (*Proof, error) {
 	found, err := source.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: service, Key: key}}})
 	if err != nil {
@@ -54,31 +55,48 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	if err != nil {
 		return nil, err
 	}
-	var records [][]byte
-	for r := codec.NewReader(block.GetOutcomes()); r.Len() > 0; {
-		records = append(records, r.Bytes())
-	}
-	position := slices.IndexFunc(records, func(record []byte) bool {
-		r := codec.NewReader(record)
-		outcome := event.ReadOutcome(&r)
-		return outcome.Key == key && outcome.Pair.From == service
-	})
-	if position < 0 {
-		return nil, fmt.Errorf("block %d of %s lacks the outcome that it is said to have", block.GetHeight(), source.Name())
-	}
-	proof.Outcomes, proof.Record = outcomes, records[position]
-	if len(block.GetSeed()) == 0 {
-		proof.Format = unsaltedFormat
-	} else {
-		var seed route.Seed
-		copy(seed[:], block.GetSeed())
-		proof.Salt = seed.AppendOutcomeSalt(nil, uint64(position))
-		for i, record := range records {
-			records[i] = append(seed.AppendOutcomeSalt(nil, uint64(i)), record...)
+	position := 0
+	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
+		if err != nil {
+			return nil, err
 		}
+		if outcome.Key != key || outcome.Pair.From != service {
+			position++
+			continue
+		}
+		seed := seedOf(block)
+		leaves, err := event.ConcealParents(block.GetOutcomes(), seed)
+		if outcome.Parent != nil {
+			proof.Parent = seed.SaltParent(outcome.Parent, uint64(position))
+		}
+		salt := seed.AppendOutcomeSalt
+		if len(block.GetSeed()) == 0 {
+			proof.Format, salt = unsaltedFormat, func(out []byte, _ uint64) []byte { return out }
+		}
+		proof.Outcomes = outcomes
+		proof.setRecord(leaves, position, salt)
+		return proof, err
 	}
-	proof.Path = merkle.NewTree(records).Path(position).Append(nil)
-	return proof, nil
+	return nil, fmt.Errorf("block %d of %s lacks the outcome that it is said to have", block.GetHeight(), source.Name())
+}
+
+func seedOf(block *ledgerv1.Block) *route.Seed {
+	var seed route.Seed
+	copy(seed[:], block.GetSeed())
+	return &seed
+}
+
+// setRecord takes a section's record at a position, with its salt and path.
+func (p *Proof) setRecord(section []byte, position int, salt merkle.Salt) {
+	var leaves [][]byte
+	for r := codec.NewReader(section); r.Len() > 0; {
+		salted, record := salt(nil, uint64(len(leaves))), r.Bytes()
+		if len(leaves) == position {
+			p.Salt, p.Record = salted, record
+		}
+		leaves = append(leaves, slices.Concat(salted, record))
+	}
+	p.Path = merkle.NewTree(leaves).Path(position).Append(nil)
 }
 
 // proveRotations proves each of the ledger's rotations before a block, oldest first.

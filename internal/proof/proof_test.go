@@ -32,7 +32,8 @@ func (m memory) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.
 func (m memory) Follow(_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
 	block := m.ledger.Blocks[request.GetFrom()-1]
 	return handle(&ledgerv1.FollowResponse{Block: &ledgerv1.Block{
-		Outcomes: block.Events.Outcomes, Seed: block.Events.Seed, Statements: block.Statements, Attestation: block.Attestation,
+		Outcomes: block.Events.Outcomes, Verdicts: block.Events.Verdicts,
+		Seed: block.Events.Seed, Statements: block.Statements, Attestation: block.Attestation,
 	}})
 }
 

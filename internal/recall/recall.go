@@ -175,7 +175,7 @@ func (c *Calls) status(b *block, o *event.Outcome) *ferryv1.CallStatus {
 		Stage: ferryv1.Stage_STAGE_SETTLED, Key: o.Key, Index: o.Index, ContentDigest: o.Digest[:],
 		Pair:        &ferryv1.Pair{From: c.ledger + "/" + o.Pair.From, To: o.Peer + "/" + o.Pair.To, Lane: uint32(o.Pair.Lane)},
 		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs, CancelSent: o.CancelSent,
-		SettledHeight: b.height, SettledUnixMs: b.timeMs, Waived: o.Waived,
+		SettledHeight: b.height, SettledUnixMs: b.timeMs, Waived: o.Waived, Parent: event.ParentOf(c.ledger, o.Parent),
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
 	}
 	if o.Reason == contract.Executed {

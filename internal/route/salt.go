@@ -25,6 +25,8 @@ const (
 	saltOfSegment byte = iota + 1
 	saltOfOutcome
 	saltOfDigest
+	saltOfVerdict
+	saltOfParent
 )
 
 func (s *Seed) appendSalt(out []byte, use byte, position uint64) []byte {
@@ -41,6 +43,16 @@ func (s *Seed) AppendSaltMessage(body []byte, position uint64) []byte {
 // AppendOutcomeSalt appends what comes before the block's outcome at position, in its leaf.
 func (s *Seed) AppendOutcomeSalt(out []byte, position uint64) []byte {
 	return s.appendSalt(out, saltOfOutcome, position)
+}
+
+// AppendVerdictSalt appends what comes before the block's verdict at position, in its leaf.
+func (s *Seed) AppendVerdictSalt(out []byte, position uint64) []byte {
+	return s.appendSalt(out, saltOfVerdict, position)
+}
+
+// SaltParent returns the salted parent of the block's outcome at position. The outcome's leaf has only its hash.
+func (s *Seed) SaltParent(parent []byte, position uint64) []byte {
+	return append(s.appendSalt(nil, saltOfParent, position), parent...)
 }
 
 // Conceal makes a digest of the ledger's state fit for a statement.

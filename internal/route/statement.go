@@ -16,6 +16,8 @@ const (
 	OutcomesTopic Topic = "ferry/outcomes/v2"
 	// UnsaltedOutcomesTopic is what blocks of rules version 1 said in its place.
 	UnsaltedOutcomesTopic Topic = "ferry/outcomes/v1"
+	// VerdictsTopic is the Merkle root of the verdicts that the block made, each after its salt.
+	VerdictsTopic Topic = "ferry/verdicts/v1"
 	// KeyTopic is the Key that the block adopted.
 	KeyTopic Topic = "ferry/key/v1"
 	// RotationTopic is the encoded trust root that attests later blocks.

@@ -602,7 +602,9 @@ type Outcome struct {
 	// In a stream, its place in the block: resume after it at position + 1.
 	Position uint32 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
 	// The block that saved the call.
-	SavedHeight   uint64 `protobuf:"varint,11,opt,name=saved_height,json=savedHeight,proto3" json:"saved_height,omitempty"`
+	SavedHeight uint64 `protobuf:"varint,11,opt,name=saved_height,json=savedHeight,proto3" json:"saved_height,omitempty"`
+	// Set if a handler made the call.
+	Parent        *Parent `protobuf:"bytes,12,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *Outcome) GetSavedHeight() uint64 {
 		return x.SavedHeight
 	}
 	return 0
+}
+
+func (x *Outcome) GetParent() *Parent {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
 }
 
 type CallRequest struct {
@@ -1910,8 +1919,9 @@ type EndedCall struct {
 	Height     uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	TimeUnixMs int64  `protobuf:"varint,6,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// As in Outcome, and known on the source only.
-	Key           string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
-	Waived        bool   `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
+	Key           string  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Waived        bool    `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
+	Parent        *Parent `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,10 +2012,25 @@ func (x *EndedCall) GetWaived() bool {
 	return false
 }
 
+func (x *EndedCall) GetParent() *Parent {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+// ProveRequest names an outcome at its source by service and key, or else a verdict at its destination
+// by pair, index and height.
 type ProveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Let the proof of an outcome show the call's parent, if it has one.
+	WithParent bool   `protobuf:"varint,3,opt,name=with_parent,json=withParent,proto3" json:"with_parent,omitempty"`
+	Pair       *Pair  `protobuf:"bytes,4,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index      uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The block that decided the call, as ListCalls and Verdicts give it.
+	Height        uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2077,34 @@ func (x *ProveRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *ProveRequest) GetWithParent() bool {
+	if x != nil {
+		return x.WithParent
+	}
+	return false
+}
+
+func (x *ProveRequest) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *ProveRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProveRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type ProveResponse struct {
@@ -3237,7 +3290,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
-	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\"\xdb\x02\n" +
+	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\"\x85\x03\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -3250,7 +3303,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06waived\x18\t \x01(\bR\x06waived\x12\x1a\n" +
 	"\bposition\x18\n" +
 	" \x01(\rR\bposition\x12!\n" +
-	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\"E\n" +
+	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\x12(\n" +
+	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\"E\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +
@@ -3330,7 +3384,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x04next\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\x80\x02\n" +
+	"timeUnixMs\"\xaa\x02\n" +
 	"\tEndedCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -3340,10 +3394,16 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x06 \x01(\x03R\n" +
 	"timeUnixMs\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
-	"\x06waived\x18\b \x01(\bR\x06waived\":\n" +
+	"\x06waived\x18\b \x01(\bR\x06waived\x12(\n" +
+	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\"\xad\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"%\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
+	"\vwith_parent\x18\x03 \x01(\bR\n" +
+	"withParent\x12\"\n" +
+	"\x04pair\x18\x04 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\"%\n" +
 	"\rProveResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"~\n" +
 	"\fQueryRequest\x12\x18\n" +
@@ -3547,8 +3607,9 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*Pair)(nil),               // 48: ferry.v1.Pair
 	(Verdict)(0),               // 49: ferry.v1.Verdict
 	(Reason)(0),                // 50: ferry.v1.Reason
-	(*CallStatus)(nil),         // 51: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 52: ferry.v1.PairStatus
+	(*Parent)(nil),             // 51: ferry.v1.Parent
+	(*CallStatus)(nil),         // 52: ferry.v1.CallStatus
+	(*PairStatus)(nil),         // 53: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	47, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
@@ -3560,89 +3621,92 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	49, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
 	50, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
 	47, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	4,  // 9: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	48, // 10: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
-	7,  // 11: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
-	4,  // 12: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
-	6,  // 13: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	13, // 14: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
-	4,  // 15: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	6,  // 16: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	12, // 17: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	48, // 18: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,  // 19: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	51, // 20: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	47, // 21: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	51, // 22: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	51, // 23: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	22, // 24: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 25: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	7,  // 26: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	22, // 27: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	49, // 28: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	22, // 29: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	27, // 30: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	22, // 31: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	48, // 32: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	49, // 33: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	50, // 34: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	47, // 35: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	47, // 36: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	48, // 37: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	52, // 38: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 39: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	38, // 40: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	48, // 41: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	39, // 42: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	47, // 43: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	47, // 44: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	48, // 45: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	40, // 46: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	41, // 47: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	22, // 48: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 49: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	46, // 50: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	22, // 51: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	48, // 52: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	49, // 53: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	50, // 54: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	47, // 55: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	47, // 56: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 57: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 58: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	14, // 59: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	16, // 60: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	18, // 61: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	20, // 62: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	23, // 63: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	25, // 64: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	28, // 65: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	30, // 66: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	32, // 67: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	34, // 68: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	36, // 69: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	42, // 70: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	44, // 71: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 72: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 73: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	15, // 74: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	17, // 75: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	19, // 76: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	21, // 77: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	24, // 78: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	26, // 79: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	29, // 80: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	31, // 81: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	33, // 82: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	35, // 83: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	37, // 84: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	43, // 85: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	45, // 86: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	72, // [72:87] is the sub-list for method output_type
-	57, // [57:72] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	51, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	4,  // 10: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
+	48, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	7,  // 12: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
+	4,  // 13: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
+	6,  // 14: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
+	13, // 15: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,  // 16: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	6,  // 17: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	12, // 18: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	48, // 19: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,  // 20: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	52, // 21: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	47, // 22: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	52, // 23: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	52, // 24: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	22, // 25: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 26: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	7,  // 27: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	22, // 28: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	49, // 29: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	22, // 30: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	27, // 31: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	22, // 32: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	48, // 33: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	49, // 34: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	50, // 35: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	51, // 36: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	48, // 37: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	47, // 38: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	47, // 39: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	48, // 40: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	53, // 41: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 42: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	38, // 43: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	48, // 44: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	39, // 45: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	47, // 46: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	47, // 47: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	48, // 48: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	40, // 49: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	41, // 50: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	22, // 51: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 52: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	46, // 53: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	22, // 54: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	48, // 55: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	49, // 56: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	50, // 57: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	47, // 58: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	47, // 59: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	8,  // 60: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	10, // 61: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	14, // 62: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	16, // 63: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	18, // 64: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	20, // 65: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	23, // 66: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	25, // 67: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	28, // 68: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	30, // 69: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	32, // 70: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	34, // 71: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	36, // 72: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	42, // 73: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	44, // 74: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	9,  // 75: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 76: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	15, // 77: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	17, // 78: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	19, // 79: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	21, // 80: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	24, // 81: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	26, // 82: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	29, // 83: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	31, // 84: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	33, // 85: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	35, // 86: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	37, // 87: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	43, // 88: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	45, // 89: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	75, // [75:90] is the sub-list for method output_type
+	60, // [60:75] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }

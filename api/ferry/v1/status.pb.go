@@ -353,6 +353,8 @@ type CallStatus struct {
 	Waived bool `protobuf:"varint,14,opt,name=waived,proto3" json:"waived,omitempty"`
 	// The digest of the call's destination, lane and payload, which tells a resend from a reused key.
 	ContentDigest []byte `protobuf:"bytes,15,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
+	// Set if a handler made the call.
+	Parent        *Parent `protobuf:"bytes,16,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,67 @@ func (x *CallStatus) GetContentDigest() []byte {
 	return nil
 }
 
+func (x *CallStatus) GetParent() *Parent {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+// Parent is the call whose handler made another. If the pair ends at this ledger, that was its Execute
+// handler. If it starts here, it was its Send, Callback or Rollback handler.
+type Parent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parent) Reset() {
+	*x = Parent{}
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parent) ProtoMessage() {}
+
+func (x *Parent) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parent.ProtoReflect.Descriptor instead.
+func (*Parent) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Parent) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *Parent) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Window is the use of one backpressure limit.
 type Window struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +568,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +580,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +593,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Window) GetCalls() uint64 {
@@ -594,7 +657,7 @@ type PairStatus struct {
 
 func (x *PairStatus) Reset() {
 	*x = PairStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +669,7 @@ func (x *PairStatus) String() string {
 func (*PairStatus) ProtoMessage() {}
 
 func (x *PairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +682,7 @@ func (x *PairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairStatus.ProtoReflect.Descriptor instead.
 func (*PairStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PairStatus) GetPair() *Pair {
@@ -755,7 +818,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +830,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +843,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteStatus) GetPeer() string {
@@ -907,7 +970,7 @@ type WaitingCall struct {
 
 func (x *WaitingCall) Reset() {
 	*x = WaitingCall{}
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +982,7 @@ func (x *WaitingCall) String() string {
 func (*WaitingCall) ProtoMessage() {}
 
 func (x *WaitingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +995,7 @@ func (x *WaitingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingCall.ProtoReflect.Descriptor instead.
 func (*WaitingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WaitingCall) GetIndex() uint64 {
@@ -964,7 +1027,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x8e\x04\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xb8\x04\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -983,7 +1046,11 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x0esettled_height\x18\f \x01(\x04R\rsettledHeight\x12&\n" +
 	"\x0fsettled_unix_ms\x18\r \x01(\x03R\rsettledUnixMs\x12\x16\n" +
 	"\x06waived\x18\x0e \x01(\bR\x06waived\x12%\n" +
-	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\"n\n" +
+	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
+	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\"B\n" +
+	"\x06Parent\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
 	"\x06Window\x12\x14\n" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
@@ -1072,7 +1139,7 @@ func file_ferry_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ferry_v1_status_proto_goTypes = []any{
 	(Verdict)(0),        // 0: ferry.v1.Verdict
 	(Reason)(0),         // 1: ferry.v1.Reason
@@ -1080,26 +1147,29 @@ var file_ferry_v1_status_proto_goTypes = []any{
 	(Hold)(0),           // 3: ferry.v1.Hold
 	(*Pair)(nil),        // 4: ferry.v1.Pair
 	(*CallStatus)(nil),  // 5: ferry.v1.CallStatus
-	(*Window)(nil),      // 6: ferry.v1.Window
-	(*PairStatus)(nil),  // 7: ferry.v1.PairStatus
-	(*RouteStatus)(nil), // 8: ferry.v1.RouteStatus
-	(*WaitingCall)(nil), // 9: ferry.v1.WaitingCall
+	(*Parent)(nil),      // 6: ferry.v1.Parent
+	(*Window)(nil),      // 7: ferry.v1.Window
+	(*PairStatus)(nil),  // 8: ferry.v1.PairStatus
+	(*RouteStatus)(nil), // 9: ferry.v1.RouteStatus
+	(*WaitingCall)(nil), // 10: ferry.v1.WaitingCall
 }
 var file_ferry_v1_status_proto_depIdxs = []int32{
-	2, // 0: ferry.v1.CallStatus.stage:type_name -> ferry.v1.Stage
-	4, // 1: ferry.v1.CallStatus.pair:type_name -> ferry.v1.Pair
-	0, // 2: ferry.v1.CallStatus.verdict:type_name -> ferry.v1.Verdict
-	1, // 3: ferry.v1.CallStatus.reason:type_name -> ferry.v1.Reason
-	4, // 4: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
-	6, // 5: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
-	3, // 6: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
-	6, // 7: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
-	6, // 8: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: ferry.v1.CallStatus.stage:type_name -> ferry.v1.Stage
+	4,  // 1: ferry.v1.CallStatus.pair:type_name -> ferry.v1.Pair
+	0,  // 2: ferry.v1.CallStatus.verdict:type_name -> ferry.v1.Verdict
+	1,  // 3: ferry.v1.CallStatus.reason:type_name -> ferry.v1.Reason
+	6,  // 4: ferry.v1.CallStatus.parent:type_name -> ferry.v1.Parent
+	4,  // 5: ferry.v1.Parent.pair:type_name -> ferry.v1.Pair
+	4,  // 6: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
+	7,  // 7: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
+	3,  // 8: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
+	7,  // 9: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
+	7,  // 10: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_status_proto_init() }
@@ -1113,7 +1183,7 @@ func file_ferry_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_status_proto_rawDesc), len(file_ferry_v1_status_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,9 @@ func Outcome(source string, record []byte) (event history.Event) {
 		r.number()
 		r.number()
 	}
+	if flags&8 != 0 {
+		r.sized()
+	}
 	event.Waived, event.Result = flags&1 != 0, r.String()
 	if event.Verdict = ferryv1.Verdict_VERDICT_ROLLED_BACK; event.Reason == ferryv1.Reason_REASON_UNSPECIFIED {
 		event.Verdict = ferryv1.Verdict_VERDICT_EXECUTED

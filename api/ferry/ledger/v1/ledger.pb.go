@@ -1618,7 +1618,7 @@ type Block struct {
 	BusyUs int64 `protobuf:"varint,15,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	// The node's speed of execution as of this block.
 	StepsPerS uint64 `protobuf:"varint,16,opt,name=steps_per_s,json=stepsPerS,proto3" json:"steps_per_s,omitempty"`
-	// What salts the outcomes in their tree. It comes with them, and is empty if the tree is unsalted.
+	// What salts the outcomes and verdicts in their trees. It comes with either, and is empty under rules version 1.
 	Seed          []byte `protobuf:"bytes,20,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -184,7 +184,7 @@ type GatewayServiceClient interface {
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
-	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
+	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
@@ -322,7 +322,7 @@ type GatewayServiceHandler interface {
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
-	// Prove exports a settled call's outcome with evidence that can be checked without trusting the gateway.
+	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)

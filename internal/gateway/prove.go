@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/proof"
+	"tidewater.example/ferry/internal/route"
+)
+
+// Prove implements the API.
+func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
+	if req.Pair != nil || req.Index != 0 || req.Height != 0 {
+		return g.proveVerdict(ctx, req)
+	}
+	found, err := g.Lookup(ctx, &ferryv1.LookupRequest{Service: req.Service, Key: req.Key})
+	switch {
+	case err != nil:
+		return nil, err
+	case unsettled(found.Call):
+		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter, proof.ErrNotSettled.Error()), req.Key)
+	case found.Call.Stage == ferryv1.Stage_STAGE_FORGOTTEN:
+		return nil, failKey(forgotten(), req.Key)
+	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
+		return nil, failKey(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
+	}
+	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
+		exported, err := proof.Export(ctx, g.ledger, addressOf(found.Call.Pair.GetFrom()).Service, req.Key)
+		if err == nil && !req.WithParent {
+			exported.Parent = nil
+		}
+		return exported, err
+	})
+}
+
+func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
+	if req.Pair == nil || req.Index == 0 || req.Height == 0 || req.Service != "" || req.Key != "" || req.WithParent {
+		return nil, fail(invalid("name an outcome by its service and key, or else a verdict by only its pair, index and height"))
+	}
+	pair, service, source, failure := g.ends(grantOf(ctx), req.Pair)
+	switch {
+	case failure != nil:
+		return nil, fail(failure)
+	case source:
+		return nil, fail(invalid("a verdict is on its destination; ask a gateway of ledger %s, or give the call's key", addressOf(pair.To).Ledger))
+	case req.Height > g.feed.height():
+		return nil, fail(unavailable(fmt.Sprintf("this gateway has not seen block %d yet", req.Height)))
+	}
+	caller := addressOf(pair.From)
+	call := event.Place{Peer: caller.Ledger, Pair: route.Pair{From: caller.Service, To: service, Lane: uint8(pair.Lane)}, Index: req.Index}
+	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
+		return proof.ExportVerdict(ctx, g.ledger, call, req.Height)
+	})
+}
+
+// export reads a proof from a finalized block, in one of the token's turns at the history.
+func (g *gateway) export(ctx context.Context, prove func(context.Context) (*proof.Proof, error)) (*ferryv1.ProveResponse, error) {
+	done, err := g.beginHistoryRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	exported, err := prove(ctx)
+	if errors.Is(err, proof.ErrNoVerdict) {
+		return nil, fail(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err))
+	} else if err != nil {
+		// The block exists, so this is the failure of a node which is down or behind.
+		return nil, fail(cmp.Or(archiveFailure(err), unavailable(fmt.Sprintf("cannot read the proof: %v", err))))
+	}
+	encoded, err := json.MarshalIndent(exported, "", "  ")
+	return &ferryv1.ProveResponse{Proof: string(encoded)}, err
+}
