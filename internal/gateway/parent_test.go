@@ -35,7 +35,7 @@ func forward(ctx contract.Context, handler string) error {
 }
 
 func trustOf(n *testnet.Net, ledger string) proof.Trust {
-	network := n.Network()
+	network := n.Network
 	return proof.Trust{Network: network.Name, Ledger: ledger, Root: network.Genesis(network.Ledger(ledger)).Root}
 }
 
