@@ -139,8 +139,8 @@ func TestTheDestinationProvesItsOwnVerdict(t *testing.T) {
 
 	_, err = port.Prove(n.Ctx, request)
 	wantFailure(t, err, connect.CodeInvalidArgument, ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER)
-	setToken(n, "the desk's", "desk")
-	_, err = n.Link("port", "the desk's").Prove(n.Ctx, &ferryv1.ProveRequest{Pair: &ferryv1.Pair{From: "bank/echo", To: "echo"}, Index: 1, Height: 1})
+	setToken(n, "desk-token", "desk")
+	_, err = n.Link("port", "desk-token").Prove(n.Ctx, &ferryv1.ProveRequest{Pair: &ferryv1.Pair{From: "bank/echo", To: "echo"}, Index: 1, Height: 1})
 	wantFailure(t, err, connect.CodePermissionDenied, ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER)
 	request.Index = 4
 	_, err = bank.Prove(n.Ctx, request)
