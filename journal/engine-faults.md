@@ -40,3 +40,9 @@ It now votes on that one height if a quorum of witnesses is behind it, and repea
 held already in its two slots. Then 3 of 90 seeds halted. Earlier runs had shown two causes that these changes leave: peers that have just
 restarted do not count it as a witness, and a vote older than those two can be missing. Keeping every vote of a height beside the keys would
 cure the second; it was not built.
+
+## A leak for each machine
+
+CometBFT's log never closes its file object, so each machine left two goroutines, a one-second ticker and a SIGHUP handler. A
+node starts one every 256 heights. The object is in an unexported field. The choices were to fork CometBFT, to run one machine for good and
+give up restarting it from a peer's decision, or to reach the field by reflection. The last is a dozen lines, and `leak_test.go` fails if a new version moves it.

@@ -110,6 +110,7 @@ func startMachine(log logger, path consensusLog, e *epoch, key *signer, height i
 }
 
 func (m *machine) run(reactor *consensus.Reactor) {
+	defer releaseLog(m.state)
 	if err := reactor.Start(); err != nil {
 		m.tell(fmt.Errorf("start CometBFT: %w", err))
 		return

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	ossignal "os/signal"
 	"path/filepath"
+	"reflect"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/types"
@@ -99,4 +101,21 @@ func (path consensusLog) rewrite(e *epoch, height, lastBlock int64) error {
 		}
 	}
 	return errors.Join(err, syncDir(filepath.Dir(string(path))))
+}
+
+// releaseLog ends the two goroutines, the ticker and the signal handler that a stopped state's log leaves behind.
+// CometBFT expects to stop only with its process, and exports no way to reach them.
+func releaseLog(stopped *consensus.State) {
+	if log, opened := unexported(stopped, "wal").(*consensus.BaseWAL); opened {
+		file := log.Group().Head
+		if hangups, has := unexported(file, "hupc").(chan os.Signal); has {
+			ossignal.Stop(hangups)
+		}
+		_ = file.Close() // the state has synced it
+	}
+}
+
+func unexported(pointer any, name string) any {
+	field := reflect.ValueOf(pointer).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
 }
