@@ -1,4 +1,4 @@
-// Package headroom sets how much garbage a ledger's heap may hold between two collections.
+// Package headroom sets how much garbage a process's heap may hold between two collections.
 //
 // A fixed GOGC suits one size of heap. A ledger's heap follows the size of its blocks, and is nearly
 // all bytes without pointers, so a large one is little more work to collect than a small one.
@@ -28,6 +28,13 @@ var Limit = sync.OnceFunc(func() {
 		adjust(0)
 	}
 })
+
+// Fix sets the collector's target, as a percentage of the live heap. A GOGC in the environment overrides it.
+func Fix(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+}
 
 func adjust(lastGoal uint64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

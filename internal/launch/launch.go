@@ -63,10 +63,9 @@ func Specs(layout netfile.Layout, processes []netfile.Process) []Spec {
 // core as its own: it would wake idle threads to look for work at each message, and start a collector
 // worker for each core. What the operator has set is kept.
 func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
-	threads, collect := min(cores, max(2, cores/count)), 200
+	threads := min(cores, max(2, cores/count))
 	if role == netfile.RoleRelay {
-		// A relay allocates little, so a small heap costs it few collections and saves it page faults.
-		threads, collect = max(1, min(4, cores/count)), 50
+		threads = max(1, min(4, cores/count))
 	}
 	if role == netfile.RoleGateway {
 		// With a single thread a gateway need not even watch whether it should use more.
@@ -74,10 +73,6 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(threads))
-	}
-	// A ledger sets its own, from the size of its heap.
-	if os.Getenv("GOGC") == "" && role != netfile.RoleLedger {
-		env = append(env, "GOGC="+strconv.Itoa(collect))
 	}
 	return env
 }

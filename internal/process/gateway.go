@@ -7,12 +7,14 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/headroom"
 	"tidewater.example/ferry/internal/hint"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/threads"
 )
 
 func runGateway(ctx context.Context, p *process) error {
+	headroom.Fix(200)
 	go threads.Fit(ctx)
 	l := p.Ledger
 	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {

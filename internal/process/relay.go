@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"tidewater.example/ferry/internal/headroom"
 	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/netfile"
 	"tidewater.example/ferry/internal/relay"
@@ -11,6 +12,8 @@ import (
 )
 
 func runRelay(ctx context.Context, p *process) error {
+	// A relay allocates little, so a small heap costs it few collections and saves it page faults.
+	headroom.Fix(50)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)
