@@ -111,13 +111,21 @@ func (n *node) Write(line []byte) (int, error) {
 // start opens a history that has been told of the disk's last block.
 func start(t testing.TB, config Config, d *disk) *node {
 	t.Helper()
+	return startOn(t, config, d, d.blocks[len(d.blocks)-1])
+}
+
+// startOn opens a history, and tells it of a last block unless that is nil.
+func startOn(t testing.TB, config Config, d Local, last *ledgerv1.Block) *node {
+	t.Helper()
 	n := &node{warnings: make(chan string, 8)}
 	var err error
 	n.History, err = Open(config, d, slog.New(slog.NewTextHandler(n, nil)), nil)
 	must(t, err)
 	n.stop = sync.OnceFunc(n.Close)
 	t.Cleanup(n.stop)
-	n.Published(d.blocks[len(d.blocks)-1])
+	if last != nil {
+		n.Published(last)
+	}
 	return n
 }
 

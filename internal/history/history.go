@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -50,6 +51,9 @@ type Config struct {
 	Rank int
 	// Verify, if set, checks the attestation that another node has put in the archive.
 	Verify func(*ledgerv1.Block) error
+
+	// fs stands in for the index's disk in tests of power loss.
+	fs vfs.FS
 }
 
 // History is one node's blocks and their index. It is safe for concurrent use.
@@ -77,7 +81,7 @@ type History struct {
 
 // Open returns a history that works in the background until Close.
 func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Registerer) (*History, error) {
-	x, err := openIndex(config.IndexDir, logger)
+	x, err := openIndex(config, logger)
 	if err != nil {
 		return nil, fmt.Errorf("open the index of the history: %w", err)
 	}

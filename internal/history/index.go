@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -39,8 +40,8 @@ const (
 type index struct{ db *pebble.DB }
 
 // openIndex starts afresh if what is there cannot be opened. With no directory it lives in memory.
-func openIndex(dir string, logger *slog.Logger) (index, error) {
-	disk := vfs.Default
+func openIndex(config Config, logger *slog.Logger) (index, error) {
+	dir, disk := config.IndexDir, cmp.Or(config.fs, vfs.Default)
 	if dir == "" {
 		disk = vfs.NewMem()
 	}
@@ -87,9 +88,14 @@ func (x index) add(span uint64, s *summary) error {
 	return batch.Commit(pebble.NoSync)
 }
 
+// pin returns once the manifest is on the disk. A node that lost it after freeing the span's blocks would
+// have nothing to check the archive against.
 func (x index) pin(span uint64, manifest archive.Manifest) error {
 	manifest.Note = nil
-	return x.set(key(archivedKind, nil, span), manifest.Encode())
+	if err := x.db.Set(key(archivedKind, nil, span), manifest.Encode(), pebble.NoSync); err != nil {
+		return err
+	}
+	return x.db.Flush()
 }
 
 func (x index) pinned(span uint64) (manifest archive.Manifest, found bool, err error) {
