@@ -211,7 +211,8 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		if cursor.Pending > old.Pending {
 			r.sawProgress(now)
 		}
-		if cursor.Pending > old.Pending && waited {
+		// After one wait, a later standby may be seeing a takeover. Learning from that would lengthen the next one.
+		if cursor.Pending > old.Pending && waited && (r.role.turn() == 1 || now-r.behindAt < r.wait(now, r.head.Size)) {
 			r.late = now - r.behindAt - (Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) - baseWait)
 			r.late = max(r.late, 0)
 		}
