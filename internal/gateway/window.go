@@ -20,6 +20,8 @@ type window struct {
 	// lastRan is when a block was last seen to have run a batch, and lastTaken the weight that it ran.
 	lastRan   time.Time
 	lastTaken int
+	// lastPassedOver says that it left a batch that had come in good time.
+	lastPassedOver bool
 	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
 	waiting       []offer
 	first         uint64
@@ -90,12 +92,14 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Dur
 		// Calls that get more than half of a block leave the less for a later one, when their receipts come.
 		size = min(size, max(blocks*w.block/sourceSteps, w.size+blocks*w.block/growthParts))
 	}
-	if w.passedOver(now, backlog, busy) {
+	// With no backlog, a single crowded block is no reason to hold calls back: the next may take them all.
+	passedOver := w.passedOver(now, backlog, busy)
+	if passedOver && (backlog || w.lastPassedOver) {
 		// One block that gave way to receipts says little about the next.
 		usual := max(taken, min(w.lastTaken, w.block/sourceSteps)*3/4)
 		size = max(usual*blocks+usual/4, w.size/4, w.least)
 	}
-	w.lastTaken = taken
+	w.lastTaken, w.lastPassedOver = taken, passedOver
 	w.size = min(size, blocks*w.block)
 	// A flood's receipts will soon take half of each block, or the whole of one, and nothing warns of it.
 	if w.backlogged++; !backlog {

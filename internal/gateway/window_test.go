@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,8 @@ type slotLedger struct {
 	ran      map[int]int
 	receipts int
 	gaveWay  bool
+	// crowded has the room of the blocks that other work nearly fills.
+	crowded map[int]int
 
 	start time.Time
 	mu    sync.Mutex
@@ -97,6 +100,9 @@ func (l *slotLedger) block(height int, s *submitter) {
 
 // room is what a block has for calls. As in the mempool, receipts claim half, but may have all of one block.
 func (l *slotLedger) room(height int) int {
+	if room, ok := l.crowded[height]; ok {
+		return room
+	}
 	if l.roundTrip > 0 {
 		l.receipts += l.ran[height-l.roundTrip]
 	}
@@ -205,6 +211,30 @@ func TestAFloodsFirstReceiptsCostAQuietServiceOneBlockAtMostR9(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOneCrowdedBlockDelaysOnlyTheCallsThatItLeaves(t *testing.T) {
+	const perBlock = 600
+	for _, room := range []int{0, 100, 300, 500} {
+		t.Run(strconv.Itoa(room), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := &slotLedger{capacity: modelSteps, busy: 20 * time.Millisecond, finality: 500 * time.Millisecond, crowded: map[int]int{8: room}}
+				box := newMailbox(new(usage))
+				l.run(t, 5, 15, func(tick int, send func(*mailbox, string, int)) {
+					if tick%5 == 0 {
+						send(box, "steady", perBlock/200)
+					}
+				})
+				late := 0
+				for _, blocks := range l.late["steady"] {
+					late += max(blocks, 0)
+				}
+				if left := perBlock - l.ran[8]; late > left+perBlock/50 {
+					t.Errorf("a block left %d calls, and %d were late", left, late)
+				}
+			})
+		})
 	}
 }
 
