@@ -1,0 +1,39 @@
+// Package disks_test runs a CometBFT ledger of real processes whose disks run short or are replaced.
+package disks_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/testnet"
+)
+
+// shortMarker is a file that makes its directory's disk report one MiB free.
+const shortMarker = "short-of-space"
+
+type markedDisk struct{ vfs.FS }
+
+func (d markedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	if _, absent := os.Stat(filepath.Join(path, shortMarker)); absent == nil {
+		usage.AvailBytes = 1 << 20
+	}
+	return usage, err
+}
+
+func TestMain(m *testing.M) {
+	vfs.Default = markedDisk{vfs.Default}
+	testnet.Main(m, nil)
+}
+
+// start runs port on four validators with no archive, and a simulated bank.
+func start(t *testing.T) *testnet.Net {
+	t.Parallel()
+	port := testnet.Ledger("port")
+	port.Engine, port.BlockMS = netfile.Comet, 100
+	return testnet.Start(t, port, testnet.Ledger("bank"))
+}
