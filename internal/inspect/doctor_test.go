@@ -90,10 +90,10 @@ func TestDoctor(t *testing.T) {
 				t.Errorf("%s: at second %d found %q, want %q", name, second, got, c.want)
 				break
 			}
-			concluded = concluded || diagnosis.Conclusive
+			concluded = concluded || diagnosis.Conclusive && second < 30
 		}
 		if !concluded {
-			t.Errorf("%s: no conclusion", name)
+			t.Errorf("%s: no conclusion in 30 s", name)
 		}
 	}
 }
