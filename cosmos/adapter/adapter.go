@@ -60,6 +60,8 @@ type Chain struct {
 	// status is the module's at the node's last block, and provable the last block that has a next header.
 	status   *modulev1.StatusResponse
 	provable int64
+	// lostAt is when the adapter started, or last failed to read the node. Until a later block, provable is zero.
+	lostAt time.Time
 	// chainHeights has, for recent blocks of the ledger, the last of the chain's heights that has their state.
 	chainHeights map[uint64]int64
 	account      *link.Account
@@ -95,7 +97,7 @@ func Open(ctx context.Context, config chain.Config) (*Chain, error) {
 	anchors, _ := lru.New[int64, link.Anchor](recentAnchors) // It fails only for a size below 1.
 	c := &Chain{
 		node: node, network: config.Network, ledger: config.Ledger, interval: config.Interval,
-		key: config.Key, gasPrice: gasPrice, logger: config.Logger, anchors: anchors,
+		key: config.Key, gasPrice: gasPrice, logger: config.Logger, anchors: anchors, lostAt: time.Now(),
 		chainHeights: map[uint64]int64{}, accepted: map[*broker.Tx]int64{}, moved: make(chan struct{}, 1),
 	}
 	ctx, c.stop = context.WithCancel(ctx)

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/example/stake"
 	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/internal/adapter/adaptertest"
 	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/ledger/ledgertest"
 	"tidewater.example/ferry/internal/netfile"
 )
 
@@ -29,7 +32,7 @@ func must(t *testing.T, err error) {
 func TestConformance(t *testing.T) {
 	chaintest.Run(t, chaintest.Engine{Start: func(t *testing.T, spec chain.Spec) chaintest.Ledger {
 		spec.Interval = 50 * time.Millisecond
-		configs := configure(t, spec, 2)
+		configs := configure(t, spec, 1, 2)
 		var running []*local.Node
 		start := func() {
 			for _, config := range configs {
@@ -65,26 +68,71 @@ func TestConformance(t *testing.T) {
 	}})
 }
 
-// configure describes a chain whose first node is its validator.
-func configure(t *testing.T, spec chain.Spec, count int) (configs []chain.Config) {
+// A node that is cut off, or back on an old disk, may have a recent block and not know that it is behind.
+func TestANewAdapterWaitsForANewBlock(t *testing.T) {
+	spec := adaptertest.SpecOf(ledgertest.NewWorld().Spec)
+	spec.Interval = 50 * time.Millisecond
+	configs := configure(t, spec, 2, 2)
+	start := func(config chain.Config) (stop func()) {
+		node, err := local.Start(config)
+		must(t, err)
+		stop = sync.OnceFunc(func() { must(t, node.Stop()) })
+		t.Cleanup(stop)
+		return stop
+	}
+	open := func() *adapter.Chain {
+		opened, err := adapter.Open(t.Context(), local.ForAdapter(configs[0]))
+		must(t, err)
+		t.Cleanup(func() { must(t, opened.Close()) })
+		return opened
+	}
+	answers := func(opened *adapter.Chain) bool {
+		_, err := opened.Await(t.Context(), chain.Progress{})
+		return err == nil
+	}
+	awaitAnswer := func(opened *adapter.Chain) {
+		for ticks, limit := time.Tick(spec.Interval), time.Now().Add(time.Minute); !answers(opened); <-ticks {
+			if time.Now().After(limit) {
+				t.Fatal("the adapter does not answer")
+			}
+		}
+	}
+	start(configs[0])
+	stopOther := start(configs[1])
+	awaitAnswer(open())
+
+	stopOther()
+	late := open()
+	if answers(late) {
+		t.Fatal("a new adapter answers from a node that is cut off")
+	}
+	start(configs[1])
+	awaitAnswer(late)
+}
+
+// configure describes a chain whose first nodes are its validators.
+func configure(t *testing.T, spec chain.Spec, validators, count int) (configs []chain.Config) {
 	// A network file is the way to ports that no other test has.
-	spare := netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{{Ledger: netfile.Ledger{Name: "spare"}, GatewayCount: 3 * count}}}
-	network, err := netfile.Generate(netfile.In(t.TempDir()), spare)
+	spare := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "spare"}, GatewayCount: 3 * count}
+	plan := netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{spare}}
+	network, err := netfile.Generate(netfile.In(t.TempDir()), plan)
 	must(t, err)
-	nodes := make([]chain.Node, count)
+	nodes, keys := make([]chain.Node, count), make([]ed25519.PublicKey, count)
 	for i := range nodes {
 		key, ports := identity.NewKey(), network.Ledgers[0].Gateways[3*i:]
-		nodes[i] = chain.Node{Name: fmt.Sprint("node", i), Key: key.Public().(ed25519.PublicKey), Settings: map[string]string{
-			adapter.SettingRPC: ports[0].Address, adapter.SettingGRPC: ports[1].Address, local.SettingP2P: ports[2].Address,
-			adapter.SettingGasPrice: local.GasPrice,
+		keys[i] = key.Public().(ed25519.PublicKey)
+		nodes[i] = chain.Node{Name: fmt.Sprint("node", i), Key: keys[i], Settings: map[string]string{
+			adapter.SettingRPC: ports[0].Address, adapter.SettingGRPC: ports[1].Address,
+			local.SettingP2P: ports[2].Address, adapter.SettingGasPrice: local.GasPrice,
 		}}
-		if i == 0 {
-			spec.Genesis.Root = local.Root("test", []ed25519.PublicKey{nodes[0].Key}, local.DefaultUnbonding)
-		}
 		configs = append(configs, chain.Config{
-			Spec: spec, Nodes: nodes, Index: i, Key: key, KeysDir: t.TempDir(), DataDir: t.TempDir(),
+			Nodes: nodes, Index: i, Key: key, KeysDir: t.TempDir(), DataDir: t.TempDir(),
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("process", nodes[i].Name),
 		})
+	}
+	spec.Genesis.Root = local.Root("test", keys[:validators], local.DefaultUnbonding)
+	for i := range configs {
+		configs[i].Spec = spec
 	}
 	return configs
 }

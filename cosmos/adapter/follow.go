@@ -26,7 +26,7 @@ const (
 func (c *Chain) Await(ctx context.Context, seen chain.Progress) (chain.Progress, error) {
 	for {
 		now, err := c.poll(ctx)
-		if err != nil {
+		if err != nil && !errors.Is(err, errNoNewBlock) {
 			c.forget()
 		}
 		if err != nil || now != seen {
@@ -44,7 +44,7 @@ func (c *Chain) Await(ctx context.Context, seen chain.Progress) (chain.Progress,
 func (c *Chain) forget() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.account, c.provable = nil, 0
+	c.account, c.provable, c.lostAt = nil, 0, time.Now()
 	clear(c.chainHeights)
 	c.anchors.Purge()
 	c.node.Redial()
@@ -60,7 +60,7 @@ func (c *Chain) poll(ctx context.Context) (chain.Progress, error) {
 	if params := executed.Params; params.Network != c.network || params.Ledger != c.ledger {
 		return chain.Progress{}, fmt.Errorf("the node's chain is ledger %q of network %q", params.Ledger, params.Network)
 	}
-	committed, err := c.committed(ctx)
+	committed, signedAt, err := c.committed(ctx)
 	if err != nil {
 		return chain.Progress{}, err
 	}
@@ -68,6 +68,9 @@ func (c *Chain) poll(ctx context.Context) (chain.Progress, error) {
 	provable := min(executed.ChainHeight, committed-1)
 	if provable < firstProvable {
 		return chain.Progress{}, errors.New("the chain has only just started")
+	}
+	if !c.current(provable, committed, signedAt) {
+		return chain.Progress{}, errNoNewBlock
 	}
 	final, known := c.heightAt(provable, executed)
 	if !known {
@@ -81,23 +84,34 @@ func (c *Chain) poll(ctx context.Context) (chain.Progress, error) {
 	return chain.Progress{Executed: executed.Height, Final: final}, nil
 }
 
+var errNoNewBlock = errors.New("the node has had no new block since the adapter reached it, so it may be behind")
+
+// current reports whether the node has every block from before the adapter started or last lost it. A node
+// on an old disk does not always know that it is catching up.
+// A header's time is when the block before it was signed.
+func (c *Chain) current(provable, committed int64, signedAt time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.provable > 0 || provable == committed-1 && signedAt.After(c.lostAt)
+}
+
 // firstProvable is the lowest height whose state the SDK proves.
 const firstProvable = 2
 
-// committed returns the node's last block, unless the node may be behind the others.
-func (c *Chain) committed(ctx context.Context) (int64, error) {
+// committed returns the height and time of the node's last block, unless the node may be behind the others.
+func (c *Chain) committed(ctx context.Context) (height int64, at time.Time, err error) {
 	status, err := c.node.RPC.Status(ctx)
 	if err != nil {
-		return 0, err
+		return 0, at, err
 	}
 	sync := status.SyncInfo
 	if sync.CatchingUp {
-		return 0, fmt.Errorf("the node is catching up, at height %d", sync.LatestBlockHeight)
+		return 0, at, fmt.Errorf("the node is catching up, at height %d", sync.LatestBlockHeight)
 	}
 	if age := time.Since(sync.LatestBlockTime); age > staleBlocks*c.interval+staleMargin {
-		return 0, fmt.Errorf("the node's last block, %d, is %v old", sync.LatestBlockHeight, age.Round(time.Second))
+		return 0, at, fmt.Errorf("the node's last block, %d, is %v old", sync.LatestBlockHeight, age.Round(time.Second))
 	}
-	return sync.LatestBlockHeight, nil
+	return sync.LatestBlockHeight, sync.LatestBlockTime, nil
 }
 
 // heightAt returns the ledger's height after one of the chain's blocks, if that needs no query.
