@@ -1,7 +1,166 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nilerr, revive, unconvert, unparam, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nilerr, revive, unconvert, unparam, wastedassign]
+  settings:
+    # Imports point one way, as docs/architecture.md describes. Each rule lists what a layer may take
+    # from this module. Tests, and packages whose names end in "test", may import anything.
+    depguard:
+      rules:
+        wire:
+          list-mode: lax
+          files: ["${base-path}/internal/wire/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+        broker:
+          list-mode: lax
+          files: ["${base-path}/broker/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+        chain:
+          list-mode: lax
+          files: ["${base-path}/chain/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+        network:
+          list-mode: lax
+          files: ["${base-path}/internal/network/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+        transport:
+          list-mode: lax
+          files: ["${base-path}/internal/transport/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+        storage:
+          list-mode: lax
+          files: ["${base-path}/internal/storage/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/storage
+        host:
+          list-mode: lax
+          files: ["${base-path}/internal/host/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/storage
+            - tidewater.example/ferry/internal/host
+        engine:
+          list-mode: lax
+          files: ["${base-path}/internal/engine/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/storage
+            - tidewater.example/ferry/internal/host
+            - tidewater.example/ferry/internal/engine
+        adapter:
+          list-mode: lax
+          files: ["${base-path}/internal/adapter/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/chain
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/storage
+            - tidewater.example/ferry/internal/host
+        relay:
+          list-mode: lax
+          files: ["${base-path}/internal/relay/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/relay
+        gateway:
+          list-mode: lax
+          files: ["${base-path}/internal/gateway/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/gateway
+        client:
+          list-mode: lax
+          files: ["${base-path}/client/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport/rpc$
+            - tidewater.example/ferry/internal/transport/pace
+        cli:
+          list-mode: lax
+          files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/chain
+            - tidewater.example/ferry/client
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/network
+            - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/ops
+            - tidewater.example/ferry/internal/gateway$
+            - tidewater.example/ferry/internal/adapter$
+        examples:
+          list-mode: lax
+          files: ["${base-path}/examples/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/broker
+            - tidewater.example/ferry/chain
+            - tidewater.example/ferry/client
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/examples
+            - tidewater.example/ferry/node
   exclusions:
     generated: strict
     presets: [std-error-handling]

@@ -1,42 +1,154 @@
-// Package broker is the state machine that every Ferry ledger runs, for any Go ledger to embed.
+// Package broker is the state machine that every Ferry ledger runs: rules R1 to R15 of docs/protocol.md.
+//
+// It is deterministic. It has no clock, goroutine or I/O, and all that it knows is in a kv.Store.
+// An engine makes a block with Begin, Apply and End, and owes the broker three things: block time
+// never falls, a block's writes are kept or dropped whole, and nothing of a block is shown or
+// attested until it is final and durable.
+//
+// Any Go ledger can embed it. Package chain says what else such a ledger must offer.
+//
+// Records are decoded once in a block and written once at its end. A message that arrives and is
+// dealt with in one block never touches the store.
 package broker
 
-import "tidewater.example/ferry/internal/broker"
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
 
-//nolint:revive // They are documented where they are declared.
-type (
-	Broker    = broker.Broker
-	Config    = broker.Config
-	Env       = broker.Env
-	Block     = broker.Block
-	Output    = broker.Output
-	View      = broker.View
-	Proposal  = broker.Proposal
-	OwnKey    = broker.OwnKey
-	Sealed    = broker.Sealed
-	Segment   = broker.Segment
-	Stats     = broker.Stats
-	Run       = broker.Run
-	Watcher   = broker.Watcher
-	Allowance = broker.Allowance
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
-// The state machine's constants.
+// The contracts that every ledger has.
 const (
-	Echo        = broker.Echo
-	Worker      = broker.Worker
-	NewestRules = broker.NewestRules
+	// Echo executes each call with its payload as the result.
+	Echo = registry.Echo
+	// Worker decides each call by the vote of a program outside the ledger.
+	Worker = registry.Worker
 )
 
-// The state machine's functions and errors.
-var (
-	New                 = broker.New
-	ErrNoRoom           = broker.ErrNoRoom
-	ErrOverRate         = broker.ErrOverRate
-	ErrOutOfTurn        = broker.ErrOutOfTurn
-	ErrUnknownSigner    = broker.ErrUnknownSigner
-	ErrForgottenSession = broker.ErrForgottenSession
-	ErrUnknownPeer      = broker.ErrUnknownPeer
-	ErrFrozen           = broker.ErrFrozen
-	ErrTooLarge         = broker.ErrTooLarge
-)
+// Config is what must be the same on all validators of a ledger.
+type Config struct {
+	Network, Ledger string
+	// Contracts are those beside Echo and Worker, by name.
+	Contracts map[string]contract.Contract
+	Verifier  *route.Verifiers
+}
+
+// Broker makes blocks and views. It holds no state of the ledger, and is safe for concurrent use.
+type Broker struct {
+	config  Config
+	build   registry.Build
+	watcher Watcher
+
+	mu sync.Mutex
+	// decoded remembers a few registries by the hash of their encoding.
+	decoded map[route.Hash]*settings
+
+	spare atomic.Pointer[scratch]
+}
+
+const rememberedRegistries = 8
+
+// New returns a ledger's broker.
+func New(config Config) *Broker {
+	return &Broker{config: config, build: BuildWith(config.Contracts), decoded: map[route.Hash]*settings{}}
+}
+
+// Genesis writes a new ledger's first state.
+func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
+	if store.Get(registryKey) != nil {
+		return errors.New("the ledger already has a genesis")
+	}
+	errs := []error{genesis.Validate(), b.config.Verifier.CheckRoot(genesis.Root)}
+	for i := range genesis.Peers {
+		errs = append(errs, b.checkPeer(&genesis.Peers[i]))
+	}
+	errs = append(errs, genesis.Versions.Validate(), b.mayRun(&genesis, 1))
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("genesis of %s: %w", b.config.Ledger, err)
+	}
+	for _, peer := range genesis.Peers {
+		store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+	}
+	store.Set(memoryKey, new(memory).append(nil))
+	saveRegistry(store, &genesis)
+	return nil
+}
+
+func (b *Broker) checkPeer(peer *registry.Peer) error {
+	if peer.Name == b.config.Ledger {
+		return errors.New("a ledger cannot be its own peer")
+	}
+	if err := b.config.Verifier.CheckRoot(peer.Root); err != nil {
+		return fmt.Errorf("peer %s: %w", peer.Name, err)
+	}
+	return nil
+}
+
+// settings is a registry, indexed.
+type settings struct {
+	*registry.Registry
+	// versions are those in force, and runnable says that this program has them all.
+	versions registry.Versions
+	runnable bool
+	peers    map[string]*registry.Peer
+	services map[string]*service
+	gateways map[registry.Key]bool
+	// closed says why no new call is saved to a peer.
+	closed map[string]string
+}
+
+type service struct {
+	*registry.Service
+	handlers contract.Contract
+	// position is its place in the registry, which never changes.
+	position int
+}
+
+func (s *service) isWorker() bool { return s != nil && s.Contract == Worker }
+
+func saveRegistry(store kv.Store, next *registry.Registry) {
+	encoded := next.Encode()
+	hash := sha256.Sum256(encoded)
+	store.Set(registryKey, encoded)
+	store.Set(registryHashKey, hash[:])
+}
+
+func (b *Broker) settings(reader kv.Reader) *settings {
+	var hash route.Hash
+	copy(hash[:], reader.Get(registryHashKey))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if found := b.decoded[hash]; found != nil {
+		return found
+	}
+	decoded, err := registry.Decode(reader.Get(registryKey))
+	mustDecode("registry", err)
+	s := &settings{
+		Registry: decoded, versions: decoded.InForce(),
+		peers: map[string]*registry.Peer{}, services: map[string]*service{}, gateways: map[registry.Key]bool{},
+	}
+	s.closed = closures(b.config.Ledger, decoded)
+	s.runnable = b.build.Lacks(s.versions).Empty()
+	for i, peer := range decoded.Peers {
+		s.peers[peer.Name] = &decoded.Peers[i]
+	}
+	for i, registered := range decoded.Services {
+		handlers := b.handlers(registered.Contract, s.versions)
+		s.services[registered.Name] = &service{&decoded.Services[i], handlers, i}
+	}
+	for _, gateway := range decoded.Gateways {
+		s.gateways[gateway.Key] = true
+	}
+	if len(b.decoded) >= rememberedRegistries {
+		clear(b.decoded)
+	}
+	b.decoded[hash] = s
+	return s
+}

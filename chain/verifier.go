@@ -2,8 +2,8 @@ package chain
 
 import (
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/internal/attest"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 type (

@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Call is a request to a service on another ledger.

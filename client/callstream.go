@@ -8,7 +8,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/pace"
+	"tidewater.example/ferry/internal/transport/pace"
 )
 
 // flight is one attempt at a call.

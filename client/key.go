@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // rereadClockAfter is how long a reading of the ledger's clock is used before another is asked for.

@@ -9,9 +9,9 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func skew(n *testnet.Net, by time.Duration) {

@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // pingAfter is short because a client has few connections, and a paused gateway holds up its streams.

@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // Open returns a client for the gateways that a network file lists for one ledger.

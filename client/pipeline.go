@@ -13,8 +13,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/pace"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/transport/pace"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (

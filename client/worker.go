@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Worker serves the calls to a service whose contract is "worker". Vote, Commit and the votes' Release

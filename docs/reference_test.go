@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/cli/clitest"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
@@ -124,7 +124,7 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	t.Parallel()
 	page := read(t, "network-file.md")
-	source := read(t, "../internal/netfile/netfile.go") + read(t, "../internal/netfile/edition.go") + read(t, "../internal/registry/terms.go")
+	source := read(t, "../internal/network/netfile/netfile.go") + read(t, "../internal/network/netfile/edition.go") + read(t, "../internal/wire/registry/terms.go")
 	for _, field := range found(`toml:"(\w+)`, source) {
 		if !strings.Contains(page, "`"+field+"`") {
 			t.Errorf("network-file.md lacks the field %s", field)

@@ -26,7 +26,7 @@ the rest can still change.
 - **Two adapters raced for the encryption key.** Each proposed one. The loser saw the winner's key and deleted its own
   secret, and then its proposal landed, which left the ledger with a key that nobody held. The suite found this under the
   race detector, with two adapters on one ledger. A proposal now names the key that it replaces, and eight runs in a row passed.
-- **Lag was first counted in blocks alone.** With 10 ms blocks, a stall of two seconds on a busy disk made both adapters stop
+- **Lag was first counted in blocks alone.** With 10 ms blocks, a stall of two seconds made both adapters stop
   answering. It now takes 10 s as well.
 - **A failed read was a panic that only an engine's own goroutines caught.** That suits a disk, and not a node that
   restarts. The host now turns it into `unavailable`, and its `Start` no longer keeps a lock through it.

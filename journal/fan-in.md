@@ -12,7 +12,7 @@ was refused, and the queue grew for as long as the load lasted.
 | Refuse when the oldest open call is old | Not built. A stall and a partition look the same. |
 | The destination says that its blocks are full | Not built. It needs a new message, and misses a peer that is short of CPU, whose queue is not in its state. |
 | Cap the route at what it answers in a few seconds | Not built. The hub serves pairs in turn, so under a cap on their sum each pair's queue wanders, and the tail stays long. |
-| **Time receipts, and hold each late pair to its own pace** | In use, in `internal/broker/lag.go`. |
+| **Time receipts, and hold each late pair to its own pace** | In use, in `broker/lag.go`. |
 
 A call's record notes how many were ahead of it on its pair. That number over its receipt's age is the pair's pace. Limits are
 enforced only while the route's receipts are slow *and* its queue grows, which a recovery from an outage does not show.

@@ -15,7 +15,7 @@ about 250 bytes a call and could not be freed.
 
 The third was chosen. Blocks that are not indexed are scanned, so no answer depends on the index being up to date.
 
-On a busy 32-core AMD EPYC, `go test ./internal/history -bench .` took 175 ns to index an outcome. It took 37 µs to find
+On a busy 32-core AMD EPYC, `go test ./internal/storage/history -bench .` took 175 ns to index an outcome. It took 37 µs to find
 that a service has no calls in an hour of blocks, and 127 µs in a month. After 2.6 million calls with an archive in MinIO
 on the same machine, `ferry calls` listed a quiet service's 11 in 0.08 to 0.12 s, and a busy one's 294,782 in 2.9 s.
 

@@ -14,7 +14,7 @@ once more than it had to be, and a check of JSON read strings a byte at a time (
 | Option | Result |
 |---|---|
 | `GOMAXPROCS=1` | 227 and 157 µs a look-up, against 480 and 573 with three threads. But a busy gateway needs several cores. |
-| **One thread while one is enough** (`internal/threads`) | Below. |
+| **One thread while one is enough** (`internal/ops/threads`) | Below. |
 | A cache of settled records | Not built. It would help a benchmark that repeats 16 keys, and hardly an app, which reads each once. |
 | `ferry/1` between the Go client and gateways | Not built. It helps no other language, and would be a second front door to secure. |
 

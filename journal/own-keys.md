@@ -6,7 +6,7 @@ Each new call looks up a random key that is absent, and then keeps it for good. 
 
 ## The two designs
 
-`BenchmarkRandomKeys` in `internal/store` has both: it looks up and sets 20,000 keys of 17 bytes a block, with values of 17 bytes. CPU is user plus system, with background work, on a 32-core AMD EPYC VM shared with other work. One run each.
+`BenchmarkRandomKeys` in `internal/storage/store` has both: it looks up and sets 20,000 keys of 17 bytes a block, with values of 17 bytes. CPU is user plus system, with background work, on a 32-core AMD EPYC VM shared with other work. One run each.
 
 | Keys so far | Pebble: µs a key | bytes written | kept | Files of keys: µs a key | bytes written | kept |
 |---|---|---|---|---|---|---|

@@ -14,7 +14,7 @@ hash of one gives it away.
 | **The node, outside consensus** | Chosen. Links cover plaintext, so a segment can be encrypted again, and segments from before the upgrade need no migration. A relay checks only the seal's proof. |
 
 One HPKE context for each envelope cost 147 to 158 µs to encrypt and open 1,500 bytes. A context that exports one AES key for
-65,536 envelopes cost 3.4 to 3.9 µs (`go test ./internal/envelope -bench .`, which keeps both; three runs on a busy 32-core AMD
+65,536 envelopes cost 3.4 to 3.9 µs (`go test ./internal/wire/envelope -bench .`, which keeps both; three runs on a busy 32-core AMD
 EPYC). HPKE's own `Seal` counts messages, so it cannot open them out of order or at another node. Each envelope repeats the
 context's 32 bytes, which spares a handshake through relays that may lie.
 

@@ -15,7 +15,7 @@ idle streams ended up holding the largest buffers in the process.
 
 1. **HTTP/2,** as it was.
 2. **Connect's WebSocket** for `Carry`. A library option, but the other calls then need a second connection.
-3. **Frames straight on TLS** (`internal/rpc/mux`), behind Connect's transport interface, so that no handler or
+3. **Frames straight on TLS** (`internal/transport/mux`), behind Connect's transport interface, so that no handler or
    generated client changes.
 
 All runs were on a 32-core EPYC machine that was shared with other work, so only runs next to each other compare.

@@ -17,8 +17,8 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/cli"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
 )
 
 // Options are what a binary adds to Ferry.

@@ -15,9 +15,9 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/examples/notary"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/node"
 )
 

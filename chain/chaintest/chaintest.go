@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/adapter/adaptertest"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
 )
 
 // Engine is the kind of ledger to check.

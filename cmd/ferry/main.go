@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/bench"
 	"tidewater.example/ferry/harness/check"
-	"tidewater.example/ferry/internal/demo"
+	"tidewater.example/ferry/internal/ops/demo"
 	"tidewater.example/ferry/node"
 )
 

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/broker/brokertest"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // maxSettleBlocks outlasts the default timeout, at one block a second.

@@ -16,9 +16,10 @@ import (
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
 	ownadapter "tidewater.example/ferry/internal/adapter"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/cli"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
+	"tidewater.example/ferry/internal/ops/hint"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Command returns `ferry cosmos`, for node.Options.
@@ -73,7 +74,7 @@ func (s Session) accounts(ctx context.Context) (addresses []string, err error) {
 	for _, node := range s.Ledger.Nodes {
 		address, err := s.Node.Address(ctx, node.Key[:])
 		if err != nil {
-			return nil, cli.WithNext(err, "check the first node's chain.grpc, and that the chain is running")
+			return nil, hint.Next(err, "check the first node's chain.grpc, and that the chain is running")
 		}
 		addresses = append(addresses, address)
 	}

@@ -15,9 +15,9 @@ import (
 	"tidewater.example/ferry/cosmos/example/stake"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/internal/adapter/adaptertest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
 )
 
 func must(t *testing.T, err error) {

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // askLimit bounds a command's wait for a chain's node.

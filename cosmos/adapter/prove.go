@@ -12,7 +12,7 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Block implements chain.Chain.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }

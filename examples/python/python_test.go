@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // python is Debian's, which has Debian's psycopg.

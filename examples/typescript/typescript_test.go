@@ -13,8 +13,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }

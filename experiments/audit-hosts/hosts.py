@@ -71,8 +71,8 @@ def build(skip_syncs: bool) -> None:
     now = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
     patch(source / "time/time.go", now, f"var Shift int64\n\n{now}\tsec += Shift\n")
     if skip_syncs:
-        patch(ROOT / "internal/store/log.go", "l.file.SyncData()", "error(nil)")
-        patch(ROOT / "internal/watermark/watermark.go", "f.file.SyncData()", "error(nil)")
+        patch(ROOT / "internal/storage/store/log.go", "l.file.SyncData()", "error(nil)")
+        patch(ROOT / "internal/engine/watermark/watermark.go", "f.file.SyncData()", "error(nil)")
     overlay = {}
     for n, (path, text) in enumerate(texts.items()):
         overlay[str(path)] = os.path.abspath(f"overlay{n}.txt")

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/broker/brokertest"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A design turns one block's messages, by route, into what is sent, and checks what one route receives.

@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // design is a way to keep a ledger's blocks.

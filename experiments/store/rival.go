@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // eachBlock is the rival: unfinalized blocks are maps, and each final block is one synced Pebble

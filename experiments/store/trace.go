@@ -11,15 +11,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // A trace is, for each block, its length in 8 bytes and then these operations, each with one or two byte strings.

@@ -20,7 +20,7 @@ import (
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // DefaultTick adds a millisecond to the mean call, and spares the gateways a wake-up for each one.

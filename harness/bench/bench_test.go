@@ -26,7 +26,7 @@ import (
 	"tidewater.example/ferry/harness/check"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/cli"
+	"tidewater.example/ferry/internal/ops/cli"
 )
 
 // asFerry makes the test binary act as the ferry command, and its children after it.

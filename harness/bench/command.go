@@ -11,8 +11,8 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/cli"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
 )
 
 // commandLine holds the flags that the bench commands share.

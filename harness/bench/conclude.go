@@ -17,7 +17,7 @@ import (
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/report"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // collectPatience bounds the reading of the ledgers, so that one that hangs fails the run.

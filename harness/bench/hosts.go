@@ -19,8 +19,8 @@ import (
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // prepared is what Prepare leaves beside the network, for Join.

@@ -24,8 +24,8 @@ import (
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/telemetry"
+	"tidewater.example/ferry/internal/ops/telemetry"
 )
 
 // loadName stands for this process among those to profile.

@@ -15,7 +15,7 @@ import (
 
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 const (

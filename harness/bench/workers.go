@@ -14,10 +14,10 @@ import (
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/harness/worker"
-	"tidewater.example/ferry/internal/cli"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 const (

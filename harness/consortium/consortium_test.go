@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 var founders = flag.Int("founders", 6, "how many members found the network")

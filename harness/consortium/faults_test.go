@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 var seed = flag.Uint64("seed", 0, "fixes the moments of the faults (default a random one)")

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // shortMarker is a file that makes its directory's disk report one MiB free.

@@ -14,11 +14,11 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/attest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/proof"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/proof"
 )
 
 func TestHistorySurvivesReplacingEveryValidatorUnderLoadWithNoArchive(t *testing.T) {

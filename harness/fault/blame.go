@@ -6,7 +6,7 @@ import (
 
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // blame works out an event's Faulted, Absent and Touched.

@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // episode is one occurrence of a fault: a repeat, or a step of a wave.

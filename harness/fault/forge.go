@@ -14,11 +14,11 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

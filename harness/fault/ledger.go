@@ -12,9 +12,9 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // controlPatience bounds one request to a ledger, which another fault may have paused.

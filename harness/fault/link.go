@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/harness/proxy"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // rewireLead is how long before a fault on its links a live target is chosen and sent through proxies.

@@ -12,7 +12,7 @@ import (
 
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // alone runs act while no other fault is at work on the process.

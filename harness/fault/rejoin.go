@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // awaitVotes records how long the nodes that an episode restarted take to vote again. A simulated

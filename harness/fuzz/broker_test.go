@@ -5,11 +5,11 @@ import (
 	"maps"
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/broker/brokertest"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // R15: whatever a peer's validators attest is either taken or freezes that peer with nothing else

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func mustMatch(t *testing.T, accepted, encodedAgain []byte) {

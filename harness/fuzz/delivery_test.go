@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // mustRefuse also fails on ErrFork, because bytes that a relay could make up must freeze nobody (R15).

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func key(seed byte) ed25519.PrivateKey {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // A network file that loads must give each of its ledgers a genesis.

@@ -19,7 +19,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // redialAfter is the wait before a broken stream is opened again.

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 // What a scripted gateway does with an attempt, beside the three fates.
@@ -109,13 +109,13 @@ clients = { `+clients+` }`))
 	defer running.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	listener, err := rpc.Listen(ctx, "127.0.0.1:0")
+	listener, err := rpcserver.Listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	key, server := identity.NewKey(), connect.NewServer()
 	ferryv1connect.RegisterGatewayServiceHandler(server, &gateway{script: script, attempts: map[string]int{}, indices: map[string]uint64{}})
-	running.Go(func() { _ = rpc.Serve(ctx, listener, server, rpc.ServerConfig{Key: key, Anonymous: true}) })
+	running.Go(func() { _ = rpcserver.Serve(ctx, listener, server, rpcserver.ServerConfig{Key: key, Anonymous: true}) })
 
 	plan := scenario.NewPlan(s)
 	driver, err := New(Config{

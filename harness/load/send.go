@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/pace"
+	"tidewater.example/ferry/internal/transport/pace"
 )
 
 const (

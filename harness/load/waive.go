@@ -9,7 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (

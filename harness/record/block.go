@@ -7,7 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // addBlock appends the ledger's next block to its history.

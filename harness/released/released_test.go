@@ -23,9 +23,9 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/examples/trade"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
 )
 
 func TestMain(m *testing.M) { clitest.MainWith(m, trade.Contracts()) }

@@ -9,7 +9,7 @@ import (
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // never is the time of what did not happen.

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // Run is all that is known about a finished run.

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // The tests' ledgers cut block h at h seconds, and finalize it 0.5 s later. So a call sent in the

@@ -15,14 +15,14 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/rolling"
-	"tidewater.example/ferry/internal/admin"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func TestMain(m *testing.M) { clitest.MainWith(m, rolling.Present()) }
@@ -35,7 +35,7 @@ var (
 // buildNext compiles a program that has one more version of the rules, under which echo answers twice.
 func buildNext(t *testing.T) string {
 	dir := t.TempDir()
-	original, err := filepath.Abs("../../internal/broker/versions.go")
+	original, err := filepath.Abs("../../broker/versions.go")
 	must(t, err)
 	source, err := os.ReadFile(original)
 	must(t, err)

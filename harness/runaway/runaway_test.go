@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/launch"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 // With this variable set, a process is the build in which the contract has been corrected.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
 )
 
 // app is a client of the ledger port.

@@ -10,8 +10,8 @@ import (
 	"regexp"
 	"slices"
 
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/tomlfile"
+	"tidewater.example/ferry/internal/network/tomlfile"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Limits of a scenario. They keep a slip of the finger from filling a machine before it is reported.

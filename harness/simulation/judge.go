@@ -11,7 +11,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/check"
 	"tidewater.example/ferry/harness/record"
-	"tidewater.example/ferry/internal/host"
 )
 
 // unfinished describes the work that is left among the honest ledgers that are present.
@@ -85,7 +84,7 @@ func (s source) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResp
 
 func (s source) Follow(_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
 	for _, b := range s.l.chain[request.GetFrom() : request.GetTo()+1] {
-		if err := handle(&ledgerv1.FollowResponse{Block: host.Record(b.env.Height, b.env.Time, b.env.Time, b.Output)}); err != nil {
+		if err := handle(&ledgerv1.FollowResponse{Block: b.Record(b.env.Height, b.env.Time, b.env.Time)}); err != nil {
 			return err
 		}
 	}

@@ -6,10 +6,10 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A lie is a way in which one ledger's validators break faith.

@@ -6,9 +6,9 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // monitor holds each block, as it becomes final, to what the other ledgers have finalized so far.

@@ -7,7 +7,7 @@ import (
 
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/relay/sweep"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // relay is a shell round the real decisions, ranking and sweep. It verifies nothing, so all that keeps

@@ -3,11 +3,11 @@ package simulation
 import (
 	"slices"
 
-	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/relay/sweep"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // watch is what one relay has asked a ledger to say about one of its routes.

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/registry"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Every ledger has these services.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // signer is a gateway or an admin: it batches operations, and submits each batch until a finalized

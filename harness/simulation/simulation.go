@@ -21,9 +21,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/ferry/internal/attest/quorum"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const stormLength = 4 * time.Second

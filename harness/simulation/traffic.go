@@ -8,8 +8,8 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Package check judges calls between honest ledgers' apps. The rest have another origin, and only the

@@ -9,8 +9,8 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // desk is a ledger's worker service, as its verdicts leave it. It gives each executed call a seat, whichever

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // archiveDir, beside the network file, is the archive of every ledger that has one.

@@ -10,7 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // A node that is paused does not answer, and keeps the counts that it last gave.

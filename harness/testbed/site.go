@@ -2,7 +2,7 @@ package testbed
 
 import (
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // ImitatedSites numbers each process's site among the scenario's. Ledgers' nodes and then relays are dealt

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 func TestTheNetworkFileNamesTheSites(t *testing.T) {

@@ -16,11 +16,11 @@ import (
 	"sync"
 
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // Testbed is one machine's hold on the network. It is safe for concurrent use.

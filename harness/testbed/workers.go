@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 // RoleWorker is the role of a process that serves a service through a gateway. No network file lists one.

@@ -7,12 +7,12 @@ import (
 	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // The search plays a relay that guesses every call, receipt and outcome exactly right, and tries to confirm

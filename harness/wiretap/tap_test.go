@@ -16,8 +16,8 @@ import (
 	"tidewater.example/ferry/api/ferry/keyring/v1/keyringv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // tape is all that the nodes have said to one registered relay.

@@ -21,11 +21,11 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/cli/clitest"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/envelope"
 )
 
 // The marker is in every service's name, key, payload, result and reason.

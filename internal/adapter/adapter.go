@@ -21,10 +21,10 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
-	"tidewater.example/ferry/internal/history"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 const (
@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	a.host.Register(services)
 
 	group.Go(func() error {
-		return rpc.Serve(ctx, a.Listener, services, rpc.ServerConfig{Key: a.Key, Logger: a.Logger})
+		return rpcserver.Serve(ctx, a.Listener, services, rpcserver.ServerConfig{Key: a.Key, Logger: a.Logger})
 	})
 	group.Go(func() error {
 		a.keepFollowing(ctx)

@@ -13,9 +13,9 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/examples/notary"
 	"tidewater.example/ferry/internal/adapter/adaptertest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // An adapter that is behind by both of these stops answering, and starts again from the newest block.

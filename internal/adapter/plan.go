@@ -2,7 +2,7 @@ package adapter
 
 import (
 	"tidewater.example/ferry/chain"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // Plan has each ledger of a plan made by its engine, if that is one of these and can make a chain.

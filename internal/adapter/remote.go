@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"tidewater.example/ferry/chain"
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // access is the registry as of one finalized block. It is replaced whole.
@@ -148,7 +148,7 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
-		defer rpc.Hold(ctx)()
+		defer rpcserver.Hold(ctx)()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
@@ -165,7 +165,7 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
 				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
 		case body.stalled.Load():
-			return fail(unavailable(rpc.ErrStalled.Error()))
+			return fail(unavailable(rpcserver.ErrStalled.Error()))
 		case isRPC && !rpcErr.IsRemote() && (rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
 			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func TestTokenReachesOnlyItsServices(t *testing.T) {

@@ -1,6 +1,6 @@
 package gateway
 
-import "tidewater.example/ferry/internal/txn"
+import "tidewater.example/ferry/internal/wire/txn"
 
 // backlog holds the operations for which the ledger has no room yet. Tokens take turns, and within a
 // token its services do, so a flood waits only behind itself. Each service's operations stay in order.

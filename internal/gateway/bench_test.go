@@ -17,11 +17,11 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/inspect"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/rpc"
-	"tidewater.example/ferry/internal/testnet"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // bed is two real ledgers with 100 ms blocks, roomy enough not to be the limit for small calls.

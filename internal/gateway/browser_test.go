@@ -24,7 +24,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // serveOrdinarily starts port's gateway again, with an ECDSA certificate for localhost and one allowed origin.

@@ -12,7 +12,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 // callStream is one app's stream of calls.
@@ -64,7 +64,7 @@ func (s *callStream) receive(ctx context.Context) error {
 		if err = errors.Join(t.ended(), err); err != nil {
 			return err
 		}
-		rpc.Doze(ctx, doze.received(time.Now(), req.WantPlan))
+		rpcserver.Doze(ctx, doze.received(time.Now(), req.WantPlan))
 		if req.WantPlan {
 			s.wantPlan.Store(true)
 			s.box.signal()

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // handover says that a node took the session's batches before end, and how long it may take to pass them on.

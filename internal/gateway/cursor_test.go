@@ -10,7 +10,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // cursorAt returns the cursor that a stream gives once the ledger has passed a height.

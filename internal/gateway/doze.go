@@ -3,12 +3,12 @@ package gateway
 import (
 	"time"
 
-	"tidewater.example/ferry/internal/pace"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/pace"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 // eagerGap is the time between a stream's messages below which a doze gathers several.
-const eagerGap = rpc.LongestDoze / 2
+const eagerGap = rpcserver.LongestDoze / 2
 
 // A dozer holds calls on behalf of an app that sends each at once, by leaving them unread for as long
 // as the app might have kept them. Waking for a message costs more than all else that is done for it.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/pace"
+	"tidewater.example/ferry/internal/transport/pace"
 )
 
 func TestOnlyAnEagerStreamDozesAndNeverNearACut(t *testing.T) {

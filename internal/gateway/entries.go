@@ -9,8 +9,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // addressOf splits `ledger/service`. The operation's own validation refuses bad names.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 var codes = map[ferryv1.Cause]connect.Code{

@@ -10,8 +10,8 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // sendThrough streams a wave of calls before each fault. The app never resends and sets no `after`, so

@@ -10,8 +10,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // ErrOtherHistory ends a gateway whose ledger no longer has the blocks that the gateway has reported.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // post sends a request to port's gateway. The headers are names and values in turn, and override the usual ones.

@@ -30,9 +30,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/rpc"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Config describes a gateway.
@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := checkOrigins(cfg.Origins); err != nil {
 		return err
 	}
-	server := rpc.ServerConfig{
+	server := rpcserver.ServerConfig{
 		Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,
 		Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
 	}
@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server.Wrap = func(api http.Handler) http.Handler {
 		return withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api)))))
 	}
-	group.Go(func() error { return rpc.Serve(running, cfg.Listener, services, server) })
+	group.Go(func() error { return rpcserver.Serve(running, cfg.Listener, services, server) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })
 		err := persist(running, g.start, func(err error) {

@@ -13,7 +13,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // trustGateway is the TLS of a client that has the certificate of port's gateway.

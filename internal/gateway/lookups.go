@@ -8,7 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // reply is the answer to one operation.

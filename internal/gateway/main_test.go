@@ -16,10 +16,10 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func TestMain(m *testing.M) {

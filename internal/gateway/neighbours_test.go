@@ -8,8 +8,8 @@ import (
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Sent again whole, such a request would get the same first votes in and the same last ones refused, for ever.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {

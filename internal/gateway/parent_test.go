@@ -11,10 +11,10 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/proof"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/proof"
 )
 
 // forwarder's handlers each call bank/echo with their own name, which comes back as the result.

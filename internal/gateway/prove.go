@@ -8,9 +8,9 @@ import (
 	"fmt"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/proof"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Prove implements the API.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/pace"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/transport/pace"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // usage is a share of the gateway's limits.

@@ -10,8 +10,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func sends(service string, count, payloadBytes int) []entry {

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // shift is an offer stream's bid for its service's floor (W2).

@@ -12,7 +12,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 const (

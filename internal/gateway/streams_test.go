@@ -8,8 +8,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/testnet"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 type heard struct {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // mempool is what the submitter needs of a ledger.

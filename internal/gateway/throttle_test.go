@@ -6,7 +6,7 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // ledgerSpeed is the steps that a modelled ledger executes in a second: 10,000 calls with their outcomes.

@@ -12,8 +12,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/testnet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // steadily starts a call at each tick while during runs, and returns how long each took, sorted.

@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 var errUploadsFull = errors.New("no room for the upload")
@@ -39,7 +39,7 @@ func (g *gateway) withUpload(next http.Handler) http.Handler {
 
 func (u *upload) Read(into []byte) (int, error) {
 	n, err := u.ReadCloser.Read(into)
-	if errors.Is(err, rpc.ErrStalled) {
+	if errors.Is(err, rpcserver.ErrStalled) {
 		u.stalled.Store(true)
 	}
 	if u.own == nil || n == 0 {

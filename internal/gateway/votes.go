@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const workerContract = "worker"

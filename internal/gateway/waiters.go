@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/event"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 type callKey struct{ service, key string }

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // slotLedger cuts a block each second of a test's fake time, from the batches that reached its proposer.

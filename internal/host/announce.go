@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Proposal returns what the next block needs beside its transactions. The engine of the node that

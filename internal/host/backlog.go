@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

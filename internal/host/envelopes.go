@@ -4,9 +4,9 @@ import (
 	"errors"
 	"sync"
 
-	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope

@@ -10,9 +10,9 @@ import (
 	"go.uber.org/goleak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

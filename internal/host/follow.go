@@ -9,8 +9,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/history"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // Follow queues nothing: a slow follower falls behind and reads the history. One that asks for a height

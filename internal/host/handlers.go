@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/broker"
 )
 
 const (

@@ -29,15 +29,15 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/history"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/recall"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/host/recall"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // State is the state after one block. It never changes, and is safe for concurrent use. The host owns
@@ -169,7 +169,7 @@ func New(config Config) (*Host, error) {
 }
 
 // Register adds the LedgerService, the KeyringService and the MemberService to a server,
-// whose handlers must learn the caller's key by rpc.Caller.
+// whose handlers must learn the caller's key by rpcserver.Caller.
 func (h *Host) Register(server *connect.Server) {
 	h.ring.Register(server)
 	memberv1connect.RegisterMemberServiceHandler(server, memberService{h})

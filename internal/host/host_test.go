@@ -9,8 +9,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/fault"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 func TestNothingShowsBeforePublish_R11(t *testing.T) {

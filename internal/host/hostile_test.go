@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A name that is not UTF-8 cannot be encoded, so it would break every watcher's stream and every survey.

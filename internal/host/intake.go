@@ -5,10 +5,10 @@ import (
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Fate is what a block makes of a transaction that Fill offers it.

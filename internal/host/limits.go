@@ -3,8 +3,8 @@ package host
 import (
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 var timedServices = []registry.Service{{Name: "echo", Contract: registry.Echo}, {Name: "one"}, {Name: "two"}}

@@ -8,8 +8,8 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 // memberService serves the records of the members that the ledger has approved (R20).
@@ -50,7 +50,7 @@ func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeR
 			}
 		}
 		if name := request.GetRetiring(); name != "" {
-			caller, _ := rpc.Caller(ctx)
+			caller, _ := rpcserver.Caller(ctx)
 			_, _, isPeer := r.Receiver(name)
 			record := current.Member(name)
 			response.Drained = (!isPeer || record != nil && record.Key == caller) && r.Drained(name)

@@ -9,8 +9,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/wire/envelope"
 )
 
 // counts are totals since the process started.

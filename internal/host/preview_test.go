@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/attest"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/envelope"
 )
 
 // attestationIn returns the part of a delivery that is its attestation, not a copy.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/relay/sweep"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // A prompter asks relays to sweep when none has for a while (R16).

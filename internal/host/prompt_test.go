@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/relay/sweep"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 func TestPromptsSpreadUntilARelaySweeps_R16(t *testing.T) {

@@ -6,11 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Final is a block that is final, durable and attested.
@@ -19,11 +18,6 @@ type Final struct {
 	// Segments are those that the block cut, in the order of its statements.
 	Segments []broker.Sealed
 	State    State
-}
-
-// Record returns the record of an executed block, for the engine to add the attestation to.
-func Record(height uint64, blockTime, cut time.Time, out broker.Output) *ledgerv1.Block {
-	return out.Record(height, blockTime, cut)
 }
 
 // A Publication is a final block with all that clients will ask of it worked out.

@@ -10,10 +10,10 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/history"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Role is a set of the parts that a key plays on a ledger.
@@ -81,7 +81,7 @@ func newRoles(current *registry.Registry) *roles {
 
 // Authorize returns the error with which to refuse a request, unless its caller has one of the roles.
 func (h *Host) Authorize(ctx context.Context, allowed Role) error {
-	key, ok := rpc.Caller(ctx)
+	key, ok := rpcserver.Caller(ctx)
 	if !ok {
 		return connect.Errorf(connect.CodeUnauthenticated, "ledger %s knows its callers by a TLS client key, and this one showed none", h.config.Ledger)
 	}
@@ -134,7 +134,7 @@ func (h *Host) openStream(ctx context.Context, allowed Role) (*stream, error) {
 	if err := h.Authorize(ctx, allowed); err != nil {
 		return nil, err
 	}
-	key, _ := rpc.Caller(ctx)
+	key, _ := rpcserver.Caller(ctx)
 	h.streams.opened++
 	s := &stream{key: registry.Key(key), allowed: allowed, serial: h.streams.opened}
 	s.ctx, s.end = context.WithCancelCause(ctx)

@@ -6,9 +6,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Submit promises nothing durable: a batch has run only when a finalized block has its results.

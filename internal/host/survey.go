@@ -6,14 +6,14 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/relay/sweep"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	caller, _ := rpc.Caller(ctx)
+	caller, _ := rpcserver.Caller(ctx)
 	s.prompter.surveyed(registry.Key(caller))
 	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
 		response := &ledgerv1.SurveyResponse{Height: r.height}

@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

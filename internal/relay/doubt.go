@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"tidewater.example/ferry/internal/relay/sweep"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // A relay never polls a ledger's nodes: a fleet has a link for each relay and ledger, and polling on all of

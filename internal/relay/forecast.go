@@ -4,7 +4,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/pace"
+	"tidewater.example/ferry/internal/transport/pace"
 )
 
 // A forecast is passed on if its delivery would leave from closeBefore ahead of the last moment for a block

@@ -11,15 +11,15 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/envelope"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/relay/sweep"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // mockLedger serves the relay's part of the ledger interface with real proofs
@@ -281,7 +281,7 @@ func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 }
 
 func (l *mockLedger) caller(ctx context.Context) (relay string, muted bool) {
-	key, _ := rpc.Caller(ctx)
+	key, _ := rpcserver.Caller(ctx)
 	l.net.do(func() { relay, muted = l.net.relays[key], l.mute[l.net.relays[key]] || nodeOf(ctx).silent })
 	return relay, muted
 }

@@ -12,12 +12,12 @@ import (
 	"go.uber.org/goleak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/relay"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -9,9 +9,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 // A mockNode is one server of a mock ledger. The network's lock guards it.
@@ -33,7 +33,7 @@ func (m *mockNode) height() uint64 {
 }
 
 func (l *mockLedger) addNode(t *testing.T) {
-	listener, err := rpc.Listen(t.Context(), "127.0.0.1:0")
+	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func (l *mockLedger) addNode(t *testing.T) {
 	ledgerv1connect.RegisterLedgerServiceHandler(server, l)
 	ctx := context.WithValue(t.Context(), nodeKey{}, &mockNode{})
 	l.net.running.Go(func() {
-		if err := rpc.Serve(ctx, listener, server, rpc.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
+		if err := rpcserver.Serve(ctx, listener, server, rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -5,7 +5,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // head passes the source's notice to the core.

@@ -8,7 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // maxPreviews bounds those of one route that await their attestation.

@@ -24,11 +24,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater.example/ferry/internal/ledger"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/relay/sweep"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // startTimeout keeps a silent ledger from holding up Config.Ready.

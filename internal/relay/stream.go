@@ -9,7 +9,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/ledger"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 const (

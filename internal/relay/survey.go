@@ -11,7 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/relay/sweep"
+	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 const (

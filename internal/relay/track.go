@@ -7,10 +7,10 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/envelope"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	ownadapter "tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/launch"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 // asCommand makes the test binary the program, as being launched does.

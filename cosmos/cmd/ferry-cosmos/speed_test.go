@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 var (

@@ -16,8 +16,8 @@ import (
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/example/stake"
 	"tidewater.example/ferry/cosmos/link"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/netfile"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 var (

@@ -20,9 +20,9 @@ import (
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	ownadapter "tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/cli"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/netfile"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
 )
 
 // PayGas is more than a MsgPay takes.

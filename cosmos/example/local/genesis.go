@@ -22,7 +22,7 @@ import (
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 const (

@@ -39,7 +39,7 @@ import (
 	"tidewater.example/ferry/cosmos/example/app"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // WrapAnteHandler returns the app's ante handler, followed by the module's admission.

@@ -18,14 +18,14 @@ import (
 	ics23 "github.com/cosmos/ics23/go"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/network/identity"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // anchor proves the last block with a header whose validators have these keys and equal power. They all sign it.

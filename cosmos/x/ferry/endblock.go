@@ -7,10 +7,10 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 var errRotate = errors.New("this ledger's validators change through staking, and its trust root follows them")

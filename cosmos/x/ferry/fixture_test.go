@@ -29,9 +29,9 @@ import (
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/adapter/adaptertest"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/registry"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Join makes the chain a ledger, whose genesis is the registry in JSON. An upgrade handler may call it in

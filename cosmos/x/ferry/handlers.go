@@ -6,9 +6,9 @@ import (
 	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/broker"
 )
 
 // Handlers are a contract that another module serves. They mean what those of contract.Contract do.

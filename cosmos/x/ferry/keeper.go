@@ -14,13 +14,13 @@ import (
 	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/attest"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/attest"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (

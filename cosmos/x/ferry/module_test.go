@@ -21,11 +21,11 @@ import (
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // verdicts are those of the last block.

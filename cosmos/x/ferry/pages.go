@@ -3,7 +3,7 @@ package ferry
 import (
 	"fmt"
 
-	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
 // The broker's keys are kept in pages, because each leaf of the SDK's tree costs far more than its bytes do.

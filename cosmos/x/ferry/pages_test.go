@@ -9,7 +9,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/store/v2/dbadapter"
 
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // Pages behave as a map does, across values that move in and out of their page, and leave nothing behind.

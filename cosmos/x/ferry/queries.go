@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/registry"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // queries implements modulev1.QueryServer.

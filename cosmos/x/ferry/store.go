@@ -9,7 +9,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // The store's keys. They are part of the stored format.

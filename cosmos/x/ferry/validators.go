@@ -11,8 +11,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	attestation "tidewater.example/ferry/internal/attest/cosmos"
-	"tidewater.example/ferry/internal/route"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Staking is the part of the staking keeper that the module reads.

@@ -11,11 +11,11 @@ import (
 
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 // Adapters has one adapter for each node of a ledger.
@@ -57,7 +57,7 @@ func (a *Adapters) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	a.cancel = cancel
 	for i := range a.configs {
-		listener, err := rpc.Listen(ctx, a.Nodes[i].Address)
+		listener, err := rpcserver.Listen(ctx, a.Nodes[i].Address)
 		if err != nil {
 			a.t.Fatal(err)
 		}

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/broker"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // errDiverged means that this node's state cannot be trusted.

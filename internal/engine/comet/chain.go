@@ -6,12 +6,12 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/watermark"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // chain is the blocks in the store. It stores each decided block, and publishes it once it is attested.

@@ -8,7 +8,7 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 func (c *cluster) skew(node int, by time.Duration) {

@@ -18,15 +18,15 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/netfile"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // generating keeps two tests from drawing the same free ports before either has taken them.

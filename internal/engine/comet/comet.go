@@ -30,13 +30,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/contract"
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/history"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/history"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (

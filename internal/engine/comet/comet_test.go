@@ -11,9 +11,9 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Promise 1 and R11: a saved call outlives any one machine, and the node that returns takes part again.

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func TestConformance(t *testing.T) {

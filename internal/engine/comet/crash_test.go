@@ -9,9 +9,9 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // blockSteps are a block's messages, in order.

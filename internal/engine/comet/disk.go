@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/ferry/internal/store"
-	"tidewater.example/ferry/internal/watermark"
+	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/storage/store"
 )
 
 // disk is all of a node's storage. The store has every decided block that this node has executed.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // drive is the node's one loop. After each event it does whatever has become due, judging from the node's

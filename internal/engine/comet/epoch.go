@@ -11,8 +11,8 @@ import (
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/route"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // appVersion is in every header. It rises when a block's transaction changes its meaning.

@@ -6,15 +6,14 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/catchup"
-	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/store"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // executor is the deterministic part of the engine.
@@ -87,7 +86,7 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 	out := block.End()
 
 	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
-	record := host.Record(height, blockTime, c.stamp, out)
+	record := out.Record(height, blockTime, c.stamp)
 	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger, commitmentOf(last), record, draft.Digest(), c.choices.Seed))
 	return &executed{draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
 }

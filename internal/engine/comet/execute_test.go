@@ -12,15 +12,15 @@ import (
 	"weak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest"
-	cometattest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/store"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest"
+	cometattest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func bankConfig(gateway ed25519.PrivateKey) *Config {

@@ -12,7 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
 // MoveClock makes a node's clock wrong from its start.

@@ -15,9 +15,9 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Node 4 is a spare that is given node 3's key, and cannot hear what that node signs.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/storage/store"
 )
 
 // forgetAll leaves a stopped node only its last attested block, as if the others had gone to an archive.

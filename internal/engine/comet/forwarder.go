@@ -10,11 +10,11 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // These are the first bytes of the messages on the lane for transactions.

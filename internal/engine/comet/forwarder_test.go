@@ -16,10 +16,10 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/store"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 type memoryState struct{ kv.Memory }

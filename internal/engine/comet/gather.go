@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // quiet is how long the links must carry nothing before a missing transaction is taken not to be on its way.

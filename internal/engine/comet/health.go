@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 // showValidators keeps the metrics and the host's report of the validators up to date.

@@ -12,8 +12,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 var falls = flag.Int("falls", 2, "how often TestANodeCopiesTheStateWhileClientsUseIt leaves a node behind")

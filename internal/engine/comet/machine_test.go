@@ -14,8 +14,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
 )
 
 func must[T any](value T, err error) T {

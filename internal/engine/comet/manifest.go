@@ -9,8 +9,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
 const (

@@ -12,13 +12,13 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
-	"tidewater.example/ferry/internal/catchup"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // node is the running process.
@@ -177,7 +177,7 @@ func (n *node) serveClients() error {
 	if n.cfg.AllowFaults {
 		simv1connect.RegisterControlServiceHandler(services, &faults{host: n.host, clock: n.clock, injector: n.injector})
 	}
-	return rpc.Serve(n.ctx, n.cfg.Listener, services, rpc.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
+	return rpcserver.Serve(n.ctx, n.cfg.Listener, services, rpcserver.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
 }
 
 func (n *node) servePeers() error {

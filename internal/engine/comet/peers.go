@@ -8,8 +8,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"tidewater.example/ferry/internal/codec"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
 // A message on the lane for consensus is one of these bytes, a height, and a body.

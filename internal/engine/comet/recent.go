@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/ferry/internal/codec"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
 const (

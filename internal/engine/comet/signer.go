@@ -11,7 +11,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/ferry/internal/watermark"
+	"tidewater.example/ferry/internal/engine/watermark"
 )
 
 // errWithheld refuses a signature that might contradict an earlier one.

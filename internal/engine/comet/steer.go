@@ -7,7 +7,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // round is the one that this node's machine has reached, or 0.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 // switchboard stands between a cluster's nodes with all their keys, so it can read, drop and change each message.

@@ -7,7 +7,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/ferry/internal/attest/quorum"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // maxVotesEach bounds what one faulty validator can make a node hold for a height.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/ferry/internal/kv"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // judgeEvery is how often a trial that has lasted is looked at.

@@ -11,12 +11,12 @@ import (
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 
-	attest "tidewater.example/ferry/internal/attest/comet"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // validatorKeys is the validator keys that a node has found in its directory since it started.

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // maxStaleBlocks bounds the states that stale reads keep.

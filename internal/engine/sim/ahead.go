@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/store"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // A large block takes longer to execute than its finality allows. So after one, the ledger opens the next

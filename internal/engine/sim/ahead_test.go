@@ -7,11 +7,11 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/broker/brokertest"
 	"tidewater.example/ferry/internal/engine/fault"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // busy returns a chain that takes its last block to have been large, and the time of its next slot.

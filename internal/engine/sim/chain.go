@@ -7,13 +7,13 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/broker"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/keyring"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/store"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // chain is the running ledger.
@@ -145,7 +145,7 @@ func (c *chain) commitGenesis() error {
 	now := time.Now()
 	output := c.broker.Begin(draft, c.env(1, now)).End()
 	draft.Seal()
-	return c.commit(&block{record: host.Record(1, now, now, output), root: c.Genesis.Root})
+	return c.commit(&block{record: output.Record(1, now, now), root: c.Genesis.Root})
 }
 
 // resume reads what the next block depends on, and checks that this process can make it.

@@ -3,10 +3,10 @@ package sim
 import (
 	"testing"
 
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/ledger/ledgertest"
-	"tidewater.example/ferry/internal/route"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func TestConformance(t *testing.T) {

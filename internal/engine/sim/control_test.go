@@ -11,9 +11,9 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/rpc"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func (f *fixture) control(key ed25519.PrivateKey) simv1connect.ControlServiceClient {

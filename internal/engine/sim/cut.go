@@ -6,9 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/ferry/internal/broker"
-	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -90,7 +89,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 	o.draft.Seal()
 
 	b := &block{
-		record: host.Record(height, o.time, planned, output), segments: output.Segments, txs: o.txs, root: c.root,
+		record: output.Record(height, o.time, planned), segments: output.Segments, txs: o.txs, root: c.root,
 		plannedFinalAt: planned.Add(c.Finality), finalAt: planned.Add(held + c.Finality),
 	}
 	c.timeMs, c.lastSteps = o.time.UnixMilli(), output.Stats.Steps

@@ -16,15 +16,15 @@ import (
 	"go.uber.org/goleak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/broker"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/ledger"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

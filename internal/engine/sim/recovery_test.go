@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/event"
-	"tidewater.example/ferry/internal/store/disktest"
+	"tidewater.example/ferry/internal/storage/store/disktest"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // R11: wherever the power fails, the ledger starts again, and every block that may have been signed

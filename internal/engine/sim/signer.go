@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/codec"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/watermark"
+	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // signer is the ledger's validators. It signs no block that the watermark does not cover.

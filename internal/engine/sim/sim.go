@@ -26,11 +26,11 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
-	"tidewater.example/ferry/internal/history"
-	"tidewater.example/ferry/internal/kv"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/rpc"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Name is this engine's name in network and scenario files.
@@ -126,7 +126,7 @@ func (c *chain) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return rpc.Serve(ctx, c.Listener, services, rpc.ServerConfig{Key: c.Key, Logger: c.Logger})
+		return rpcserver.Serve(ctx, c.Listener, services, rpcserver.ServerConfig{Key: c.Key, Logger: c.Logger})
 	})
 	group.Go(func() error { return catchFailure(func() error { return c.cutBlocks(ctx) }) })
 	group.Go(func() error { return catchFailure(func() error { return c.finalizeBlocks(ctx) }) })

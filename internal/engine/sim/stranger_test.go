@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/identity"
-	"tidewater.example/ferry/internal/store/disktest"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/store/disktest"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // R11: a block that was written ahead can still be lost, and never comes back in place of one that was signed.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Admission is the pool's answer to a transaction. The values are those of the ledger interface.

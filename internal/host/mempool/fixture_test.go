@@ -6,11 +6,11 @@ import (
 	"maps"
 	"testing"
 
-	"tidewater.example/ferry/internal/attest/quorum"
-	"tidewater.example/ferry/internal/merkle"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (

@@ -3,8 +3,8 @@ package mempool
 import (
 	"cmp"
 
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Room, in blocks' worth of steps and of bytes. A queue below its bound takes a transaction of any

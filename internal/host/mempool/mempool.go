@@ -15,10 +15,10 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater.example/ferry/internal/member"
-	"tidewater.example/ferry/internal/registry"
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // LapseBlocks is the number of blocks in a row that may pass a queue over before it is dropped.

@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tidewater.example/ferry/internal/route"
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestOnlyTheNextDeliveryIsAdmitted_R12(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater.example/ferry/internal/txn"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Fate is what a block makes of a transaction that it is offered.

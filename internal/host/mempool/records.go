@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater.example/ferry/internal/member"
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 // screenRecord decides all that it can of a member's record without checking the signature.

@@ -21,7 +21,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
-	"tidewater.example/ferry/internal/identity"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 func must[T any](value T, err error) T {

@@ -1,0 +1,138 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// administer applies one registry.Change, whole or not at all.
+func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
+	if signer != b.settings.Admin {
+		return refuse(event.Rejected, "only the ledger's admin may make changes")
+	}
+	change, field, err := registry.DecodeChange(encoded)
+	switch {
+	case err != nil:
+	case change.Thaw != nil:
+		if err = b.thaw(change.Thaw.Peer); err == nil {
+			b.grantPardon(change.Thaw)
+		}
+	case change.Upgrade != nil:
+		err = b.planUpgrade(*change.Upgrade, field)
+	case change.Trust != nil:
+		err = b.trust(change.Trust, field)
+	case change.Reseal != "":
+		return b.askReseal(change.Reseal)
+	case change.Waive != nil:
+		err = b.waive(change.Waive)
+	case change.Rotate != nil:
+		err = b.rotate(*change.Rotate)
+	case change.RetireKey:
+		b.retireKey()
+	default:
+		err = b.register(change, field)
+	}
+	if err != nil {
+		return event.Result{Code: event.Rejected, Detail: cleanText(err.Error())}
+	}
+	return event.Result{Code: event.Done}
+}
+
+func (b *Block) register(change registry.Change, field string) error {
+	next, err := b.settings.With(change)
+	if err != nil {
+		return err
+	}
+	if service := change.SetService; service != nil && !b.settings.HasContract(service.Contract) {
+		return fmt.Errorf("no contract %.80q is in force", service.Contract)
+	}
+	if peer := change.SetPeer; peer != nil {
+		if err := b.broker.checkPeer(peer); err != nil {
+			return err
+		}
+		// Terms are never lowered, so a delivery that no block holds would stop its route for good.
+		if old := b.settings.peers[peer.Name]; peer.Accept.DeliveryBytes > uint64(b.env.Bytes) && (old == nil || old.Accept.DeliveryBytes < peer.Accept.DeliveryBytes) {
+			return fmt.Errorf("delivery_bytes is %d, and a block holds %d", peer.Accept.DeliveryBytes, b.env.Bytes)
+		}
+		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
+		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
+			b.replaceRoot(peer)
+		}
+	}
+	b.setRegistry(next, field)
+	return nil
+}
+
+func (b *Block) trust(t *registry.Trust, field string) error {
+	registered := b.settings.peers[t.Peer]
+	if registered == nil {
+		return fmt.Errorf("%.80q is not a peer", t.Peer)
+	}
+	peer := *registered
+	peer.Root = t.Root
+	err := b.register(registry.Change{SetPeer: &peer}, field)
+	if err == nil {
+		b.replaceRoot(&peer)
+	}
+	return err
+}
+
+func (b *Block) replaceRoot(peer *registry.Peer) {
+	b.store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
+	// Whoever held the replaced validators' keys may have announced an encryption key, under any number.
+	b.store.Delete(peerKey(nil, tagPeerKey, peer.Name))
+	b.endPardon(peer.Name)
+}
+
+func (b *Block) setRegistry(next *registry.Registry, field string) {
+	saveRegistry(b.store, next)
+	b.settings = b.broker.settings(b.store)
+	for name, r := range b.routes {
+		r.peer = b.settings.peers[name]
+	}
+	b.notice(event.Changed, "", field)
+}
+
+// rotate has End announce the new root on every route, under the old validators' attestation (R14).
+func (b *Block) rotate(root route.TrustRoot) error {
+	switch {
+	case b.rotation != nil:
+		return errors.New("this block already has a rotation")
+	case root.Kind != b.settings.Root.Kind:
+		return fmt.Errorf("this ledger's trust root is of kind %s", b.settings.Root.Kind)
+	case root.Equal(b.settings.Root):
+		return nil
+	}
+	if err := b.broker.config.Verifier.CheckRoot(root); err != nil {
+		return err
+	}
+	if b.env.CheckRotation != nil {
+		if err := b.env.CheckRotation(root); err != nil {
+			return err
+		}
+	}
+	b.Rotate(root)
+	// Those who leave know the old secret, and a peer that has followed the rotation cannot check the old key.
+	b.retireKey()
+	return nil
+}
+
+func (b *Block) waive(w *registry.Waiver) error {
+	r := b.routesWith(w.Peer)
+	if r == nil {
+		return fmt.Errorf("%.80q is not a peer", w.Peer)
+	}
+	p := b.pair(r, true, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
+	if w.Index <= p.done || w.Index > p.received {
+		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index, p.done, p.received)
+	}
+	m := b.mark(p, w.Index)
+	m.waived = true
+	b.setMark(p, w.Index, m)
+	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, index %d", w.From, w.To, w.Lane, w.Index))
+	return nil
+}

@@ -1,0 +1,308 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Why Apply turns a transaction down, beside the errors of route.Receiver.
+var (
+	ErrUnknownSigner    = errors.New("the signer is not a gateway or the admin of this ledger")
+	ErrOutOfTurn        = errors.New("the batch is not the next of its session")
+	ErrForgottenSession = errors.New("the batch's session is forgotten")
+	ErrNoRoom           = errors.New("the block has no room for the transaction")
+	ErrOverRate         = fmt.Errorf("%w: the source is over the intake rate in the terms", ErrNoRoom)
+	ErrUnknownPeer      = errors.New("the source is not a registered peer")
+	ErrFrozen           = errors.New("the source is frozen")
+	ErrPardoned         = errors.New("the source contradicts itself here, but did so before it was thawed")
+	ErrTooLarge         = errors.New("the delivery is over the size in the terms")
+)
+
+// Env is what the engine says about a block.
+type Env struct {
+	// Height counts from 1.
+	Height uint64
+	Time   time.Time
+	// Interval is the usual time between blocks, which turns rates into amounts.
+	Interval time.Duration
+	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
+	// itself bounds the bytes of its transactions.
+	Steps, Bytes int
+	// Proposal comes from the node that proposed the block, and must be the same on all.
+	Proposal Proposal
+	// Limits bounds the runs of slow services. It too comes from the proposer, and any bytes are safe.
+	Limits []byte
+	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
+	Allow func(Work) Allowance
+	// CheckRotation, if set, refuses a trust root that the engine could not move to.
+	CheckRotation func(route.TrustRoot) error
+	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
+	// state which is not the broker's.
+	AfterRun func(kept bool)
+	// AfterHandlers, if set, hears when the block will run no more handlers.
+	AfterHandlers func()
+}
+
+// Stats counts what a block did.
+type Stats struct {
+	// Steps is Saved + Decided + Applied, and one for each operation that saved nothing.
+	Steps, Saved, Decided, Applied int
+	TransactionBytes, ProofBytes   int
+	// Held pairs and the Backlog of messages in inboxes are what the block leaves behind.
+	Held, Backlog uint64
+	// Resumed is the steps that held pairs took when they were asked again. Crowded says that the block was then full.
+	Resumed int
+	Crowded bool
+}
+
+// Output is what a block made.
+type Output struct {
+	// Segments are in order within each route. Statements[i] is the seal of Segments[i]; any seals of older
+	// segments follow, and then the claims.
+	Segments   []Sealed
+	Statements [][]byte
+	Events     event.Block
+	// Rotation is the trust root that attests all later blocks, if this block changed it.
+	Rotation *route.TrustRoot
+	// Due means that work is left, so the engine must make another block even with no transactions.
+	Due   bool
+	Stats Stats
+}
+
+// Block is a block being made. It is for one goroutine.
+type Block struct {
+	state
+	*scratch
+	store  kv.Store
+	env    Env
+	nowMs  int64
+	agenda agenda
+	// quotas are in the order of EncodeLimits.
+	quotas []quota
+
+	stats     Stats
+	rotation  *route.TrustRoot
+	adopted   *route.Key
+	resealing []*peerRoutes
+	freezes   []route.Freeze
+	// rehearsal means that the block has no time, and is never made.
+	rehearsal bool
+	// produced counts the bytes of the results and payloads that handlers made.
+	produced int
+	// worked counts the steps of queued work that were taken before End.
+	worked int
+	// brokerKeys counts the keys given to handlers' sends.
+	brokerKeys uint64
+	// settledChild means that one of the block's outcomes has a parent.
+	settledChild bool
+
+	handler handlerContext
+	intake  intake
+}
+
+// Begin starts a block on a store that has had Genesis.
+func (b *Broker) Begin(store kv.Store, env Env) *Block {
+	memory := b.takeScratch()
+	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
+	block.adoptVersions()
+	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
+	block.agenda = block.readAgenda()
+	block.handler.block = block
+	block.adoptKey()
+	return block
+}
+
+func (b *Block) set(key, value []byte) {
+	b.store.Set(key, b.arena.clone(value))
+	b.value = value
+}
+
+// Room is how many more operations the block takes. Waiting calls and receipts that can move have a
+// claim on up to half of it, so deliveries should be applied first.
+func (b *Block) Room() int {
+	return max(0, b.env.Steps-int(min(b.agenda.claim(), uint64(max(0, b.env.Steps/2-b.worked))))-b.stats.Steps)
+}
+
+// Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
+func (b *Block) Apply(tx *txn.Tx) (err error) {
+	var proofBytes int
+	switch {
+	case tx.Delivery != nil:
+		proofBytes, err = tx.Delivery.ProofBytes(), b.deliver(tx)
+	case tx.Announcement != nil:
+		proofBytes, err = len(tx.Raw), b.takeKey(tx)
+	case tx.Record != nil:
+		err = b.takeRecord(tx.Record)
+	default:
+		err = b.runBatch(tx.Batch)
+	}
+	if err != nil {
+		return err
+	}
+	b.stats.ProofBytes += proofBytes
+	b.stats.TransactionBytes += len(tx.Raw)
+	return nil
+}
+
+func (b *Block) runBatch(batch *txn.Batch) error {
+	if signer := batch.Session.Signer; signer != b.settings.Admin && !b.settings.gateways[signer] {
+		return ErrUnknownSigner
+	}
+	next := b.nextSequence(batch.Session)
+	if next == 0 {
+		return ErrForgottenSession
+	}
+	if batch.Sequence != next {
+		return fmt.Errorf("%w: it is %d, and the next is %d", ErrOutOfTurn, batch.Sequence, next)
+	}
+	if len(batch.Ops) > b.Room() {
+		return ErrNoRoom
+	}
+	b.advanceSession(batch.Session, batch.Sequence)
+
+	b.results = emptied(b.results)
+	for run := range slices.Chunk(batch.Ops, runSteps) {
+		b.runOps(batch.Session.Signer, run)
+	}
+	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
+	b.events.Results = answer.AppendTo(b.events.Results)
+	return nil
+}
+
+func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
+	ids := slices.Grow(b.keyIDs[:0], len(ops))[:len(ops)]
+	for i := range ops {
+		if ops[i].Key != "" {
+			ids[i] = idOf(ops[i].Service, ops[i].Key)
+		}
+	}
+	b.keyIDs = ids
+	b.prefetchOps(ops, ids)
+	for i := range ops {
+		var result event.Result
+		switch op := &ops[i]; op.Kind {
+		case txn.Send:
+			result = b.send(op, &ids[i])
+		case txn.Withdraw:
+			result = b.withdraw(op, &ids[i])
+		case txn.Cancel:
+			result = b.cancel(op, &ids[i])
+		case txn.Vote:
+			result = b.vote(op)
+		case txn.Admin:
+			result = b.administer(signer, op.Body)
+		}
+		if result.Code != event.Saved {
+			b.stats.Steps++
+		}
+		b.results = append(b.results, result)
+	}
+}
+
+// End does the queued work that fits, cuts segments and writes the block's state. A block with
+// nothing to do writes nothing and makes no statement. The Block is then spent.
+func (b *Block) End() Output {
+	b.retryHeld()
+	b.workReady()
+	if b.env.AfterHandlers != nil {
+		b.env.AfterHandlers()
+	}
+
+	if b.rotation != nil {
+		for _, peer := range b.settings.Peers {
+			b.routesWith(peer.Name)
+		}
+	}
+	out := Output{Rotation: b.rotation}
+	b.agenda.sealing = nil
+	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
+		r := b.routes[peer]
+		b.surveyLag(r)
+		b.seal(r, &out)
+		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
+			b.agenda.holding = append(b.agenda.holding, r)
+		}
+		b.stats.Held += r.held.len()
+		if r.dirty {
+			b.saveQueue(&r.ready)
+			b.saveQueue(&r.held)
+			b.saveQueue(&r.unsealed)
+			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
+		}
+	}
+	for _, r := range b.resealing {
+		b.reseal(r, &out)
+	}
+	for _, p := range b.dirtyPairs {
+		b.savePair(p)
+	}
+	b.forget()
+	for _, s := range b.dirtyShares {
+		b.saveShare(s)
+	}
+	if out.Due = b.agenda.due(); out.Due {
+		b.set(agendaKey, b.agenda.append(b.value[:0]))
+	} else if b.store.Get(agendaKey) != nil {
+		b.store.Delete(agendaKey)
+	}
+
+	seed := &b.env.Proposal.Seed
+	if outcomes := b.events.Outcomes; len(outcomes) > 0 {
+		if b.settledChild {
+			var err error
+			outcomes, err = event.ConcealParents(outcomes, seed)
+			mustDecode("outcome", err)
+		}
+		out.Statements = append(out.Statements, b.claimTree(route.OutcomesTopic, outcomes, seed.AppendOutcomeSalt))
+	}
+	if len(b.events.Verdicts) > 0 {
+		out.Statements = append(out.Statements, b.claimTree(route.VerdictsTopic, b.events.Verdicts, seed.AppendVerdictSalt))
+	}
+	if b.rotation != nil {
+		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
+	}
+	if b.adopted != nil {
+		out.Statements = append(out.Statements, b.claim(route.KeyTopic, b.adopted.Append(nil)))
+	}
+	for _, freeze := range b.freezes {
+		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
+	}
+	b.stats.Backlog = b.agenda.backlog
+	out.Events, out.Stats = b.release(), b.stats
+	if len(out.Events.Outcomes) > 0 || len(out.Events.Verdicts) > 0 {
+		out.Events.Seed = slices.Clone(seed[:])
+	}
+	b.broker.keepScratch(b.scratch, b.stats.Steps)
+	b.scratch = nil
+	return out
+}
+
+func (b *Block) claim(topic route.Topic, value []byte) []byte {
+	config := &b.broker.config
+	return route.Claim{Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value}.Statement()
+}
+
+func (b *Block) claimTree(topic route.Topic, section []byte, salt merkle.Salt) []byte {
+	root, _, err := b.hasher.HashSalted(section, salt)
+	mustDecode("event", err)
+	return b.claim(topic, root[:])
+}
+
+func (b *Block) notice(kind event.NoticeKind, peer, text string) {
+	notice := event.Notice{Kind: kind, Peer: peer, Text: text}
+	b.events.Notices = notice.AppendTo(b.events.Notices)
+}
+
+func refuse(code event.Code, format string, args ...any) event.Result {
+	return event.Result{Code: code, Detail: fmt.Sprintf(format, args...)}
+}

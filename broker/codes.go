@@ -1,0 +1,93 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// What the broker says in its state, in receipts and to contracts is hashed, so it is one of these codes and
+// never a sentence. Their spelling is part of the rules. docs/protocol.md explains each.
+const (
+	codeNoHandler      = "no_execute_handler"
+	codeResultTooLarge = "result_too_large"
+	codeWritesTooLarge = "writes_too_large"
+	codePanic          = "panic"
+	// The Go runtime's own words for a panic may change with its version.
+	codeRuntimeError = "runtime_error"
+
+	codeTooManySends    = "too_many_sends"
+	codeInvalidRequest  = "invalid_request"
+	codeUnknownPeer     = "unknown_peer"
+	codePayloadTooLarge = "payload_too_large"
+	codeWindowFull      = "window_full"
+	codePeerFrozen      = "peer_frozen"
+	codePeerClosed      = "peer_closed"
+)
+
+// sendError is what a handler hears when its call is refused.
+func sendError(refusal event.Result) error {
+	switch {
+	case refusal.Code == event.PeerFrozen:
+		return fmt.Errorf("%w: %s", contract.ErrNotReady, codePeerFrozen)
+	case refusal.RetryAfter > 0:
+		return fmt.Errorf("%w: %s", contract.ErrNotReady, codeWindowFull)
+	case refusal.Code == event.UnknownPeer:
+		return errors.New(codeUnknownPeer)
+	case refusal.Code == event.PeerClosed:
+		return errors.New(codePeerClosed)
+	case refusal.Code == event.TooLarge:
+		return errors.New(codePayloadTooLarge)
+	}
+	return errors.New(codeInvalidRequest)
+}
+
+// Why a peer is frozen (R15).
+const (
+	frozenForFork   = "fork"
+	frozenForAck    = "ack"
+	frozenForOrder  = "order"
+	frozenForTerms  = "terms"
+	frozenForFormat = "format"
+)
+
+// The contradictions that have codes of their own. Any other is one of format.
+var (
+	errAck   = errors.New("it acks a segment that this ledger never made")
+	errOrder = errors.New("it sends a message out of order")
+	errTerms = errors.New("it goes over a size or a window in the terms")
+)
+
+func freezeCode(contradiction error) string {
+	switch {
+	case errors.Is(contradiction, route.ErrFork):
+		return frozenForFork
+	case errors.Is(contradiction, errAck):
+		return frozenForAck
+	case errors.Is(contradiction, errOrder):
+		return frozenForOrder
+	case errors.Is(contradiction, errTerms):
+		return frozenForTerms
+	}
+	return frozenForFormat
+}
+
+// whyFrozen words a stored code. A record from before there were codes holds its own sentence.
+func whyFrozen(stored string) string {
+	switch stored {
+	case frozenForFork:
+		return route.ErrFork.Error()
+	case frozenForAck:
+		return errAck.Error()
+	case frozenForOrder:
+		return errOrder.Error()
+	case frozenForTerms:
+		return errTerms.Error()
+	case frozenForFormat:
+		return "a message or a trust root is malformed"
+	}
+	return stored
+}

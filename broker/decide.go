@@ -1,0 +1,114 @@
+package broker
+
+import (
+	"fmt"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// ruling is a verdict, or the hold that puts it off.
+type ruling struct {
+	hold   ferryv1.Hold
+	reason contract.Reason
+	// result is the receipt's body, or the text of a hold.
+	result []byte
+}
+
+// decide writes the one verdict for the pair's next index, or holds the pair (R3).
+func (b *Block) decide(p *pair) bool {
+	r := p.routes
+	if p.awaitsAck() {
+		// A call that is already stalling keeps its hold, or a busy route could restart its limit for ever (R5).
+		if !p.held() {
+			b.holdUp(p, ferryv1.Hold_HOLD_UNACKED, "")
+		}
+		return false
+	}
+	call := b.head(p)
+	m, service := b.mark(p, call.Index), b.settings.services[p.name.To]
+	ruled := b.rule(p, &call, service, &m)
+	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
+		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {
+			b.holdUp(p, ruled.hold, string(ruled.result))
+			return false
+		}
+		ruled.reason = contract.Stalled
+	}
+
+	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason}
+	if service.isWorker() {
+		verdict.Payload, verdict.Result = call.Body, ruled.result
+		b.produced += len(call.Body)
+	}
+	if service == nil || service.isWorker() {
+		b.noteVerdict(p, &call, service, &m, ruled.reason)
+	}
+	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
+	b.emit(outgoing{p, route.Message{Kind: route.Receipt, Pair: p.name, Index: call.Index, Reason: ruled.reason, Body: ruled.result}, uint64(len(call.Body))})
+	p.usage.resultBytes += uint64(len(ruled.result))
+	r.inbound.resultBytes += uint64(len(ruled.result))
+	b.produced += len(ruled.result)
+	r.undecided, r.decided = r.undecided-1, r.decided+1
+	b.stats.Decided++
+	b.finish(p, ruled.reason, m.stored)
+	return true
+}
+
+// awaitsAck reports whether the pair's or its route's unacked results are over the window (R8).
+func (p *pair) awaitsAck() bool {
+	terms := &p.routes.peer.Accept
+	return p.usage.resultBytes > terms.PairBytes || p.routes.inbound.resultBytes > terms.RouteBytes
+}
+
+// waited is how long the pair's head has been not ready.
+func (b *Block) waited(p *pair) time.Duration {
+	if p.hold != ferryv1.Hold_HOLD_NOT_READY && p.hold != ferryv1.Hold_HOLD_WORKER {
+		return 0
+	}
+	return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
+}
+
+func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ruling {
+	switch {
+	case b.nowMs > call.DeadlineMs:
+		return ruling{reason: contract.Expired}
+	case m.doom == contract.Cancelled:
+		return ruling{reason: contract.Cancelled}
+	case service == nil:
+		return ruling{reason: contract.UnknownService}
+	case !service.admits(p):
+		return ruling{reason: contract.NotAllowed}
+	case service.isWorker():
+		return ruleByVote(p, call, m)
+	case service.handlers.Execute == nil:
+		return ruling{reason: contract.Refused, result: []byte(codeNoHandler)}
+	}
+
+	var result []byte
+	oversized := false
+	h := b.open(service.Name, true)
+	failed := h.run(func() (err error) {
+		result, err = service.handlers.Execute(h, contract.Call{
+			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
+			Deadline: time.UnixMilli(call.DeadlineMs).UTC(), Waited: b.waited(p),
+		})
+		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
+			oversized = true
+			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, len(result), limit)
+		}
+		return err
+	})
+	switch {
+	case failed == nil:
+		return ruling{result: b.arena.clone(result)}
+	case failed.notReady:
+		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}
+	case failed.panicked || oversized:
+		return ruling{reason: contract.Failed, result: []byte(failed.text)}
+	}
+	return ruling{reason: contract.Refused, result: []byte(failed.text)}
+}

@@ -1,0 +1,253 @@
+package broker
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// intake is one delivery, vetted in full before any of it takes effect (R15).
+type intake struct {
+	// number tells this delivery's trials from those of earlier ones in the block.
+	number uint64
+	// window is the route's inbound usage as it would be.
+	window usage
+	// receipts and ackedCalls are the route's totals as they would be. A peer that answers a call has
+	// acked it, which keeps the segments that wait for an ack within the window.
+	receipts, ackedCalls uint64
+}
+
+// release is the room that one acked receipt gives back.
+type release struct {
+	pair                   *pair
+	callBytes, resultBytes uint64
+}
+
+type arrival struct {
+	pair    *pair
+	message route.Message
+	// next is the position of the pair's next arrival.
+	next uint32
+}
+
+// trial is a pair's counters as they would be, part way through the delivery being vetted.
+type trial struct{ number, received, calls, bytes uint64 }
+
+func (in *intake) trial(p *pair) *trial {
+	if p.trial.number != in.number {
+		p.trial = trial{in.number, p.received, p.usage.calls, p.usage.bytes}
+	}
+	return &p.trial
+}
+
+// deliver is R12. It returns an error for anything that a relay could have made up or replayed. What
+// only the peer's validators could have said is either taken or freezes the peer.
+func (b *Block) deliver(tx *txn.Tx) error {
+	delivery := tx.Delivery
+	r := b.routesWith(delivery.Seal.Source)
+	switch {
+	case r == nil:
+		return ErrUnknownPeer
+	case r.frozen != "":
+		return ErrFrozen
+	case uint64(delivery.Size) > r.peer.Accept.DeliveryBytes:
+		return ErrTooLarge
+	}
+	receiver := b.rewound(r, delivery.Seal.Head.Segment)
+	receiver.NowMs = b.nowMs
+	checked, err := receiver.Check(b.broker.config.Verifier, delivery)
+	if err != nil && !errors.Is(err, route.ErrFork) {
+		return err
+	}
+	before := len(b.arrivals)
+	if err == nil {
+		if b.overRate(r) {
+			return ErrOverRate
+		}
+		err = b.vet(r, delivery.Seal.Ack, checked.Fresh)
+	}
+	if err != nil {
+		b.arrivals = slices.Delete(b.arrivals, before, len(b.arrivals))
+		if b.pardons(r, delivery.Seal.Ack, checked.AttestedMs) {
+			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R18)
+		}
+		b.freeze(r, tx.Raw, err)
+		b.freezes = append(b.freezes, route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
+		return nil
+	}
+
+	r.dirty = true
+	b.takeAck(r, delivery.Seal.Ack)
+	b.chargeRate(r, b.arrivals[before:], checked.AttestedMs)
+	for position := before; position < len(b.arrivals); position++ {
+		b.prefetchArrivals(b.arrivals[before:], position-before)
+		b.take(r, uint32(position))
+	}
+	for _, cursor := range checked.Cursors {
+		b.keepLink(r, cursor)
+	}
+	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
+	if !checked.Next.Root.Equal(receiver.Root) {
+		b.store.Set(b.keys.plain(tagRoot, r.id), checked.Next.Root.Encode())
+		b.setPeerKey(r, b.peerKey(r).After(checked.Next.Root))
+		b.notice(event.Rotated, r.peer.Name, "the peer has new validators")
+	}
+	return nil
+}
+
+// vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.
+func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
+	b.intake = intake{number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls}
+	b.releases = emptied(b.releases)
+	if err := b.vetAck(r, ack); err != nil {
+		return err
+	}
+	for i, body := range bodies {
+		if err := b.vetSegment(r, route.Unsalted(body)); err != nil {
+			return fmt.Errorf("segment %d: %w", r.cursor.Segment+uint64(i)+1, err)
+		}
+	}
+	return nil
+}
+
+// vetAck comes before the calls, since the peer counted on the room that its ack gives back (R8).
+func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
+	if ack.Segment < r.acked.Segment {
+		return nil
+	}
+	made := r.acked
+	for made.Segment < min(ack.Segment, r.head.Segment) {
+		record := b.segmentRecord(r, made.Segment+1)
+		made, b.intake.ackedCalls = record.head, record.sealedCalls
+		b.prefetchTally(r, record.tally)
+		for tally := codec.NewReader(record.tally); tally.Len() > 0; {
+			freed := release{b.pair(r, false, route.ReadPair(&tally)), tally.Uint(), tally.Uint()}
+			mustDecode("tally", tally.Err())
+			t := b.intake.trial(freed.pair)
+			t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
+			b.intake.window.calls--
+			b.intake.window.bytes -= freed.callBytes
+			b.releases = append(b.releases, freed)
+		}
+	}
+	if made != ack {
+		return fmt.Errorf("%w: segment %d", errAck, ack.Segment)
+	}
+	return nil
+}
+
+func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
+	terms, in := &r.peer.Accept, &b.intake
+	if uint64(len(body)) > terms.SegmentBytes {
+		return fmt.Errorf("%w: the segment is %d bytes", errTerms, len(body))
+	}
+	b.prefetchSegment(r, body)
+	for reader := codec.NewReader(body); reader.Len() > 0; {
+		message := route.ReadMessage(&reader)
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if message.Kind == route.Rotation {
+			root, err := route.DecodeTrustRoot(message.Body)
+			if err != nil || reader.Len() > 0 {
+				return errors.New("a rotation is malformed or not the last message")
+			}
+			return b.broker.config.Verifier.CheckRoot(root)
+		}
+		p := b.pair(r, message.Kind == route.Receipt, message.Pair)
+		t, size := in.trial(p), uint64(len(message.Body))
+		problem, kind := "", errOrder
+		switch {
+		case size > terms.PayloadBytes:
+			problem, kind = "is over the size in the terms", errTerms
+		case message.Kind == route.Cancel:
+			if message.Index > t.received {
+				problem = "is cancelled before it was sent"
+			}
+		case message.Index != t.received+1:
+			problem = fmt.Sprintf("follows index %d", t.received)
+		case message.Kind == route.Receipt:
+			if t.received++; t.received > p.outbound {
+				problem = "has a receipt, but was never sent"
+			} else if in.receipts++; in.receipts > in.ackedCalls {
+				problem = "has a receipt, but its segment is not acked"
+			}
+		default:
+			t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
+			in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
+			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls || in.window.bytes > terms.RouteBytes {
+				problem = "is beyond the window"
+				kind = errTerms
+			}
+		}
+		if problem != "" {
+			return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.Index, p.name.From, p.name.To, p.name.Lane, problem)
+		}
+		b.arrivals = append(b.arrivals, arrival{pair: p, message: message})
+	}
+	return nil
+}
+
+// takeAck prunes what the peer has (R13).
+func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
+	if ack.Segment <= r.acked.Segment {
+		return
+	}
+	for _, freed := range b.releases {
+		for _, window := range [2]*usage{&freed.pair.usage, &r.inbound} {
+			window.calls--
+			window.bytes -= freed.callBytes
+			window.resultBytes -= freed.resultBytes
+		}
+		b.touch(freed.pair)
+	}
+	for number := r.acked.Segment + 1; number <= ack.Segment; number++ {
+		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
+		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
+	}
+	r.acked, r.ackedCalls = ack, b.intake.ackedCalls
+}
+
+// take puts a vetted message in its pair's inbox.
+func (b *Block) take(r *peerRoutes, position uint32) {
+	p, message := b.arrivals[position].pair, &b.arrivals[position].message
+	size := uint64(len(message.Body))
+	r.owedMessages, r.owedBytes = r.owedMessages+1, r.owedBytes+size
+	switch message.Kind {
+	case route.Cancel:
+		if message.Index > p.done {
+			m := b.mark(p, message.Index)
+			m.condemn(contract.Cancelled, p)
+			b.setMark(p, message.Index, m)
+		}
+		return
+	case route.Call:
+		for _, window := range [2]*usage{&p.usage, &r.inbound} {
+			window.calls, window.bytes = window.calls+1, window.bytes+size
+		}
+		r.undecided++
+	case route.Receipt:
+		call, windows := b.call(p, message.Index), b.windows(p)
+		b.timeReceipt(p, &call, message.Reason)
+		b.noteReceipt(p, message.Reason)
+		for _, window := range windows {
+			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}
+		}
+	}
+	if p.done == p.received {
+		b.makeReady(p)
+	}
+	b.enqueue(p, position)
+	b.agenda.backlog++
+	if p.held() {
+		b.agenda.blocked++
+	}
+	b.touch(p)
+}

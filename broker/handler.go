@@ -1,0 +1,232 @@
+package broker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Limits on one run of a handler.
+const (
+	MaxSends = 64
+	// MaxWrittenBytes bounds its keys, values and logs together.
+	MaxWrittenBytes = 4 << 20
+	// maxErrorBytes fits any peer's terms.
+	maxErrorBytes = registry.MinPayloadBytes
+)
+
+// handlerContext implements contract.Context. It holds a run's effects back until the run has
+// succeeded, so no handler ever sees the broker half way through a step.
+type handlerContext struct {
+	block   *Block
+	service string
+	// queued is set when the run is queued work and not part of a transaction.
+	queued bool
+	// stepping is the pair whose head the queued work is for, and settling the name of its handler at a source.
+	stepping *pair
+	settling string
+
+	writes  []write
+	latest  map[string]int
+	written int
+	sends   []send
+	// logsFrom and keysFrom are the block's logs and broker keys before the run.
+	logsFrom int
+	keysFrom uint64
+	// lent is the run's copy of its payload or result.
+	lent []byte
+	// inBroker is left set by a panic in the broker or the store, even if the contract recovers it.
+	inBroker bool
+}
+
+type write struct {
+	key   string
+	value []byte
+}
+
+// failure is how a handler failed.
+type failure struct {
+	text               string
+	notReady, panicked bool
+}
+
+// open starts a run, which ends with commit or discard.
+func (b *Block) open(service string, queued bool) *handlerContext {
+	h := &b.handler
+	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
+	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
+	if h.latest == nil || len(h.latest) > 8 {
+		h.latest = map[string]int{}
+	}
+	clear(h.latest)
+	return h
+}
+
+// lend copies bytes for one run. The original is what gets sealed, retried and proven, and a handler
+// that decoded or sorted it in place would change that.
+func (h *handlerContext) lend(original []byte) []byte {
+	if len(original) == 0 {
+		return original
+	}
+	h.lent = append(h.lent[:0], original...)
+	return slices.Clip(h.lent)
+}
+
+// guard runs contract code, and returns nil if it succeeded. panicked gets what the failure's text leaves out.
+func guard(inBroker *bool, handler func() error, panicked func(cause any)) (failed *failure) {
+	defer func() {
+		cause := recover()
+		if *inBroker {
+			if cause == nil {
+				cause = kv.Failure{Err: errors.New("a contract recovered from a failure of the ledger")}
+			}
+			panic(cause)
+		}
+		if cause != nil {
+			panicked(cause)
+			failed = &failure{text: cleanText(codePanic + ": " + describe(cause)), panicked: true}
+		}
+	}()
+	if err := handler(); err != nil {
+		return &failure{text: cleanText(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+	}
+	return nil
+}
+
+// describe avoids printing an arbitrary value, whose addresses would differ between validators.
+func describe(cause any) string {
+	switch cause.(type) {
+	case runtime.Error:
+		return codeRuntimeError
+	case string, error:
+		return fmt.Sprint(cause)
+	}
+	return fmt.Sprintf("%T", cause)
+}
+
+func cleanText(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "")
+}
+
+// run commits the handler's effects if it succeeds, and discards them if not.
+func (h *handlerContext) run(handler func() error) *failure {
+	failed := h.watched(handler)
+	if failed != nil {
+		h.discard()
+	} else {
+		h.commit()
+	}
+	if afterRun := h.block.env.AfterRun; afterRun != nil {
+		afterRun(failed == nil)
+	}
+	return failed
+}
+
+func (h *handlerContext) commit() {
+	b := h.block
+	for _, w := range h.writes {
+		if key := b.keys.named(tagApp, h.service, w.key); len(w.value) == 0 {
+			b.store.Delete(key)
+		} else {
+			b.store.Set(key, w.value)
+		}
+	}
+	for i := range h.sends {
+		b.save(&h.sends[i])
+	}
+}
+
+func (h *handlerContext) discard() {
+	b := h.block
+	for i := range h.sends {
+		b.unreserve(&h.sends[i])
+	}
+	b.events.Logs, b.brokerKeys = b.events.Logs[:h.logsFrom], h.keysFrom
+}
+
+func (h *handlerContext) Now() time.Time { return time.UnixMilli(h.block.nowMs).UTC() }
+
+func (h *handlerContext) Height() uint64 { return h.block.env.Height }
+
+func (h *handlerContext) Get(key string) []byte {
+	if at, found := h.latest[key]; found {
+		return bytes.Clone(h.writes[at].value)
+	}
+	return h.block.appValue(&h.inBroker, h.service, key)
+}
+
+func (s *state) appValue(inBroker *bool, service, key string) []byte {
+	before := *inBroker
+	*inBroker = true
+	value := s.reader.Get(s.keys.named(tagApp, service, key))
+	*inBroker = before
+	if value == nil {
+		return nil
+	}
+	return s.arena.clone(value)
+}
+
+func (h *handlerContext) Set(key string, value []byte) {
+	h.charge(len(key) + len(value))
+	kept := write{key: key}
+	if len(value) > 0 {
+		kept.value = h.block.arena.clone(value)
+	}
+	h.latest[key] = len(h.writes)
+	h.writes = append(h.writes, kept)
+}
+
+func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
+
+func (h *handlerContext) Log(data []byte) {
+	h.charge(len(data))
+	log := event.Log{Service: h.service, Data: data}
+	h.block.events.Logs = log.AppendTo(h.block.events.Logs)
+}
+
+func (h *handlerContext) charge(size int) {
+	if h.written += size + 1; h.written > MaxWrittenBytes {
+		panic(codeWritesTooLarge)
+	}
+}
+
+func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
+	if len(h.sends) >= MaxSends {
+		return contract.Call{}, errors.New(codeTooManySends)
+	}
+	op := txn.Op{
+		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
+		Timeout: request.Timeout, Body: bytes.Clone(request.Payload),
+	}
+	if len(op.Body) > txn.MaxPayloadBytes {
+		return contract.Call{}, errors.New(codePayloadTooLarge)
+	}
+	if op.Validate() != nil {
+		return contract.Call{}, errors.New(codeInvalidRequest)
+	}
+	b := h.block
+	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
+	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
+
+	before := h.inBroker
+	h.inBroker = true
+	call, refusal := h.reserve(&op, new(idOf(op.Service, op.Key)))
+	h.inBroker = before
+	if refusal.Code.Refusal() {
+		return contract.Call{}, sendError(refusal)
+	}
+	b.brokerKeys++
+	call.Payload = request.Payload
+	return call, nil
+}

@@ -1,0 +1,119 @@
+package broker
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+const (
+	keyDomain  = "ferry/key/v1"
+	keyIDBytes = kv.PermanentKeyBytes
+)
+
+// keyID is where a service's key has its record: a tag and 16 bytes of the key's hash. A dated key has
+// its date in place of the first five, so that those of one time lie together on disk.
+type keyID struct {
+	bytes  [keyIDBytes]byte
+	dateMs int64
+}
+
+func idOf(service, key string) (id keyID) {
+	var scratch [len(keyDomain) + 1 + route.MaxNameBytes + txn.MaxKeyBytes]byte
+	hash := sha256.Sum256(append(codec.AppendBytes(append(scratch[:0], keyDomain...), service), key...))
+	id.bytes[0] = tagOwnKey
+	copy(id.bytes[1:], hash[:])
+	if dateMs, dated := txn.KeyDate(key); dated {
+		id.dateMs, id.bytes[0], id.bytes[1] = dateMs, tagDatedKey, byte(dateMs/1000>>32)
+		binary.BigEndian.PutUint32(id.bytes[2:], uint32(dateMs/1000))
+	}
+	return id
+}
+
+func (id *keyID) dated() bool { return id.bytes[0] == tagDatedKey }
+
+// barredKey is the record of a withdrawn key. No other is this short.
+var barredKey = []byte{0}
+
+// shortDigest is enough of a content digest to tell a resend from a conflict. Only the key's own
+// service chooses either content, so nobody gains by a collision.
+type shortDigest [8]byte
+
+// keyed is what a key stands for: a call, or else nothing yet, nothing ever, or nobody knows what (R7).
+type keyed struct {
+	// pairNumber, or pair for a key of rules version 1, and index are the call's place.
+	pairNumber, index uint64
+	pair              *pair
+	savedHeight       uint64
+	digest            shortDigest
+
+	barred, forgotten bool
+}
+
+func (k *keyed) saved() bool { return k.index > 0 }
+
+func (k *keyed) on(p *pair) bool { return k.pair == p || k.pairNumber > 0 && k.pairNumber == p.number }
+
+func (s *state) keyed(id *keyID, service, key string) keyed {
+	stored := s.reader.Get(s.keys.whole(id.bytes[:]))
+	switch {
+	case len(stored) > len(barredKey):
+		r := codec.NewReader(stored)
+		k := keyed{pairNumber: r.Uint(), index: r.Uint(), savedHeight: r.Uint()}
+		copy(k.digest[:], r.Take(uint64(len(k.digest))))
+		mustDecode("key", r.Done())
+		return k
+	case stored != nil:
+		return keyed{barred: true}
+	case id.dated():
+		return keyed{forgotten: uint64(id.dateMs) < s.memory().keyHorizonMs}
+	case s.memory().plainKeys:
+		return s.plainKeyed(service, key)
+	}
+	return keyed{}
+}
+
+// plainKeyed reads a key of rules version 1. Its call is open, or was settled under those rules, so
+// the call's record is still there.
+func (s *state) plainKeyed(service, key string) keyed {
+	stored := s.reader.Get(s.keys.named(tagPlainKey, service, key))
+	if len(stored) <= len(barredKey) {
+		return keyed{barred: stored != nil}
+	}
+	r := codec.NewReader(stored)
+	place := event.ReadPlace(&r)
+	mustDecode("key", r.Done())
+	p := s.pair(s.routesWith(place.Peer), true, place.Pair)
+	record := s.call(p, place.Index)
+	return keyed{pair: p, index: place.Index, savedHeight: record.savedHeight, digest: shortDigest(record.digest[:])}
+}
+
+// pairOf returns the pair of a key that has a call.
+func (s *state) pairOf(k *keyed) *pair {
+	if k.pair == nil {
+		k.pair = s.pairByID(s.reader.Get(s.keys.numbered(tagPairNumber, nil, k.pairNumber)))
+	}
+	return k.pair
+}
+
+func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord) {
+	value := codec.AppendUints(b.value[:0], p.number, index, call.savedHeight)
+	b.set(b.keys.whole(id.bytes[:]), append(value, call.digest[:len(shortDigest{})]...))
+}
+
+// numberPair gives a source's pair the number by which keys name it. Its calls up to lastPlain were
+// saved under rules version 1.
+func (b *Block) numberPair(p *pair, lastPlain uint64) {
+	if p.number > 0 {
+		return
+	}
+	m := b.memory()
+	m.pairs, m.dirty = m.pairs+1, true
+	p.number, p.lastPlain = m.pairs, lastPlain
+	b.store.Set(b.keys.numbered(tagPairNumber, nil, p.number), p.id)
+}

@@ -1,0 +1,101 @@
+package broker
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A key's first byte says what its record is. These are part of the stored format.
+const (
+	tagApp      = 'a' // service, key: a contract's own state
+	tagBody     = 'b' // peer, segment: its messages, until acked
+	tagCall     = 'c' // pair, index: the source's record of an open call
+	tagEvidence = 'e' // peer, height: the delivery that froze the peer
+	tagPardon   = 'f' // peer: what its last thaw forgave
+	tagHeld     = 'h' // peer, position: a pair whose head cannot move
+	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
+	tagPlainKey = 'k' // service, key: the place of its call, or that it is barred; written by rules version 1
+	tagLink     = 'l' // peer, segment: one link in keptLinks, for good
+	tagMark     = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
+	tagSession  = 'n' // session: its last sequence and when that ran
+	tagOutbox   = 'o' // pair, position: a message that waits to be sealed
+	tagPair     = 'p' // pair: its counters
+	tagReady    = 'q' // peer, position: a pair with work
+	tagRoute    = 'r' // peer: both routes' counters
+	tagSegment  = 's' // peer, segment: its place in the chain and its tally, until acked
+	tagRoot     = 't' // peer: its trust root in use
+	tagUsage    = 'u' // peer, end, service: its share of the route's window
+	tagWorker   = 'v' // service: whose votes count, if it is a worker's
+	tagUnsealed = 'w' // peer, position: a pair with an outbox
+	tagPeerKey  = 'x' // peer: the last encryption key that it announced
+
+	tagDatedKey   = 'D'             // date, hash of service and key: its call, or that it is barred, until it is forgotten
+	tagOwnKey     = kv.PermanentTag // hash of service and key: the same, for good
+	tagRecentLink = 'L'             // peer, slot: one of the last segments received, with its link
+	tagPairNumber = 'N'             // number: the source's pair that has it
+	tagSettled    = 'S'             // pair's number, page: the blocks in which its calls settled
+	tagEndedKeys  = 'X'             // position: dated keys that wait to be forgotten
+	tagSessions   = 'Y'             // position: a session that waits to be forgotten
+)
+
+var (
+	memoryKey       = []byte("F")
+	registryKey     = []byte("R")
+	registryHashKey = []byte("H")
+	agendaKey       = []byte("A")
+	ownKeyKey       = []byte("E")
+)
+
+func peerKey(out []byte, tag byte, peer string) []byte {
+	return codec.AppendBytes(append(out, tag), peer)
+}
+
+// appendPairID names one end of a pair in keys and queues.
+func appendPairID(out []byte, source bool, peer string, name route.Pair) []byte {
+	return name.Append(codec.AppendBytes(codec.AppendBool(out, source), peer))
+}
+
+// keys builds keys in one buffer. Each is valid until the next is built.
+type keys struct{ buffer []byte }
+
+func (k *keys) plain(tag byte, owner []byte) []byte {
+	k.buffer = append(append(k.buffer[:0], tag), owner...)
+	return k.buffer
+}
+
+// numbered keeps one owner's records in order on disk.
+func (k *keys) numbered(tag byte, owner []byte, number uint64) []byte {
+	k.buffer = binary.BigEndian.AppendUint64(k.plain(tag, owner), number)
+	return k.buffer
+}
+
+func (k *keys) whole(key []byte) []byte {
+	k.buffer = append(k.buffer[:0], key...)
+	return k.buffer
+}
+
+func (k *keys) page(pairNumber, page uint64) []byte {
+	k.buffer = codec.AppendUints(append(k.buffer[:0], tagSettled), pairNumber, page)
+	return k.buffer
+}
+
+func (k *keys) named(tag byte, service, name string) []byte {
+	k.buffer = append(codec.AppendBytes(append(k.buffer[:0], tag), service), name...)
+	return k.buffer
+}
+
+func (k *keys) share(peer string, source bool, service string) []byte {
+	k.buffer = append(codec.AppendBool(peerKey(k.buffer[:0], tagUsage, peer), source), service...)
+	return k.buffer
+}
+
+// mustDecode stops the ledger if one of the broker's own records is missing or damaged.
+func mustDecode(what string, err error) {
+	if err != nil {
+		panic(kv.Failure{Err: fmt.Errorf("%s record: %w", what, err)})
+	}
+}

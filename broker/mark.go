@@ -1,0 +1,70 @@
+package broker
+
+import (
+	"math"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// mark is what has been said about a message in an inbox before its turn.
+type mark struct {
+	stored, waived bool
+	// doom, unless it is Executed, is why the call will be rolled back: Cancelled, or Failed for a worker's
+	// oversized result. A worker was offered it in no round of the pair from hiddenFrom on.
+	doom       contract.Reason
+	hiddenFrom uint64
+	// A worker's vote counts only in the round that it was cast in.
+	voted, accept bool
+	round         uint64
+	result        []byte
+}
+
+// storedCancel starts a cancel's mark that has no hiddenFrom, as rules version 1 wrote it.
+const storedCancel = 1
+
+// condemn settles that the call will be rolled back. A cancel outranks a failure (R3).
+func (m *mark) condemn(reason contract.Reason, p *pair) {
+	if m.doom == contract.Executed {
+		m.hiddenFrom = p.round + 1
+	}
+	if m.doom != contract.Cancelled {
+		m.doom = reason
+	}
+}
+
+func (s *state) mark(p *pair, index uint64) mark {
+	if p.marks == 0 {
+		return mark{}
+	}
+	stored := s.reader.Get(s.keys.numbered(tagMark, p.id, index))
+	if stored == nil {
+		return mark{}
+	}
+	r := codec.NewReader(stored)
+	m := mark{stored: true, doom: contract.Reason(r.Byte())}
+	if m.doom == storedCancel {
+		m.doom, m.hiddenFrom = contract.Cancelled, math.MaxUint64
+	} else if m.doom != contract.Executed {
+		m.hiddenFrom = r.Uint()
+	}
+	m.waived, m.voted, m.accept, m.round, m.result = r.Bool(), r.Bool(), r.Bool(), r.Uint(), r.Rest()
+	mustDecode("mark", r.Done())
+	m.voted = m.voted && m.round == s.round(p)
+	return m
+}
+
+func (b *Block) setMark(p *pair, index uint64, m mark) {
+	if !m.stored {
+		p.marks++
+		b.touch(p)
+	}
+	out := append(b.value[:0], byte(m.doom))
+	if m.doom != contract.Executed {
+		out = codec.AppendUints(out, m.hiddenFrom)
+	}
+	for _, flag := range [...]bool{m.waived, m.voted, m.accept} {
+		out = codec.AppendBool(out, flag)
+	}
+	b.set(b.keys.numbered(tagMark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
+}

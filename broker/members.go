@@ -1,0 +1,65 @@
+package broker
+
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// takeRecord follows another member's change to its machines (R20). The signature was checked by txn.Parse.
+func (b *Block) takeRecord(record *member.Record) error {
+	if err := b.settings.Takes(b.broker.config.Ledger, record); err != nil {
+		return err
+	}
+	return b.register(registry.Change{SetMember: record}, "record")
+}
+
+// closures says why no new call is saved to each peer to which none is (R21).
+func closures(ledger string, r *registry.Registry) map[string]string {
+	closed := map[string]string{}
+	for _, peer := range r.Peers {
+		if peer.Suspended {
+			closed[peer.Name] = ledger + " has suspended " + peer.Name
+		}
+		for _, name := range [...]string{ledger, peer.Name} {
+			if record := r.Member(name); record != nil && record.Standing != member.Active {
+				closed[peer.Name] = name + " is " + record.Standing.String()
+			}
+		}
+	}
+	return closed
+}
+
+// admits reports whether the service takes calls from the pair's caller.
+func (s *service) admits(p *pair) bool {
+	return !p.routes.peer.Suspended && s.Allows(p.routes.peer.Name, p.name.From)
+}
+
+// Drained reports whether this ledger has no open call to a peer, and will save none.
+func (v *View) Drained(peer string) bool {
+	r := v.routesWith(peer)
+	return r == nil || v.settings.closed[peer] != "" && r.outbound.calls == 0
+}
+
+// maxPairsRead bounds the work of one answer from OpenPairs.
+const maxPairsRead = 10_000
+
+// OpenPairs lists this ledger's pairs that have calls to a peer with no verdict yet. It reads on from a
+// position, which starts at zero, and returns the next, or zero at the end. It does not see a pair that has saved
+// no call since rules version 1.
+func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus, next uint64) {
+	last := v.memory().pairs
+	if after = min(after, last); last-after > maxPairsRead {
+		last, next = after+maxPairsRead, after+maxPairsRead
+	}
+	for number := after + 1; number <= last; number++ {
+		id := v.reader.Get(v.keys.numbered(tagPairNumber, nil, number))
+		if _, to, _ := readPairID(id); to != peer {
+			continue
+		}
+		if p := v.pairByID(id); p.outbound > p.received {
+			open = append(open, v.pairStatus(p))
+		}
+	}
+	return open, next
+}

@@ -1,0 +1,220 @@
+package broker
+
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// pair is one end of a pair. Both ends take messages in index order into an inbox, and work through
+// it: the destination decides calls, and the source applies receipts.
+//
+// While done < received, the pair is in exactly one of its route's queues: ready or held.
+type pair struct {
+	id     []byte
+	source bool
+	name   route.Pair
+	routes *peerRoutes
+
+	// The counters of R1. done is `callback` on the source and `inbound` on the destination.
+	outbound, received, done, rollback uint64
+	usage                              usage
+	// round counts the times that a worker's later votes became void.
+	round uint64
+	voting
+	// marks counts the pair's mark records, so that most calls need not look for one.
+	marks       uint64
+	hold        ferryv1.Hold
+	heldSinceMs int64
+	holdDetail  string
+	outbox      queue
+	// number names a source's pair in the records of keys. Its calls up to lastPlain were saved before it had one.
+	number, lastPlain uint64
+	settled           settledLog
+	// allowed, if not zero, bounds a source's open calls while the peer is behind.
+	allowed uint64
+
+	// The rest lasts for one block.
+	dirty, settling bool
+	// The last messages of the inbox are not stored, but chained through the block's arrivals.
+	arrived, firstArrival, lastArrival uint32
+	caller, callee                     *share
+	trial                              trial
+}
+
+func (p *pair) append(out []byte) []byte {
+	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
+	out = codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail)
+	if !p.source {
+		return p.voting.append(out)
+	}
+	return append(codec.AppendUints(out, p.number, p.lastPlain, p.allowed, p.settled.pages), p.settled.tail...)
+}
+
+func (p *pair) read(r *codec.Reader) {
+	p.outbound, p.received, p.done, p.rollback, p.round, p.marks = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.usage.read(r)
+	p.outbox.read(r)
+	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
+	// The record of rules version 1 ends here.
+	if !p.source {
+		p.voting.read(r)
+	} else if r.Len() > 0 {
+		p.number, p.lastPlain, p.allowed, p.settled = r.Uint(), r.Uint(), r.Uint(), settledLog{r.Uint(), r.Rest()}
+	}
+}
+
+func (p *pair) held() bool { return p.hold != ferryv1.Hold_HOLD_UNSPECIFIED }
+
+func (p *pair) place(index uint64) event.Place {
+	return event.Place{Peer: p.routes.peer.Name, Pair: p.name, Index: index}
+}
+
+// pair returns one end of a pair. One that has had no call is all zero, and is not written unless touched.
+func (s *state) pair(routes *peerRoutes, source bool, name route.Pair) *pair {
+	s.id = appendPairID(s.id[:0], source, routes.peer.Name, name)
+	if found := s.decoded.pairs[string(s.id)]; found != nil {
+		return found
+	}
+	p := s.decoded.pairSlab.take()
+	p.id, p.source, p.name, p.routes = s.arena.clone(s.id), source, name, routes
+	p.outbox.tag, p.outbox.owner = tagOutbox, p.id
+	if stored := s.reader.Get(s.keys.plain(tagPair, p.id)); stored != nil {
+		r := codec.NewReader(stored)
+		p.read(&r)
+		mustDecode("pair", r.Done())
+	}
+	s.decoded.pairs[codec.Text(p.id)] = p
+	return p
+}
+
+// pairByID is pair for an item of a queue.
+func (s *state) pairByID(id []byte) *pair {
+	if found := s.decoded.pairs[string(id)]; found != nil {
+		return found
+	}
+	source, peer, name := readPairID(id)
+	return s.pair(s.routesWith(peer), source, name)
+}
+
+func readPairID(id []byte) (source bool, peer string, name route.Pair) {
+	r := codec.NewReader(id)
+	source, peer, name = r.Bool(), r.Text(), route.ReadPair(&r)
+	mustDecode("queue", r.Done())
+	return source, peer, name
+}
+
+// addresses writes the pair as contracts see it.
+func (s *state) addresses(p *pair) contract.Pair {
+	from, to := p.routes.peer.Name, s.broker.config.Ledger
+	if p.source {
+		from, to = to, from
+	}
+	return contract.Pair{
+		From: contract.Address{Ledger: from, Service: p.name.From},
+		To:   contract.Address{Ledger: to, Service: p.name.To},
+		Lane: p.name.Lane,
+	}
+}
+
+// touch has the pair, and every record that counts its calls, written at the end of the block.
+func (b *Block) touch(p *pair) {
+	if !p.dirty {
+		p.dirty, p.routes.dirty = true, true
+		b.dirtyPairs = append(b.dirtyPairs, p)
+	}
+	for _, s := range [2]*share{p.caller, p.callee} {
+		if s != nil && !s.dirty {
+			s.dirty = true
+			b.dirtyShares = append(b.dirtyShares, s)
+		}
+	}
+}
+
+// enqueue puts one of the block's arrivals at the end of its pair's inbox.
+func (b *Block) enqueue(p *pair, position uint32) {
+	if p.arrived == 0 {
+		p.firstArrival = position
+	} else {
+		b.arrivals[p.lastArrival].next = position
+	}
+	p.lastArrival, p.arrived, p.received = position, p.arrived+1, p.received+1
+}
+
+// head is the first message of an inbox that is not empty.
+func (b *Block) head(p *pair) route.Message {
+	if p.received-p.done == uint64(p.arrived) {
+		return b.arrivals[p.firstArrival].message
+	}
+	return b.inbox(p, p.done+1)
+}
+
+// inbox returns a stored message: between blocks, any from done+1 to received.
+func (s *state) inbox(p *pair, index uint64) route.Message {
+	r := codec.NewReader(s.reader.Get(s.keys.numbered(tagInbox, p.id, index)))
+	message := route.ReadMessage(&r)
+	mustDecode("inbox", r.Done())
+	return message
+}
+
+// finish takes the head off the inbox, with its mark.
+func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
+	p.done++
+	if p.received-p.done < uint64(p.arrived) {
+		p.arrived, p.firstArrival = p.arrived-1, b.arrivals[p.firstArrival].next
+	} else {
+		b.store.Delete(b.keys.numbered(tagInbox, p.id, p.done))
+	}
+	if marked {
+		b.store.Delete(b.keys.numbered(tagMark, p.id, p.done))
+		p.marks--
+	}
+	if reason != contract.Executed {
+		p.rollback = p.done
+	}
+	if p.held() {
+		b.agenda.blocked -= p.received - p.done
+		b.agenda.held--
+	}
+	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold_HOLD_UNSPECIFIED, 0, ""
+	b.agenda.backlog--
+	b.stats.Steps++
+	b.touch(p)
+}
+
+// holdUp records why the head cannot move. The time held counts from the first hold of this kind.
+func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
+	if p.hold == hold && p.holdDetail == detail {
+		return
+	}
+	if !p.held() {
+		b.agenda.blocked += p.received - p.done - 1
+		b.agenda.held++
+	}
+	if p.hold != hold {
+		p.heldSinceMs = b.nowMs
+	}
+	p.hold, p.holdDetail = hold, detail
+	b.touch(p)
+}
+
+func (b *Block) savePair(p *pair) {
+	for position := p.firstArrival; p.arrived > 0; p.arrived, position = p.arrived-1, b.arrivals[position].next {
+		message := &b.arrivals[position].message
+		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
+	}
+	b.saveQueue(&p.outbox)
+	if p.settling {
+		b.logSettled(p)
+	}
+	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
+	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
+		b.saveWorker(w)
+	}
+	if !p.source && p.done < p.received && b.settings.services[p.name.To].isWorker() {
+		offer := event.Offer{Place: p.place(p.done + 1), Last: p.received, Round: p.round}
+		b.events.Offers = offer.AppendTo(b.events.Offers)
+	}
+}

@@ -1,0 +1,54 @@
+package broker
+
+import "tidewater.example/ferry/internal/wire/codec"
+
+// queue is first in, first out. Items pushed in this block stay in memory, behind the stored ones,
+// and only those still there at its end are written.
+type queue struct {
+	tag   byte
+	owner []byte
+	// The stored items have the positions from head up to tail.
+	head, tail uint64
+	fresh      [][]byte
+	taken      int
+}
+
+func (q *queue) len() uint64 { return q.tail - q.head + uint64(len(q.fresh)-q.taken) }
+
+func (q *queue) push(item []byte) {
+	if q.fresh == nil {
+		q.fresh = make([][]byte, 0, 8) // a segment's usual few pairs
+	}
+	q.fresh = append(q.fresh, item)
+}
+
+// pop takes the first item of a queue that is not empty.
+func (b *Block) pop(q *queue) []byte {
+	if q.head < q.tail {
+		key := b.keys.numbered(q.tag, q.owner, q.head)
+		item := b.store.Get(key)
+		b.store.Delete(key)
+		if q.head++; q.head == q.tail {
+			q.head, q.tail = 0, 0
+		}
+		return item
+	}
+	item := q.fresh[q.taken]
+	if q.taken++; q.taken == len(q.fresh) {
+		q.fresh, q.taken = q.fresh[:0], 0
+	}
+	return item
+}
+
+// saveQueue writes the fresh items. The owner's record, written afterwards, keeps head and tail.
+func (b *Block) saveQueue(q *queue) {
+	for _, item := range q.fresh[q.taken:] {
+		b.store.Set(b.keys.numbered(q.tag, q.owner, q.tail), item)
+		q.tail++
+	}
+	q.fresh, q.taken = nil, 0
+}
+
+func (q *queue) append(out []byte) []byte { return codec.AppendUints(out, q.head, q.tail) }
+
+func (q *queue) read(r *codec.Reader) { q.head, q.tail = r.Uint(), r.Uint() }

@@ -1,0 +1,55 @@
+package broker_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+)
+
+func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
+	for i := range others {
+		others[i].Peer.Service = "other"
+	}
+	f.stalling = true
+	f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"), f.calls(3, "ok", "ok"), others)...)
+	f.b.Env.Limits = broker.EncodeLimits([]uint64{2}) // app is the first service
+
+	// The two runs of this block end in holds.
+	f.equal(f.b.Receive(f.a).Stats.Decided, 50)
+	for _, want := range []uint64{1, 1, 2} {
+		f.b.Step()
+		f.equal([]uint64{f.pair(f.b, 2).Inbound, f.pair(f.b, 3).Inbound}, []uint64{want, want})
+	}
+	f.stalling = false
+	f.equal(f.b.Step().Stats.Decided, 2)
+	f.equal(f.b.Step().Due, false)
+}
+
+func TestR9AnyLimitsAreSafeToDecide(t *testing.T) {
+	for _, limits := range [][]byte{{0x80}, bytes.Repeat([]byte{0xff}, 99), bytes.Repeat([]byte{1}, 1<<16)} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Do(f.calls(0, "ok")...)
+		f.b.Env.Limits = limits
+		f.equal(f.b.Receive(f.a).Stats.Decided, 1)
+	}
+}
+
+func TestR9ASendOverItsLimitIsRefusedAndMayBeSentAgain(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	limits := make([]uint64, len(f.a.View().Registry().Services))
+	f.a.Env.Limits = broker.EncodeLimits(append(limits, 2))
+	ops := f.calls(0, "ok", "ok", "ok", "ok")
+	ops[3].Service = "other"
+
+	results := f.a.Do(ops...)
+	f.codes(results, event.Saved, event.Saved, event.Full, event.Saved)
+	f.equal(results[2].RetryAfter > 0, true)
+	f.codes(f.a.Do(ops...), event.Known, event.Known, event.Saved, event.Known)
+	f.runs(f.a, "lock1 lock2 lock3")
+}

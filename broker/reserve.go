@@ -1,0 +1,83 @@
+package broker
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Callees share two of a call's windows: the caller's half of the route, and the route. The last part of
+// each is a reserve for those that answer, so that stuck ones cannot fill it, however many they are (R8).
+const (
+	reserveParts = 8
+	// One callee may use the reserve while it holds at most this part of the reserve's size.
+	mostReserveParts = 4
+	// One that has shown nothing may hold this part, or one call.
+	leastReserveParts = 1024
+	// One that answers may hold this many times what it held then.
+	creditGrowth = 4
+	// A peer that is silent for this long has no callee that answers, and gets its whole window.
+	silence = 30 * time.Second
+)
+
+// credit is what a callee has shown that it can answer, since its windows became crowded.
+type credit struct{ calls, bytes uint64 }
+
+func (c *credit) append(out []byte) []byte {
+	if *c == (credit{}) {
+		return out
+	}
+	return codec.AppendUints(out, c.calls, c.bytes)
+}
+
+func (c *credit) read(r *codec.Reader) {
+	if r.Len() > 0 {
+		*c = credit{r.Uint(), r.Uint()}
+	}
+}
+
+// crowded reports whether a window is within twice its reserve of a limit.
+func (u *usage) crowded(maxCalls, maxBytes uint64) bool {
+	return u.calls+u.outcomes > maxCalls-2*maxCalls/reserveParts || u.bytes+u.resultBytes > maxBytes-2*maxBytes/reserveParts
+}
+
+// noteReceipt sets the credit of a pair's callee. It comes before the receipt frees its call's slots.
+func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
+	terms, callee := &p.routes.peer.Send, p.callee
+	switch {
+	case reason == contract.Expired || reason == contract.Stalled,
+		!p.caller.crowded(terms.RouteCalls/2, terms.RouteBytes/2) && !p.routes.outbound.crowded(terms.RouteCalls, terms.RouteBytes):
+		callee.credit = credit{}
+	case reason == contract.Executed || reason == contract.Refused:
+		callee.credit = credit{max(callee.credit.calls, creditGrowth*callee.calls), max(callee.credit.bytes, creditGrowth*callee.bytes)}
+	}
+}
+
+// barredFromReserve takes a shared window's use with a new call of some size, and its limits. It explains why
+// the call may not have the window's reserve, or returns "".
+func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string {
+	callee := p.callee
+	barred := func(use, limit, held, credit uint64) bool {
+		reserve := limit / reserveParts
+		return use > limit-reserve && held > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
+	}
+	unit := "calls"
+	if !barred(use.calls, limit.calls, callee.calls+1, callee.credit.calls) {
+		if unit = "bytes"; !barred(use.bytes, limit.bytes, callee.bytes+size, callee.credit.bytes) {
+			return ""
+		}
+	}
+	if callee.calls == 0 || b.silent(p.routes) {
+		return ""
+	}
+	return fmt.Sprintf("is near its limit of unsettled %s, and %s has its share of the rest", unit, p.name.To)
+}
+
+// silent reports whether calls have long waited for the peer to say anything. A peer whose window is
+// crowded acks at once (R13), so one that is only stuck is never silent.
+func (b *Block) silent(r *peerRoutes) bool {
+	since := b.nowMs - silence.Milliseconds()
+	return r.sealedCalls > r.ackedCalls && r.receivedMs < since && b.segmentRecord(r, r.acked.Segment+1).cutMs < since
+}

@@ -1,0 +1,80 @@
+package broker_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+const (
+	largeCall  = 1000
+	routeBytes = 1024 * largeCall
+)
+
+func narrowRoute(t *testing.T) *fixture {
+	terms := brokertest.Terms()
+	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = largeCall, routeBytes/4, routeBytes
+	return newFixture(t, terms)
+}
+
+// flood makes large calls from one of a's services to one of b's, on a few lanes.
+func (f *fixture) flood(from, to string, count int) []txn.Op {
+	ops := f.calls(0, many(strings.Repeat("x", largeCall), count)...)
+	for i := range ops {
+		ops[i].Service, ops[i].Peer.Service, ops[i].Lane = from, to, uint8(i%4)
+	}
+	return ops
+}
+
+func saved(results []event.Result) (count int) {
+	for _, result := range results {
+		if result.Code == event.Saved {
+			count++
+		}
+	}
+	return count
+}
+
+func TestR8StuckCalleesLeaveAHealthyOneItsShare(t *testing.T) {
+	for _, stuck := range []int{2, 30} {
+		f := narrowRoute(t)
+		var flood []txn.Op
+		for i := range stuck {
+			dead := registry.Service{Name: fmt.Sprint("dead", i), Contract: broker.Worker, Callers: []string{"*"}, StallLimitMs: 3_600_000}
+			f.admin(f.b, registry.Change{SetService: &dead})
+			flood = append(flood, f.flood([]string{"app", "other"}[i%2], dead.Name, 2400/stuck)...)
+		}
+		// The flood comes first in each block, also after a quiet time that is longer than a silence.
+		for _, quietBlocks := range []int{0, 40} {
+			for range quietBlocks {
+				f.roundTrip()
+			}
+			for round := range 8 {
+				f.a.Do(flood...)
+				if got := saved(f.a.Do(f.flood("app", "echo", 8)...)); got == 0 || round >= 2 && got < 8 {
+					t.Fatalf("beside %d stuck callees, %d of 8 calls were saved in round %d", stuck, got, round)
+				}
+				f.roundTrip()
+			}
+		}
+		f.equal(f.b.View().Routes()[0].Frozen, "")
+	}
+}
+
+func TestR8ASilentPeerGetsItsWholeWindow(t *testing.T) {
+	f := narrowRoute(t)
+	fill := func() int {
+		return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
+	}
+	f.equal(fill(), 1024*7/8)
+	for range 31 {
+		f.a.Step()
+	}
+	f.equal(fill(), 1024/8)
+}

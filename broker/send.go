@@ -1,0 +1,204 @@
+package broker
+
+import (
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// retryAfterBlocks is short, because a full window clears at the pace of blocks.
+const retryAfterBlocks = 3
+
+// send is a call that has its index and its slots, but is not saved until its handler succeeds (R2).
+type send struct {
+	pair    *pair
+	message route.Message
+	key     string
+	id      keyID
+	digest  route.Hash
+	parent  []byte
+}
+
+// send runs an app's call under its key (R7).
+func (b *Block) send(op *txn.Op, id *keyID) event.Result {
+	switch known := b.keyed(id, op.Service, op.Key); {
+	case known.barred:
+		return refuse(event.Barred, "the key was withdrawn")
+	case known.saved():
+		result := b.known(&known)
+		if known.digest != shortDigest(op.Digest[:]) {
+			result.Code, result.Detail = event.Conflict, "the key belongs to a call with other content"
+		}
+		return result
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case b.postdated(id):
+		return event.Result{Code: event.Postdated}
+	}
+	service := b.settings.services[op.Service]
+	if service == nil {
+		return b.unknownService(op.Service)
+	}
+	if service.handlers.Send != nil && b.allowance(Work{op.Service, true}) == Spent {
+		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: "the service's Send handler is slow, and has had its share of this block"}
+	}
+	h := b.open(op.Service, false)
+	call, refusal := h.reserve(op, id)
+	if refusal.Code.Refusal() {
+		return refusal
+	}
+	if service.handlers.Send == nil {
+		h.commit()
+	} else if failed := h.run(func() error {
+		call.Payload = h.lend(call.Payload)
+		return service.handlers.Send(h, call)
+	}); failed != nil {
+		result := event.Result{Code: event.Declined, Detail: failed.text}
+		if failed.notReady {
+			result.RetryAfter = b.retryAfter()
+		}
+		return result
+	}
+	return event.Result{Code: event.Saved, Place: event.Place{Index: call.Index}}
+}
+
+func (b *Block) retryAfter() time.Duration {
+	return max(time.Millisecond, retryAfterBlocks*b.env.Interval)
+}
+
+// diskRetryAfter is long, because each refusal is recorded on that disk too.
+const diskRetryAfter = 10 * time.Second
+
+func (b *Block) unknownService(name string) event.Result {
+	return refuse(event.UnknownService, "%s has no service %s", b.broker.config.Ledger, name)
+}
+
+func (b *Block) known(k *keyed) event.Result {
+	return event.Result{Code: event.Known, Place: b.pairOf(k).place(k.index), SavedHeight: k.savedHeight}
+}
+
+func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+txn.MaxKeyLead.Milliseconds() }
+
+// reserve gives a call its index and slots, or refuses it (R8).
+func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Result) {
+	b, size := h.block, uint64(len(op.Body))
+	routes := b.routesWith(op.Peer.Ledger)
+	switch {
+	case routes == nil:
+		return contract.Call{}, refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
+	case size > routes.peer.Send.PayloadBytes:
+		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size, op.Peer.Ledger, routes.peer.Send.PayloadBytes)
+	case b.settings.closed[op.Peer.Ledger] != "":
+		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
+	case routes.frozen != "":
+		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
+	}
+	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
+	if op.After != "" {
+		if before := b.keyed(new(idOf(op.Service, op.After)), op.Service, op.After); before.forgotten {
+			return contract.Call{}, refuse(event.AfterMissing, "the after key is forgotten: look it up, and if it has a call, send this one with no after")
+		} else if !before.on(p) {
+			return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
+		}
+	}
+	if full := b.fullWindow(p, size, h.queued); full != "" {
+		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
+	}
+	if b.env.Proposal.DiskLow && !h.queued {
+		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
+	}
+	p.outbound++
+	for _, window := range b.windows(p) {
+		window.calls, window.bytes = window.calls+1, window.bytes+size
+	}
+	timeout := op.Timeout
+	if timeout == 0 {
+		timeout = txn.DefaultTimeout
+	}
+	deadlineMs := b.nowMs + timeout.Milliseconds()
+	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
+	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest, h.parent()})
+	return contract.Call{Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Deadline: time.UnixMilli(deadlineMs).UTC()}, event.Result{}
+}
+
+// parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
+func (h *handlerContext) parent() []byte {
+	switch {
+	case h.queued:
+		return event.AppendParent(nil, h.stepping.place(h.stepping.done+1), !h.stepping.source)
+	case len(h.sends) > 0:
+		return event.AppendParent(nil, h.sends[0].pair.place(h.sends[0].message.Index), false)
+	}
+	return nil
+}
+
+func (b *Block) unreserve(s *send) {
+	s.pair.outbound--
+	for _, window := range b.windows(s.pair) {
+		window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))
+	}
+}
+
+func (b *Block) save(s *send) {
+	p, index := s.pair, s.message.Index
+	b.numberPair(p, index-1)
+	record := callRecord{
+		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
+		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
+	}
+	b.setCall(p, index, &record)
+	b.setKey(&s.id, p, index, &record)
+	b.emit(outgoing{pair: p, message: s.message})
+	if b.handler.queued {
+		b.produced += len(s.message.Body)
+	}
+	p.routes.saved++
+	b.stats.Saved++
+	b.stats.Steps++
+}
+
+func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
+	switch known := b.keyed(id, op.Service, op.Key); {
+	case known.saved():
+		return b.known(&known)
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case known.barred:
+		return event.Result{Code: event.Done}
+	}
+	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
+	b.store.Set(b.keys.whole(id.bytes[:]), barredKey)
+	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.
+	if id.dated() && !b.postdated(id) {
+		b.forgetLater(id)
+	}
+	return event.Result{Code: event.Done}
+}
+
+// cancel only sends the request: the destination still decides (R4).
+func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
+	known := b.keyed(id, op.Service, op.Key)
+	switch {
+	case known.forgotten:
+		return event.Result{Code: event.Forgotten}
+	case !known.saved():
+		return refuse(event.NotFound, "the key has no saved call")
+	case known.index <= b.pairOf(&known).done:
+		return refuse(event.TooLate, "the call is already decided")
+	}
+	p := known.pair
+	record := b.call(p, known.index)
+	if record.cancelSent {
+		return event.Result{Code: event.Done}
+	}
+	if known.index <= p.received {
+		return refuse(event.TooLate, "the call is already decided")
+	}
+	record.cancelSent = true
+	b.setCall(p, known.index, &record)
+	b.emit(outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
+	return event.Result{Code: event.Done}
+}

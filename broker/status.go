@@ -1,0 +1,189 @@
+package broker
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// maxInboxBytes bounds one answer.
+const maxInboxBytes = 4 << 20
+
+// find returns this ledger's end of a pair.
+func (v *View) find(named *ferryv1.Pair) (*pair, error) {
+	own := v.broker.config.Ledger
+	fromLedger, from, _ := strings.Cut(named.GetFrom(), "/")
+	toLedger, to, _ := strings.Cut(named.GetTo(), "/")
+	if !route.ValidName(from) || !route.ValidName(to) || named.GetLane() > math.MaxUint8 {
+		return nil, fmt.Errorf("%.140q to %.140q, lane %d, is not a pair of ledger/service names on a lane up to 255", named.GetFrom(), named.GetTo(), named.GetLane())
+	}
+	source, peer := fromLedger == own, fromLedger
+	if source {
+		peer = toLedger
+	}
+	r := v.routesWith(peer)
+	if r == nil || !source && toLedger != own {
+		return nil, fmt.Errorf("%.80q to %.80q is not a route between %s and one of its peers", fromLedger, toLedger, own)
+	}
+	return v.pair(r, source, route.Pair{From: from, To: to, Lane: uint8(named.GetLane())}), nil
+}
+
+func (v *View) pairName(p *pair) *ferryv1.Pair {
+	named := v.addresses(p)
+	return &ferryv1.Pair{From: named.From.String(), To: named.To.String(), Lane: uint32(named.Lane)}
+}
+
+// LookupKey returns the status of the call that a service sent under a key.
+//
+// A settled call's status, here and from LookupIndex, may have no verdict and little beside its place and
+// its block. Package recall completes that, and searches for the call of a forgotten key.
+func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
+	switch known := v.keyed(new(idOf(service, key)), service, key); {
+	case known.forgotten:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_FORGOTTEN, Key: key}
+	case known.barred:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key}
+	case !known.saved():
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
+	default:
+		return v.callStatus(v.pairOf(&known), known.index)
+	}
+}
+
+// LookupIndex returns the status of a call on a pair whose source is this ledger.
+func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStatus, error) {
+	p, err := v.find(named)
+	switch {
+	case err != nil:
+		return nil, err
+	case !p.source:
+		return nil, fmt.Errorf("calls are looked up on their source, and %s is this pair's destination", v.broker.config.Ledger)
+	case index == 0 || index > p.outbound:
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Pair: named, Index: index}, nil
+	}
+	return v.callStatus(p, index), nil
+}
+
+func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
+	stored := v.reader.Get(v.keys.numbered(tagCall, p.id, index))
+	if stored == nil && index <= p.done {
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index, SettledHeight: v.settledHeight(p, index)}
+	}
+	record := decodeCall(stored)
+	status := &ferryv1.CallStatus{
+		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
+		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,
+		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived, Result: record.result,
+		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
+	}
+	switch {
+	case index > p.received:
+		return status
+	case index > p.done:
+		receipt := v.inbox(p, index)
+		status.Stage, status.Result, record.reason = ferryv1.Stage_STAGE_DECIDED, receipt.Body, receipt.Reason
+	default:
+		status.Stage = ferryv1.Stage_STAGE_SETTLED
+	}
+	status.Verdict, status.Reason = ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(record.reason)
+	if record.reason == contract.Executed {
+		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
+	}
+	return status
+}
+
+// Pair returns this ledger's end of a pair. A pair that has had no call is all zero.
+func (v *View) Pair(named *ferryv1.Pair) (*ferryv1.PairStatus, error) {
+	p, err := v.find(named)
+	if err != nil {
+		return nil, err
+	}
+	return v.pairStatus(p), nil
+}
+
+func (u *usage) window(source bool, maxCalls, maxBytes uint64) *ferryv1.Window {
+	window := &ferryv1.Window{Calls: u.calls + u.outcomes, Bytes: u.bytes, MaxCalls: maxCalls, MaxBytes: maxBytes}
+	if source {
+		window.Bytes += u.resultBytes
+	}
+	return window
+}
+
+func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
+	status := &ferryv1.PairStatus{
+		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
+		Unsealed: p.outbox.len(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs, HoldDetail: p.holdDetail, Round: p.round,
+	}
+	terms := &p.routes.peer.Send
+	if p.source {
+		status.Callback = p.done
+	} else {
+		status.Inbound, terms = p.done, &p.routes.peer.Accept
+		status.AwaitsAck = p.awaitsAck()
+	}
+	status.Window = p.usage.window(p.source, terms.PairCalls, terms.PairBytes)
+	return status
+}
+
+// Held returns up to limit pairs whose head cannot move, of one local service or of all, and the
+// number of all held pairs.
+func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, total uint64) {
+	for _, r := range v.readAgenda().holding {
+		total += r.held.len()
+		for position := r.held.head; position < r.held.tail && len(pairs) < limit; position++ {
+			// Other services' pairs are told by their ids, so passing one over costs one read and no memory.
+			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
+			if service == "" || source && name.From == service || !source && name.To == service {
+				pairs = append(pairs, v.pairStatus(v.pair(r, source, name)))
+			}
+		}
+	}
+	return pairs, total
+}
+
+// Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.
+// It shows none from a caller that the service does not allow, and none that is sure to be rolled back.
+func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
+	p, err := v.find(named)
+	if err != nil {
+		return nil, nil, err
+	}
+	if p.source {
+		return nil, nil, fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
+	}
+	var calls []*ferryv1.WaitingCall
+	if service := v.settings.services[p.name.To]; service != nil && service.admits(p) {
+		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit && size < maxInboxBytes; index++ {
+			if call := v.inbox(p, index+1); v.offers(p, &call) {
+				calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
+				size += len(call.Body)
+			}
+		}
+	}
+	return v.pairStatus(p), calls, nil
+}
+
+// Routes returns the routes with each peer, in the order of registration.
+func (v *View) Routes() []*ferryv1.RouteStatus {
+	statuses := make([]*ferryv1.RouteStatus, len(v.settings.Peers))
+	for i, peer := range v.settings.Peers {
+		r := v.routesWith(peer.Name)
+		statuses[i] = &ferryv1.RouteStatus{
+			Peer: peer.Name, Head: r.head.Segment, Acked: r.acked.Segment, Cursor: r.cursor.Segment,
+			HeadLink: r.head.Link[:], CursorLink: r.cursor.Link[:],
+			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
+			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
+			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages, Undecided: r.undecided,
+			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
+		}
+		if r.acked != r.head {
+			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs
+		}
+	}
+	return statuses
+}

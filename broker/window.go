@@ -1,0 +1,94 @@
+package broker
+
+import (
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// usage is what holds slots in one window (R8).
+//
+// On the source, calls and bytes are those whose receipts have not arrived, and outcomes and
+// resultBytes the receipts that wait to be applied. On the destination, calls and bytes are those
+// whose receipts are not acked, and resultBytes the results in those receipts.
+type usage struct{ calls, bytes, outcomes, resultBytes uint64 }
+
+func (u *usage) append(out []byte) []byte {
+	return codec.AppendUints(out, u.calls, u.bytes, u.outcomes, u.resultBytes)
+}
+
+func (u *usage) read(r *codec.Reader) {
+	u.calls, u.bytes, u.outcomes, u.resultBytes = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+}
+
+// share is one service's usage of a route, at one of its ends.
+type share struct {
+	usage
+	credit credit
+	key    []byte
+	dirty  bool
+}
+
+func (s *state) share(r *peerRoutes, source bool, service string) *share {
+	key := s.keys.share(r.peer.Name, source, service)
+	found := s.decoded.shares[string(key)]
+	if found != nil {
+		return found
+	}
+	found = s.decoded.shareSlab.take()
+	found.key = s.arena.clone(key)
+	if stored := s.reader.Get(key); stored != nil {
+		reader := codec.NewReader(stored)
+		found.read(&reader)
+		found.credit.read(&reader)
+		mustDecode("usage", reader.Done())
+	}
+	s.decoded.shares[codec.Text(found.key)] = found
+	return found
+}
+
+// windows lists the four in which a source's call holds a slot.
+func (s *state) windows(p *pair) [4]*usage {
+	if p.caller == nil {
+		p.caller, p.callee = s.share(p.routes, true, p.name.From), s.share(p.routes, false, p.name.To)
+	}
+	return [4]*usage{&p.usage, &p.caller.usage, &p.callee.usage, &p.routes.outbound}
+}
+
+// fullWindow names a window with no room for a call of this size, or returns "". Outcomes that wait
+// do not count against a handler, since it may be the one that they wait for.
+func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
+	terms := &p.routes.peer.Send
+	maxCalls := [4]uint64{terms.PairCalls, terms.RouteCalls / 2, terms.RouteCalls / 2, terms.RouteCalls}
+	maxBytes := [4]uint64{terms.PairBytes, terms.RouteBytes / 2, terms.RouteBytes / 2, terms.RouteBytes}
+	names := [4]string{"the pair", "the caller's half of the route", "the callee's half of the route", "the route"}
+	for i, window := range b.windows(p) {
+		calls, bytes := window.calls+1, window.bytes+size
+		if !fromHandler {
+			calls, bytes = calls+window.outcomes, bytes+window.resultBytes
+		}
+		if calls > maxCalls[i] {
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i], p.routes.peer.Name, maxCalls[i])
+		}
+		if bytes > maxBytes[i] {
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i], p.routes.peer.Name, maxBytes[i])
+		}
+		if window == &p.caller.usage || window == &p.routes.outbound {
+			if why := b.barredFromReserve(p, size, usage{calls: calls, bytes: bytes}, usage{calls: maxCalls[i], bytes: maxBytes[i]}); why != "" {
+				return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
+			}
+		}
+	}
+	if fromHandler {
+		return ""
+	}
+	return b.lagging(p)
+}
+
+func (b *Block) saveShare(s *share) {
+	if s.usage == (usage{}) && s.credit == (credit{}) {
+		b.store.Delete(s.key)
+		return
+	}
+	b.set(s.key, s.credit.append(s.append(b.value[:0])))
+}

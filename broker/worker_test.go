@@ -1,0 +1,150 @@
+package broker_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// jobs makes calls from a/app to b/worker.
+func (f *fixture) jobs(lane uint8, count int, timeout time.Duration) []txn.Op {
+	ops := f.calls(lane, make([]string, count)...)
+	for i := range ops {
+		ops[i].Peer.Service, ops[i].Timeout = "worker", timeout
+	}
+	return ops
+}
+
+// yeses accepts every call that b offers on a lane after an index.
+func (f *fixture) yeses(shift txn.Shift, lane uint8, after uint64) (votes []txn.Op) {
+	status, calls, err := f.b.View().Inbox(&ferryv1.Pair{From: "a/app", To: "b/worker", Lane: uint32(lane)}, after, txn.MaxBatchOps)
+	f.equal(err, nil)
+	for _, call := range calls {
+		votes = append(votes, txn.Op{
+			Kind: txn.Vote, Service: "worker", Peer: contract.Address{Ledger: "a", Service: "app"}, Lane: lane,
+			Index: call.Index, Round: shift.Round(status.Round), Accept: true,
+		})
+	}
+	return votes
+}
+
+func (f *fixture) newShift(name uint32) txn.Shift { return f.b.View().Floor("worker").Begin(name << 1) }
+
+// serve runs both ledgers with a worker that accepts everything, and whose votes take lag blocks to land.
+// In each block, step gives a's operations and says whether the relays work.
+func (f *fixture) serve(blocks, lag int, step func(block int) (ops []txn.Op, carried bool)) {
+	shift, landing := f.newShift(1), map[int][]txn.Op{}
+	var last txn.Op
+	for block := range blocks {
+		votes := f.yeses(shift, 0, 0)
+		for len(votes) > 0 && votes[0].Round == last.Round && votes[0].Index <= last.Index {
+			votes = votes[1:]
+		}
+		if landing[block+lag-1] = votes; len(votes) > 0 {
+			last = votes[len(votes)-1]
+		}
+		var atA, atB [][]byte
+		ops, carried := step(block)
+		if carried {
+			atA, atB = f.b.Pending(f.a), f.a.Pending(f.b)
+		}
+		if len(ops) > 0 {
+			atA = append(atA, f.a.Sign("gateway", ops...))
+		}
+		if len(landing[block]) > 0 {
+			atB = append(atB, f.b.Sign("gateway", landing[block]...))
+		}
+		f.a.Step(atA...)
+		f.b.Step(atB...)
+	}
+}
+
+func TestABusyPairRecoversFromAnOutageLongerThanItsTimeoutW4(t *testing.T) {
+	const timeout, outageEnd, recovery, lastSend = 30, 50, 20, 150
+	for _, lag := range []int{1, 2, 5, 9} {
+		f := newFixture(t, brokertest.Terms())
+		f.serve(lastSend+2*timeout, lag, func(block int) (ops []txn.Op, carried bool) {
+			if block < lastSend {
+				ops = f.jobs(0, 3, timeout*time.Second)
+			}
+			return ops, block < 10 || block >= outageEnd
+		})
+		f.equal(len(f.a.Outcomes()), 3*lastSend)
+		for _, outcome := range f.a.Outcomes()[3*(outageEnd+recovery):] {
+			if outcome.Reason != contract.Executed {
+				t.Fatalf("with votes that take %d blocks, call %d is %s", lag, outcome.Index, outcome.Reason)
+			}
+		}
+	}
+}
+
+// Each of these rollbacks would end a round, if the worker were offered its call again and again.
+func TestCancelsAndShortTimeoutsDoNotWearAPairDownW3(t *testing.T) {
+	const lastSend = 40
+	f := newFixture(t, brokertest.Terms())
+	var earlier txn.Op
+	f.serve(lastSend+12, 3, func(block int) (ops []txn.Op, carried bool) {
+		if block > 0 && block <= lastSend {
+			ops = append(ops, txn.Op{Kind: txn.Cancel, Service: "app", Key: earlier.Key})
+		}
+		if block < lastSend {
+			ops = append(ops, f.jobs(0, 3, 0)...)
+			earlier, ops[len(ops)-1].Timeout = ops[len(ops)-2], 2*time.Second
+		}
+		return ops, true
+	})
+	f.equal(len(f.a.Outcomes()), 3*lastSend)
+	for i, outcome := range f.a.Outcomes() {
+		f.equal(outcome.Reason == contract.Executed, i%3 == 0)
+	}
+}
+
+func TestOnlyOneShiftsVotesCountW2(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(append(f.jobs(0, 2, 0), f.jobs(1, 2, 0)...)...)
+	f.b.Receive(f.a)
+	first, rival := f.newShift(1), f.newShift(2)
+	f.codes(f.b.Do(f.yeses(first, 0, 1)[0], f.yeses(rival, 1, 0)[0]), event.Done, event.TooLate)
+
+	// A restarted worker takes the floor, and the first life's vote on call 2 of lane 0 is void.
+	second, unaware := f.newShift(3), f.newShift(4)
+	f.codes(f.b.Do(f.yeses(second, 0, 0)[0], f.yeses(first, 1, 0)[0]), event.Done, event.TooLate)
+	f.a.Receive(f.b)
+	f.reasons(contract.Executed)
+	f.codes(f.b.Do(f.yeses(unaware, 1, 0)[0]), event.TooLate)
+
+	// A shift that began before a call ran knows nothing of it.
+	stale := f.newShift(5)
+	f.codes(f.b.Do(f.yeses(second, 0, 0)...), event.Done)
+	f.codes(f.b.Do(f.yeses(stale, 1, 0)...), event.TooLate, event.TooLate)
+	f.codes(f.b.Do(f.yeses(f.newShift(6), 1, 0)...), event.Done, event.Done)
+	f.a.Receive(f.b)
+	f.reasons(contract.Executed, contract.Executed, contract.Executed, contract.Executed)
+}
+
+func TestAnOversizedResultFailsItsOwnCallW1(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.PayloadBytes = 256
+	f := newFixture(t, terms)
+	f.a.Do(f.jobs(0, 5, 0)...)
+	f.b.Receive(f.a)
+	shift := f.newShift(1)
+	votes := f.yeses(shift, 0, 0)
+	votes[0].Accept, votes[0].Body = false, []byte(strings.Repeat("é", 200))
+	votes[1].Body, votes[3].Oversized = make([]byte, 257), true
+	f.b.Do(votes...)
+
+	// The votes that counted on call 2 are void, and call 4 is not offered again.
+	votes = f.yeses(shift, 0, 0)
+	f.equal([]uint64{votes[0].Index, votes[1].Index}, []uint64{3, 5})
+	f.b.Do(votes...)
+	f.a.Receive(f.b)
+	f.reasons(contract.Refused, contract.Failed, contract.Executed, contract.Failed, contract.Executed)
+	f.equal(string(f.a.Outcomes()[0].Result), strings.Repeat("é", 128))
+}

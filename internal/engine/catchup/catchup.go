@@ -1,0 +1,87 @@
+// Package catchup brings a node's store up to those of its ledger's other nodes, and serves them in turn.
+// Nothing is executed again. A node that is a little behind takes the writes of the blocks that it lacks.
+// One that is far behind or empty copies the state, and then the older history while it already votes.
+//
+// Of a ledger's n pinned nodes, f = (n-1)/3 may lie, and retired validator keys may be in anyone's hands.
+//
+// Invariants:
+//   - A block's writes and events are taken only if they match its state statement.
+//   - An attestation is enough for a block only while no peer reports another trust root. Anything
+//     else, which includes all state and older history, needs f+1 peers that give the same answer.
+//   - Every attestation is verified before it is stored.
+//   - Only the ledger's own nodes are answered, and nothing runs while none of them is catching up.
+//
+// docs/storage.md is the operator's view.
+package catchup
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// ErrBehind means that a ledger's only node lacks blocks that it once had.
+var ErrBehind = errors.New("its data is empty or old")
+
+// Peer is another node of the same ledger.
+type Peer struct {
+	Name string
+	// Address is where it serves the ledger interface.
+	Address string
+	Key     identity.PublicKey
+}
+
+// Config describes one node.
+type Config struct {
+	Network, Ledger string
+	Store           *store.Store
+	Key             ed25519.PrivateKey
+	// Peers are the nodes that are pinned now, less this one.
+	Peers     []Peer
+	Verifiers *route.Verifiers
+	// GenesisRoot attests the first block.
+	GenesisRoot route.TrustRoot
+	// RegistryOf reads the registry in the state after a block.
+	RegistryOf func(kv.Reader) *registry.Registry
+	// Kept, if set, returns the statements of a block with a rotation, which the store may have forgotten.
+	Kept   func(height uint64) (*ledgerv1.Block, error)
+	Logger *slog.Logger
+
+	// batchBytes is set by tests, whose ledgers are small.
+	batchBytes int
+}
+
+// Node is both sides of catching up. Level and Backfill must not run together.
+type Node struct {
+	config Config
+	store  *store.Store
+	pins   pins
+}
+
+// New does no I/O.
+func New(config Config) (*Node, error) {
+	if config.Store == nil || config.Verifiers == nil || config.RegistryOf == nil {
+		return nil, fmt.Errorf("catching up on ledger %s needs a store, verifiers and a reader of the registry", config.Ledger)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.batchBytes = cmp.Or(config.batchBytes, batchBytes)
+	if len(config.Peers) > 0 {
+		config.Store.Share()
+	}
+	return &Node{config: config, store: config.Store, pins: pins{held: map[identity.PublicKey]*pin{}}}, nil
+}
+
+// Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
+func (n *Node) Close() { n.pins.close() }
+
+// witnesses is how many peers must agree for one of them to be honest.
+func (n *Node) witnesses() int { return len(n.config.Peers)/3 + 1 }

@@ -1,0 +1,162 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// errGone means that a peer cannot give the next block in a form that can be checked.
+var errGone = errors.New("the writes of the next block are not to be had")
+
+// pull takes the blocks that one peer has and the store lacks. It takes none without an attestation beyond atLeast.
+func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast uint64) error {
+	if err := s.attestOwn(ctx, source, found.tips[source].GetAttested()); err != nil {
+		return err
+	}
+	for more := s.store.Height() < found.tips[source].GetCommitted(); more; {
+		first := s.store.Height() + 1
+		response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
+			return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
+		})
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return fmt.Errorf("%w: %w", errGone, err)
+		}
+		if err != nil {
+			return err
+		}
+		changes := response.GetChanges()
+		attested := slices.IndexFunc(changes, func(c *catchupv1.Change) bool { return len(c.GetRecord().GetAttestation()) == 0 })
+		if attested < 0 {
+			attested = len(changes)
+		}
+		taken := max(attested, int(min(uint64(len(changes)), max(atLeast+1, first)-first)))
+		if taken == 0 {
+			return nil
+		}
+		if err := s.take(ctx, source, found, changes[:taken], attested); err != nil {
+			return fmt.Errorf("node %s: %w", source.name, err)
+		}
+		more = taken == len(changes) && s.store.Height() < response.GetCommitted()
+	}
+	return nil
+}
+
+// attestOwn gets the attestations of blocks that this node committed itself.
+func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) error {
+	for height := s.store.Attested() + 1; height <= min(s.store.Height(), upTo); height++ {
+		response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadHistoryResponse, error) {
+			return peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height})
+		})
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return fmt.Errorf("%w: %w", errGone, err)
+		}
+		if err != nil {
+			return err
+		}
+		own, err := s.store.Logged(height)
+		if err != nil {
+			return err
+		}
+		root, err := s.rootAt(height)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errGone, err)
+		}
+		own.Attestation = nil
+		for _, record := range response.GetRecords() {
+			own.Attestation = record.GetAttestation()
+		}
+		if err := s.verify(root, height, []*ledgerv1.Block{own}); err != nil {
+			return fmt.Errorf("node %s's attestation does not fit this node's own block: %w", source.name, err)
+		}
+		if err := s.store.Attest(own); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// take checks and commits the blocks after the store's last. The first few come with attestations.
+func (s *session) take(ctx context.Context, source *link, found *survey, changes []*catchupv1.Change, attested int) error {
+	first := s.store.Height() + 1
+	if attested > 0 && s.store.Attested()+1 < first {
+		return fmt.Errorf("block %d has no attestation yet", first-1)
+	}
+	records := make([]*ledgerv1.Block, len(changes))
+	for i, change := range changes {
+		if records[i] = change.GetRecord(); !chained(records[i]) && !found.migrating {
+			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
+		}
+	}
+	root, err := s.rootAt(first)
+	if err != nil {
+		return err
+	}
+	if err := s.verify(root, first, records[:attested]); err != nil {
+		return err
+	}
+	previous, err := s.commitmentAt(first - 1)
+	if err != nil {
+		return err
+	}
+	if attested < len(records) || found.rotated && !found.migrating {
+		if err := s.confirmChain(ctx, source, first, previous, records); err != nil {
+			return err
+		}
+	}
+	for i, change := range changes {
+		if err := s.commit(previous, change, i < attested); err != nil {
+			return fmt.Errorf("block %d: %w", first+uint64(i), err)
+		}
+		previous = commitmentOf(change.GetRecord())
+	}
+	return nil
+}
+
+func (s *session) commitmentAt(height uint64) (route.Hash, error) {
+	if height == 0 {
+		return route.Hash{}, nil
+	}
+	record, err := s.record(height)
+	return commitmentOf(record), err
+}
+
+// confirmChain succeeds if enough peers have committed the last block, and it is chained to the others.
+func (s *session) confirmChain(ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block) error {
+	for i, record := range records {
+		report := reportDigest(previous, record)
+		if !chained(record) || !bytes.HasSuffix(lastStatement(record), report[:]) {
+			return fmt.Errorf("block %d does not follow the one before", first+uint64(i))
+		}
+		previous = commitmentOf(record)
+	}
+	last := first + uint64(len(records)) - 1
+	return s.confirm(ctx, source, claim{previous[:], func(ctx context.Context, peer *link) ([]byte, error) {
+		response, err := peer.Commitment(ctx, &catchupv1.CommitmentRequest{Height: last})
+		return response.GetCommitment(), err
+	}})
+}
+
+func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested bool) error {
+	record, draft := change.GetRecord(), s.store.Begin()
+	defer draft.Abandon()
+	if err := draft.Apply(change.GetWrites()); err != nil {
+		return err
+	}
+	if record.GetHeight() != draft.Height() || chained(record) && !bytes.HasSuffix(lastStatement(record), stateDigests(previous, record, draft.Digest())) {
+		return errors.New("its writes or events are not those of its state statement")
+	}
+	draft.Seal()
+	if err := s.store.Commit(record); err != nil || !attested {
+		return err
+	}
+	return s.store.Attest(record)
+}

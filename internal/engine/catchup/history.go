@@ -1,0 +1,82 @@
+package catchup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const historyDomain = "ferry/history/v1"
+
+// Backfill copies the history that Level has skipped, and returns at once if there is none. It may run while
+// the ledger makes blocks, and goes on after a crash from where it was. It tries until the history is whole,
+// or the context ends.
+func (n *Node) Backfill(ctx context.Context) error {
+	first, last, found := n.store.Gap()
+	if !found {
+		return nil
+	}
+	if len(n.config.Peers) == 0 {
+		return fmt.Errorf("%w: it lacks blocks %d to %d, and has no other node to copy them from", ErrBehind, first, last)
+	}
+	n.config.Logger.Info("copying the history from the other nodes", "from", first, "to", last)
+	return n.persist(ctx, "copy the history", func(s *session) error {
+		for first, last, found := n.store.Gap(); found; first, last, found = n.store.Gap() {
+			records, err := s.history(ctx, first, min(last, first+batchBlocks-1))
+			if err != nil {
+				return err
+			}
+			if err := n.store.Backfill(records); err != nil {
+				return err
+			}
+		}
+		n.config.Logger.Info("copied the history")
+		return nil
+	})
+}
+
+// history returns one or more attested records from first on, which enough peers agree on.
+func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.Block, error) {
+	return fromAny(ctx, s, func(ctx context.Context, source *link) ([]*ledgerv1.Block, error) {
+		response, err := source.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: last})
+		if err != nil {
+			return nil, err
+		}
+		records, digest := response.GetRecords(), newHistoryDigest(response.GetRoot())
+		end := first + uint64(len(records)) - 1
+		if end < first || end > last {
+			return nil, fmt.Errorf("it gave %d records for blocks %d to %d", len(records), first, last)
+		}
+		for _, record := range records {
+			digest.add(record)
+		}
+		if err := s.confirm(ctx, source, claim{digest[:], func(ctx context.Context, peer *link) ([]byte, error) {
+			response, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: end, DigestOnly: true})
+			return response.GetDigest(), err
+		}}); err != nil {
+			return nil, err
+		}
+		root, err := route.DecodeTrustRoot(response.GetRoot())
+		if err != nil {
+			return nil, err
+		}
+		return records, s.verify(root, first, records)
+	})
+}
+
+// historyDigest covers a trust root and then what all nodes have alike of each record. Which validators
+// signed it, and how long it took, differ from node to node.
+type historyDigest route.Hash
+
+func newHistoryDigest(root []byte) historyDigest {
+	return sha256.Sum256(append([]byte(historyDomain), root...))
+}
+
+func (d *historyDigest) add(record *ledgerv1.Block) {
+	report := reportDigest(commitmentOf(record), record)
+	*d = sha256.Sum256(append(d[:], report[:]...))
+}

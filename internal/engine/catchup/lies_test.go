@@ -1,0 +1,129 @@
+package catchup
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpc"
+)
+
+// faulty is a node whose answers are damaged.
+type faulty struct {
+	service
+	record func(*ledgerv1.Block)
+	writes func([]byte) []byte
+}
+
+func (f faulty) ReadChanges(ctx context.Context, request *catchupv1.ReadChangesRequest) (*catchupv1.ReadChangesResponse, error) {
+	response, err := f.service.ReadChanges(ctx, request)
+	for _, change := range response.GetChanges() {
+		f.record(change.Record)
+		change.Writes = f.writes(change.Writes)
+	}
+	return response, err
+}
+
+func (f faulty) ReadHistory(ctx context.Context, request *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
+	response, err := f.service.ReadHistory(ctx, request)
+	for _, record := range response.GetRecords() {
+		f.record(record)
+	}
+	return response, err
+}
+
+func (f faulty) ReadState(ctx context.Context, request *catchupv1.ReadStateRequest) (*catchupv1.ReadStateResponse, error) {
+	response, err := f.service.ReadState(ctx, request)
+	if len(response.GetChunk()) > 0 {
+		response.Chunk = f.writes(response.Chunk)
+	}
+	return response, err
+}
+
+func TestOneFaultyPeerChangesNothing(t *testing.T) {
+	sound := func(*ledgerv1.Block) {}
+	same := func(writes []byte) []byte { return writes }
+	for name, fault := range map[string]faulty{
+		"a write":         {record: sound, writes: func(w []byte) []byte { w[len(w)-1]++; return w }},
+		"no writes":       {record: sound, writes: func([]byte) []byte { return nil }},
+		"torn writes":     {record: sound, writes: func(w []byte) []byte { return w[:len(w)-1] }},
+		"a log":           {record: func(r *ledgerv1.Block) { r.Logs = []byte("other") }, writes: same},
+		"the seed":        {record: func(r *ledgerv1.Block) { r.Seed = []byte("other") }, writes: same},
+		"the time":        {record: func(r *ledgerv1.Block) { r.TimeUnixMs++ }, writes: same},
+		"the height":      {record: func(r *ledgerv1.Block) { r.Height++ }, writes: same},
+		"the statements":  {record: func(r *ledgerv1.Block) { r.Statements = nil }, writes: same},
+		"the attestation": {record: func(r *ledgerv1.Block) { r.Attestation[len(r.Attestation)-9]++ }, writes: same},
+		"no attestation":  {record: func(r *ledgerv1.Block) { r.Attestation = nil }, writes: same},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := newLedger(t, newChain(), 4)
+			nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+				fault.service = honest
+				return fault
+			}
+			nodes[1].restart()
+			advance(100, nodes[1:]...)
+			nodes[0].catchUp(0)
+			nodes[0].check(100)
+			advance(104, nodes[1:]...)
+			nodes[0].catchUp(0)
+			nodes[0].check(104)
+		})
+	}
+}
+
+func TestRetiredKeysAttestNothing(t *testing.T) {
+	for _, ahead := range []uint64{rotationHeight + 3, 100} {
+		c := newChain()
+		forged := *c
+		forged.flavour, forged.forkAfter = 1, rotationHeight-2
+		nodes := newLedger(t, c, 4)
+		nodes[1].chain = &forged
+		advance(forged.forkAfter, nodes...)
+		advance(ahead, nodes[1:]...)
+		nodes[3].stop()
+		if err := nodes[0].attempt(0); err == nil {
+			t.Fatal("one peer was believed against another")
+		}
+		nodes[0].check(forged.forkAfter)
+		nodes[3].restart()
+		nodes[0].catchUp(0)
+		nodes[0].check(ahead)
+	}
+}
+
+func TestOnePeerIsNotBelieved(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(100, nodes[1])
+	if err := nodes[0].attempt(100); err == nil || nodes[0].store.Height() != 0 {
+		t.Fatalf("at block %d: %v", nodes[0].store.Height(), err)
+	}
+}
+
+func TestOnlyTheLedgersNodesAreAnswered(t *testing.T) {
+	node := newLedger(t, newChain(), 4)[0]
+	advance(3, node)
+	link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.peer.Address, Server: node.peer.Key, Key: identity.NewKey()})
+	must(t, err)
+	defer link.Close()
+	stranger, ctx := catchupv1connect.NewCatchUpServiceClient(link.Client), t.Context()
+	refused := func(_ any, err error) {
+		t.Helper()
+		if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "only the nodes of ledger bank") {
+			t.Errorf("got %v", err)
+		}
+	}
+	refused(stranger.Tip(ctx, &catchupv1.TipRequest{}))
+	refused(stranger.Commitment(ctx, &catchupv1.CommitmentRequest{Height: 1}))
+	refused(stranger.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: 1}))
+	refused(stranger.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: 1, Last: 1}))
+	refused(stranger.Pin(ctx, &catchupv1.PinRequest{Height: 3}))
+	refused(stranger.ReadState(ctx, &catchupv1.ReadStateRequest{Height: 3}))
+}

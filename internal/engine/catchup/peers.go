@@ -1,0 +1,149 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+// link is the way to one peer.
+type link struct {
+	catchupv1connect.CatchUpServiceClient
+	name string
+}
+
+// session is one Level or Backfill, with its connections.
+type session struct {
+	*Node
+	// links are in the order in which they are tried. One that fails goes last.
+	links []*link
+}
+
+// persist repeats an attempt until it succeeds, the context ends or the store fails.
+func (n *Node) persist(ctx context.Context, job string, attempt func(*session) error) (err error) {
+	defer kv.Catch(&err)
+	s := &session{Node: n}
+	for _, peer := range n.config.Peers {
+		client, err := rpc.NewMuxClient(rpc.ClientConfig{Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		s.links = append(s.links, &link{catchupv1connect.NewCatchUpServiceClient(client.Client), peer.Name})
+	}
+	complained := time.Now()
+	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		err := attempt(s)
+		if err == nil || n.store.Err() != nil {
+			return n.store.Err()
+		}
+		if time.Since(complained) >= complaintInterval {
+			complained = time.Now()
+			n.config.Logger.Warn("waiting for the other nodes, to "+job, "height", n.store.Height(), "reason", err)
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return fmt.Errorf("%s: %w; the last attempt: %w", job, ctx.Err(), err)
+		}
+	}
+}
+
+// ask makes one request, and names the peer in its error.
+func ask[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	answer, err := request(ctx, peer)
+	if err != nil {
+		err = fmt.Errorf("node %s: %w", peer.name, err)
+	}
+	return answer, err
+}
+
+// askAll asks every peer at once, and fails unless enough answer. It waits only a moment for the rest.
+func askAll[T any](ctx context.Context, peers []*link, enough int, request func(context.Context, *link) (T, error)) (map[*link]T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		mu       sync.Mutex
+		answers  = map[*link]T{}
+		failures []error
+		asking   sync.WaitGroup
+	)
+	impatient := time.AfterFunc(requestTimeout, cancel)
+	defer impatient.Stop()
+	for _, peer := range peers {
+		asking.Go(func() {
+			answer, err := ask(ctx, peer, request)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = append(failures, err)
+			} else if answers[peer] = answer; len(answers) == enough {
+				impatient.Reset(stragglerWait)
+			}
+		})
+	}
+	asking.Wait()
+	if len(answers) < enough {
+		return nil, fmt.Errorf("%d nodes answered, and %d must: %w", len(answers), enough, errors.Join(failures...))
+	}
+	return answers, nil
+}
+
+// claim is something that one peer has said, with the means to ask another.
+type claim struct {
+	digest []byte
+	ask    func(context.Context, *link) ([]byte, error)
+}
+
+// confirm succeeds once enough peers, with the source, make the same claim.
+func (s *session) confirm(ctx context.Context, source *link, claimed claim) error {
+	missing := s.witnesses() - 1
+	var failures []error
+	for _, peer := range slices.Clone(s.links) {
+		if peer == source || missing == 0 {
+			continue
+		}
+		digest, err := ask(ctx, peer, claimed.ask)
+		if err == nil && !bytes.Equal(digest, claimed.digest) {
+			err = fmt.Errorf("nodes %s and %s disagree", source.name, peer.name)
+			s.config.Logger.Error("two nodes hold different data: the disk or the program of one is faulty", "node", source.name, "other", peer.name)
+		}
+		if err != nil {
+			failures = append(failures, err)
+			s.demote(peer)
+		} else {
+			missing--
+		}
+	}
+	if missing > 0 {
+		return fmt.Errorf("%d more nodes must confirm it: %w", missing, errors.Join(failures...))
+	}
+	return nil
+}
+
+// fromAny tries one peer after another as the source.
+func fromAny[T any](ctx context.Context, s *session, fetch func(context.Context, *link) (T, error)) (answer T, failures error) {
+	for _, peer := range slices.Clone(s.links) {
+		answer, err := ask(ctx, peer, fetch)
+		if err == nil {
+			return answer, nil
+		}
+		failures = errors.Join(failures, err)
+		s.demote(peer)
+	}
+	return answer, failures
+}
+
+func (s *session) demote(peer *link) {
+	s.links = append(slices.DeleteFunc(s.links, func(other *link) bool { return other == peer }), peer)
+}

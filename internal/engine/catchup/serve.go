@@ -1,0 +1,152 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+// Register adds the CatchUpService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
+// It may serve at any time, during Level too.
+func (n *Node) Register(server *connect.Server) { n.register(server, service{n}) }
+
+func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUpServiceHandler) {
+	handlers := connect.NewServer()
+	catchupv1connect.RegisterCatchUpServiceHandler(handlers, handler)
+	// The caller is checked before a request is decoded, so a stranger's bytes cost nothing.
+	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+		key, shown := rpcserver.Caller(ctx)
+		if !shown || !slices.ContainsFunc(n.config.Peers, func(peer Peer) bool { return peer.Key == key }) {
+			return connect.Errorf(connect.CodePermissionDenied, "only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
+		}
+		defer kv.Catch(&err)
+		info, _ := connect.CallInfoForServerContext(ctx)
+		return handlers.Call(ctx, spec.Procedure, info, stream)
+	}
+	for spec := range handlers.Specs() {
+		server.Register(connect.Method{Spec: spec, Handler: guarded})
+	}
+}
+
+// service keeps the handlers out of the API that engines see.
+type service struct{ *Node }
+
+// coded tells what this node lacks from what it cannot read.
+func coded(err error) error {
+	if errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrNoState) {
+		return connect.Errorf(connect.CodeNotFound, "%v", err)
+	}
+	return connect.Errorf(connect.CodeInternal, "%v", err)
+}
+
+func (s service) Tip(context.Context, *catchupv1.TipRequest) (*catchupv1.TipResponse, error) {
+	tip, err := s.tip()
+	if err != nil {
+		return nil, coded(err)
+	}
+	return tip, nil
+}
+
+func (n *Node) tip() (*catchupv1.TipResponse, error) {
+	committed := n.store.Height()
+	tip := &catchupv1.TipResponse{Committed: committed, Attested: min(n.store.Attested(), committed)}
+	if committed > 0 {
+		record, err := n.record(committed)
+		if err != nil {
+			return nil, err
+		}
+		tip.Chained = chained(record)
+	}
+	root, err := n.rootAt(committed + 1)
+	tip.Root = root.Encode()
+	return tip, err
+}
+
+func (s service) Commitment(_ context.Context, request *catchupv1.CommitmentRequest) (*catchupv1.CommitmentResponse, error) {
+	record, err := s.record(request.GetHeight())
+	if err != nil {
+		return nil, coded(err)
+	}
+	commitment := commitmentOf(record)
+	return &catchupv1.CommitmentResponse{Commitment: commitment[:]}, nil
+}
+
+func (s service) ReadChanges(_ context.Context, request *catchupv1.ReadChangesRequest) (*catchupv1.ReadChangesResponse, error) {
+	attested := s.store.Attested()
+	changes, err := s.store.Changes(request.GetFirst(), batchBlocks, s.config.batchBytes)
+	if err != nil {
+		return nil, coded(err)
+	}
+	response := &catchupv1.ReadChangesResponse{Committed: s.store.Height()}
+	for _, change := range changes {
+		record := change.Record
+		record.Attestation = nil
+		if record.GetHeight() <= attested {
+			if record, err = s.store.Block(record.GetHeight()); err != nil {
+				return nil, coded(err)
+			}
+		}
+		response.Changes = append(response.Changes, &catchupv1.Change{Record: record, Writes: change.Writes})
+	}
+	return response, nil
+}
+
+func (s service) ReadHistory(_ context.Context, request *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
+	first, last := request.GetFirst(), request.GetLast()
+	if first == 0 || last < first || last-first >= batchBlocks {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d", batchBlocks, first, last)
+	}
+	root, err := s.rootAt(first)
+	if err != nil {
+		return nil, coded(err)
+	}
+	response, digest := &catchupv1.ReadHistoryResponse{Root: root.Encode()}, newHistoryDigest(root.Encode())
+	for height, size := first, 0; height <= last && size < s.config.batchBytes; height++ {
+		record, err := s.store.Block(height)
+		if err != nil {
+			return nil, coded(err)
+		}
+		if request.GetDigestOnly() {
+			digest.add(record)
+		} else {
+			response.Records, size = append(response.Records, record), size+proto.Size(record)
+		}
+	}
+	if request.GetDigestOnly() {
+		response.Digest = digest[:]
+	}
+	return response, nil
+}
+
+func (s service) Pin(ctx context.Context, request *catchupv1.PinRequest) (*catchupv1.PinResponse, error) {
+	caller, _ := rpcserver.Caller(ctx)
+	if err := s.pins.set(caller, s.store, request.GetHeight()); err != nil {
+		return nil, coded(err)
+	}
+	return &catchupv1.PinResponse{}, nil
+}
+
+func (s service) ReadState(ctx context.Context, request *catchupv1.ReadStateRequest) (*catchupv1.ReadStateResponse, error) {
+	caller, _ := rpcserver.Caller(ctx)
+	response := new(catchupv1.ReadStateResponse)
+	err := s.pins.read(caller, request.GetHeight(), func(export *store.Export) (err error) {
+		response.Chunk, response.Next, err = export.Chunk(request.GetFrom(), s.config.batchBytes)
+		return err
+	})
+	if err != nil {
+		return nil, coded(err)
+	}
+	if request.GetDigestOnly() {
+		return &catchupv1.ReadStateResponse{Digest: chunkDigest(response)}, nil
+	}
+	return response, nil
+}

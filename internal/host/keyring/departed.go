@@ -1,0 +1,64 @@
+package keyring
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A directory beside that of the secrets has an empty file for each node that may have been given them, named after its key.
+const siblingsSuffix = "-shared-with"
+
+// departed is the nodes that have left the ledger since this one last started, and the keys that they may hold.
+//
+// Nodes learn of a departure one by one, and those that have not yet heard go on sharing new keys. So each
+// replaces the keys that it held when it heard, and the last to hear leaves a key that was never shared.
+type departed struct {
+	files   []string
+	exposed []route.PublicKey
+}
+
+// noteSiblings records the present siblings, and finds the former ones.
+func (r *Ring) noteSiblings() error {
+	if r.config.Dir == "" {
+		return nil
+	}
+	dir := r.config.Dir + siblingsSuffix
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	former := map[string]bool{}
+	for _, entry := range entries {
+		former[filepath.Join(dir, entry.Name())] = true
+	}
+	var failures error
+	for _, sibling := range r.config.Siblings {
+		file := filepath.Join(dir, sibling.Key.String())
+		if !former[file] {
+			failures = errors.Join(failures, identity.WriteSecret(file, nil))
+		}
+		delete(former, file)
+	}
+	if len(former) > 0 {
+		r.departed = departed{slices.Collect(maps.Keys(former)), slices.Collect(maps.Keys(r.held))}
+	}
+	return failures
+}
+
+// forgetDeparted removes their files once every exposed key is gone.
+func (r *Ring) forgetDeparted() {
+	if slices.ContainsFunc(r.departed.exposed, func(public route.PublicKey) bool { return r.held[public] != nil }) {
+		return
+	}
+	for _, file := range r.departed.files {
+		_ = os.Remove(file) // One that stays costs another key at the next start.
+	}
+	r.departed = departed{}
+}

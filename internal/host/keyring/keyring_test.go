@@ -1,0 +1,144 @@
+package keyring_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, config keyring.Config) *keyring.Ring {
+	ring, err := keyring.Open(config, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return ring
+}
+
+func holds(ring *keyring.Ring, public route.PublicKey) bool {
+	return slices.ContainsFunc(ring.Keys(), func(key *envelope.Key) bool { return key.Public == public })
+}
+
+// background runs work until the test ends.
+func background(t *testing.T, work func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { work(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+// holder starts a node that has the ledger's key, and knows one sibling.
+func holder(t *testing.T, sibling ed25519.PrivateKey) (ledger.Node, route.PublicKey) {
+	key, services := identity.NewKey(), connect.NewServer()
+	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{{Key: identity.Public(sibling)}}})
+	ring.Register(services)
+	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+	must(t, err)
+	background(t, func(ctx context.Context) {
+		_ = rpcserver.Serve(ctx, listener, services, rpcserver.ServerConfig{Key: key})
+	})
+	return ledger.Node{Address: listener.Addr().String(), Key: identity.Public(key)}, ring.Propose()
+}
+
+func TestR19ASecretLastsFromItsProposalUntilItsSuccessorIsFinal(t *testing.T) {
+	config := keyring.Config{Dir: filepath.Join(t.TempDir(), "decryption")}
+	ring := open(t, config)
+	first := ring.Propose()
+	if ring.Propose() != first || !holds(open(t, config), first) {
+		t.Fatal("the proposed key changes, or is not on disk")
+	}
+	ring.SetFinal(first)
+	if ring.SetTip(first, false); ring.Wanted() || !ring.Propose().IsZero() {
+		t.Fatal("a sound key is to be replaced")
+	}
+	ring.SetTip(first, true)
+	second := ring.Propose()
+	if ring.SetTip(second, false); !holds(ring, first) || !holds(ring, second) {
+		t.Fatal("a key is missing before its successor is final")
+	}
+	if ring.SetFinal(second); holds(ring, first) || holds(open(t, config), first) || !holds(open(t, config), second) {
+		t.Fatal("the wrong key is kept")
+	}
+
+	files, _ := filepath.Glob(filepath.Join(config.Dir, "*"))
+	must(t, os.Truncate(files[0], 5))
+	if len(open(t, config).Keys()) != 0 {
+		t.Error("a torn file gave a key")
+	}
+}
+
+func TestR19AKeyThatADepartedNodeMayHoldIsReplacedOnce(t *testing.T) {
+	stays, leaves := ledger.Node{Key: identity.Public(identity.NewKey())}, ledger.Node{Key: identity.Public(identity.NewKey())}
+	dir := filepath.Join(t.TempDir(), "decryption")
+	restart := func(key route.PublicKey, siblings ...ledger.Node) *keyring.Ring {
+		ring := open(t, keyring.Config{Dir: dir, Siblings: siblings})
+		ring.SetFinal(key)
+		ring.SetTip(key, false)
+		return ring
+	}
+	first := restart(route.PublicKey{}, leaves).Propose()
+	if restart(first, leaves, stays).Wanted() {
+		t.Fatal("a node that joins costs a key")
+	}
+	restart(first, stays) // It stops again before its turn to propose.
+	ring := restart(first, stays)
+	second := ring.Propose()
+	if second.IsZero() {
+		t.Fatal("the departed node's key still serves")
+	}
+	ring.SetTip(second, false)
+	if ring.SetFinal(second); ring.Wanted() || restart(second, stays).Wanted() {
+		t.Error("a key that was never shared is to be replaced")
+	}
+}
+
+func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
+	key := identity.NewKey()
+	node, public := holder(t, key)
+	other, _ := holder(t, key)
+	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{other, node}})
+	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
+	ring.SetTip(public, false)
+	for deadline := time.Now().Add(time.Minute); !holds(ring, public); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the secret never came")
+		}
+	}
+	if ring.Wanted() {
+		t.Error("the node still wants another key")
+	}
+}
+
+func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing.T) {
+	node, public := holder(t, identity.NewKey())
+	ring := open(t, keyring.Config{Key: identity.NewKey(), Siblings: []ledger.Node{node}})
+	lost := make(chan struct{})
+	wake := sync.OnceFunc(func() { close(lost) })
+	background(t, func(ctx context.Context) { ring.Run(ctx, wake) })
+	ring.SetTip(public, false)
+	select {
+	case <-lost:
+	case <-time.After(time.Minute):
+	}
+	if next := ring.Propose(); holds(ring, public) || next.IsZero() || !holds(ring, next) {
+		t.Errorf("it holds the refused key (%t), and proposes %v", holds(ring, public), next)
+	}
+}

@@ -1,0 +1,185 @@
+// Package recall completes the status of a settled call from the ledger's history.
+//
+// The broker's state keeps little of a settled call: its place and the block that settled it, and for a
+// dated key, after a while, nothing. The rest is the outcome in that block. Running a block never comes here.
+package recall
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+	"strings"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// The cache is bounded both ways. Most look-ups are for calls that have just settled.
+const (
+	cachedBlocks = 256
+	cachedBytes  = 32 << 20
+)
+
+// History reads a finalized block's record.
+type History func(height uint64) (*ledgerv1.Block, error)
+
+// Since returns a height before which every block is earlier than a time. The higher, the less is read.
+type Since func(timeMs int64) (uint64, error)
+
+// Calls answers for one ledger. It is safe for concurrent use.
+type Calls struct {
+	ledger string
+	since  Since
+	blocks *lru.Cache[uint64, *block]
+
+	// mu guards size, and so every change to blocks.
+	mu   sync.Mutex
+	size int
+}
+
+// block is one block's outcomes.
+type block struct {
+	height   uint64
+	timeMs   int64
+	outcomes []byte
+	// records maps each outcome's place to its encoding.
+	records func() map[event.Place][]byte
+}
+
+// New returns a ledger's Calls.
+func New(ledger string, since Since) *Calls {
+	c := &Calls{ledger: ledger, since: since}
+	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= len(b.outcomes) }) // the size is positive
+	return c
+}
+
+func (c *Calls) block(history History, height uint64) (*block, error) {
+	if found, cached := c.blocks.Get(height); cached {
+		return found, nil
+	}
+	record, err := history(height)
+	if err != nil {
+		return nil, err
+	}
+	b := &block{height: height, timeMs: record.GetTimeUnixMs(), outcomes: bytes.Clone(record.GetOutcomes())}
+	b.records = sync.OnceValue(b.index)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if had, _ := c.blocks.ContainsOrAdd(height, b); !had {
+		c.size += len(b.outcomes)
+	}
+	for c.size > cachedBytes && c.blocks.Len() > 1 {
+		c.blocks.RemoveOldest()
+	}
+	return b, nil
+}
+
+func (b *block) index() map[event.Place][]byte {
+	records := map[event.Place][]byte{}
+	for section := codec.NewReader(b.outcomes); section.Len() > 0; {
+		record := section.Bytes()
+		r := codec.NewReader(record)
+		records[event.ReadPlace(&r)] = record
+	}
+	return records
+}
+
+// Complete returns the whole status, given a service's status from broker.View in the block at latest.
+// A key that stays forgotten was either never saved or withdrawn, but nothing proves it.
+func (c *Calls) Complete(history History, latest uint64, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+	switch {
+	case status.GetStage() == ferryv1.Stage_STAGE_FORGOTTEN:
+		return c.search(history, latest, service, status)
+	case status.GetStage() != ferryv1.Stage_STAGE_SETTLED || status.GetVerdict() != ferryv1.Verdict_VERDICT_UNSPECIFIED:
+		return status, nil
+	}
+	b, err := c.block(history, status.GetSettledHeight())
+	if err != nil {
+		return nil, err
+	}
+	_, from, _ := strings.Cut(status.GetPair().GetFrom(), "/")
+	peer, to, _ := strings.Cut(status.GetPair().GetTo(), "/")
+	place := event.Place{Peer: peer, Pair: route.Pair{From: from, To: to, Lane: uint8(status.GetPair().GetLane())}, Index: status.GetIndex()}
+	r := codec.NewReader(b.records()[place])
+	outcome := event.ReadOutcome(&r)
+	if r.Done() != nil {
+		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger, place.Index, from, peer, to)
+	}
+	return c.status(b, &outcome), nil
+}
+
+// search reads the blocks around a key's date. The broker forgets no key whose call settled outside them.
+func (c *Calls) search(history History, latest uint64, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+	var failure error
+	// read gives up on the first failure, since a block that is passed over may be the one.
+	read := func(height uint64) (b *block) {
+		if failure == nil {
+			b, failure = c.block(history, height)
+		}
+		return b
+	}
+	dateMs, _ := txn.KeyDate(status.GetKey())
+	first, err := c.since(dateMs)
+	if err != nil {
+		return nil, err
+	}
+	reached := func(height uint64) bool {
+		b := read(height)
+		return b == nil || b.timeMs >= dateMs
+	}
+	if first = min(first, latest+1); first <= latest && !reached(first) {
+		first += uint64(sort.Search(int(latest+1-first), func(i int) bool { return reached(first + uint64(i)) }))
+	}
+	// Nearly every call settles just after its date, so later blocks come first.
+	for _, run := range [...]struct{ from, step uint64 }{{first, 1}, {first - 1, ^uint64(0)}} {
+		for height := run.from; height >= 1 && height <= latest; height += run.step {
+			b := read(height)
+			if b == nil || !txn.SettledNearDate(dateMs, b.timeMs) {
+				break
+			}
+			if found, err := c.find(b, service, status.GetKey()); found != nil || err != nil {
+				return found, err
+			}
+		}
+	}
+	return status, failure
+}
+
+// find returns nil if the block did not settle the key's call.
+func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error) {
+	if !bytes.Contains(b.outcomes, []byte(key)) {
+		return nil, nil
+	}
+	for outcome, err := range event.Outcomes(b.outcomes) {
+		if err != nil {
+			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
+		}
+		if outcome.Key == key && outcome.Pair.From == service {
+			return c.status(b, &outcome), nil
+		}
+	}
+	return nil, nil
+}
+
+func (c *Calls) status(b *block, o *event.Outcome) *ferryv1.CallStatus {
+	savedMs := b.timeMs - o.AgeMs
+	status := &ferryv1.CallStatus{
+		Stage: ferryv1.Stage_STAGE_SETTLED, Key: o.Key, Index: o.Index, ContentDigest: o.Digest[:],
+		Pair:        &ferryv1.Pair{From: c.ledger + "/" + o.Pair.From, To: o.Peer + "/" + o.Pair.To, Lane: uint32(o.Pair.Lane)},
+		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs, CancelSent: o.CancelSent,
+		SettledHeight: b.height, SettledUnixMs: b.timeMs, Waived: o.Waived, Parent: event.ParentOf(c.ledger, o.Parent),
+		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
+	}
+	if o.Reason == contract.Executed {
+		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
+	}
+	return status
+}

@@ -1,0 +1,70 @@
+package netfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewater.example/ferry/internal/network/identity"
+)
+
+// ErrKeyElsewhere says that a validator runs on another machine.
+var ErrKeyElsewhere = errors.New("it runs elsewhere")
+
+// SigningKeys is the directory of the validator keys with which a ledger's node signs. A simulated
+// ledger's one node holds them all. A CometBFT node holds only its own, past and present.
+func (l Layout) SigningKeys(ledger *Ledger, node int) string {
+	if ledger.Traits().Consensus {
+		return filepath.Join(l.ProcessKeys(ledger.Nodes[node].Name), "validators")
+	}
+	return l.ValidatorKeys(ledger.Name)
+}
+
+// NewValidator makes a validator key for a node. The node uses it once a rotation names it.
+func (l Layout) NewValidator(ledger *Ledger, node int) (identity.PublicKey, error) {
+	key := identity.NewKey()
+	public := identity.Public(key)
+	return public, identity.WriteKey(keyFile(l.SigningKeys(ledger, node), public), key)
+}
+
+// FirstValidator makes a validator key for a CometBFT node that the ledger is yet to list, unless it has one.
+func (l Layout) FirstValidator(ledger *Ledger, node string) error {
+	alone := &Ledger{Name: ledger.Name, Engine: Comet, Nodes: []Node{{Name: node}}}
+	if held, _ := os.ReadDir(l.SigningKeys(alone, 0)); len(held) > 0 {
+		return nil
+	}
+	_, err := l.NewValidator(alone, 0)
+	return err
+}
+
+// Successor is NewValidator for the node on this machine that holds the old key.
+func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.PublicKey, error) {
+	for node := range ledger.Nodes {
+		if _, err := os.Stat(keyFile(l.SigningKeys(ledger, node), old)); err == nil {
+			return l.NewValidator(ledger, node)
+		}
+	}
+	return identity.PublicKey{}, fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
+}
+
+func keyFile(dir string, key identity.PublicKey) string {
+	return filepath.Join(dir, key.String()+".key")
+}
+
+// WriteCertificate writes the certificate of a gateway whose key is here, unless that is here too.
+func (l Layout) WriteCertificate(gateway Gateway) error {
+	key, err := identity.LoadKeyFor(l.ProcessKey(gateway.Name), gateway.Key)
+	if err != nil {
+		return err
+	}
+	certificate, err := identity.CertificatePEM(key, hostOf(gateway.Address))
+	if err != nil {
+		return err
+	}
+	if present, _ := os.ReadFile(l.Certificate(gateway.Name)); bytes.Equal(present, certificate) {
+		return nil
+	}
+	return writePublic(l.Certificate(gateway.Name), certificate)
+}

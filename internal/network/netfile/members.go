@@ -1,0 +1,213 @@
+package netfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// Member is a party that publishes records of its machines (R20). It has the ledger of its name, if there is
+// one, and the processes whose names start with that name and a dot.
+type Member struct {
+	Name string `toml:"name"`
+	// Key signs its records.
+	Key    identity.PublicKey `toml:"key"`
+	Joined int                `toml:"joined,omitempty"`
+}
+
+// Member returns the named member, or nil.
+func (n *Network) Member(name string) *Member {
+	if i := slices.IndexFunc(n.Members, func(m Member) bool { return m.Name == name }); i >= 0 {
+		return &n.Members[i]
+	}
+	return nil
+}
+
+// Owner returns the member that may publish a process of this name, or "".
+func (n *Network) Owner(process string) string {
+	if i := slices.IndexFunc(n.Members, func(m Member) bool { return member.Owns(m.Name, process) }); i >= 0 {
+		return n.Members[i].Name
+	}
+	return ""
+}
+
+// Written is the network as its file has it, without the records that were laid over it.
+func (n *Network) Written() *Network { return cmp.Or(n.written, n) }
+
+// Record returns a member's latest record, or nil if it is no member. Until it publishes one, that is the
+// record which the file stands for.
+func (n *Network) Record(name string) *member.Record {
+	if record := n.records[name]; record != nil {
+		return record
+	}
+	listed := n.Written().Member(name)
+	if listed == nil {
+		return nil
+	}
+	record := n.Written().Part(name).Describe(name)
+	record.Key = listed.Key
+	return record
+}
+
+// Part is what a member publishes: its ledger and its relays, without what concerns no other member.
+// The caller may change its lists.
+func (n *Network) Part(name string) *Network {
+	part := &Network{Name: n.Name}
+	if found := n.Ledger(name); found != nil {
+		l := *found
+		l.Rotations, l.FormerGateways, l.Services, l.Tokens = nil, nil, nil, nil
+		l.Nodes, l.Gateways = slices.Clone(l.Nodes), nil
+		for i := range l.Nodes {
+			l.Nodes[i].Chain = nil
+		}
+		for _, gateway := range found.Gateways {
+			if gateway.Joined = 0; member.Owns(name, gateway.Name) {
+				l.Gateways = append(l.Gateways, gateway)
+			}
+		}
+		part.Ledgers = []Ledger{l}
+	}
+	for _, relay := range n.Relays {
+		if relay.Joined = 0; member.Owns(name, relay.Name) {
+			part.Relays = append(part.Relays, relay)
+		}
+	}
+	slices.SortFunc(part.Relays, func(a, b Relay) int { return cmp.Compare(a.Name, b.Name) })
+	return part
+}
+
+// Describe returns a record of a part, with no number, key or signature.
+func (n *Network) Describe(name string) *member.Record {
+	description, err := toml.Marshal(n)
+	if err != nil {
+		panic(err) // every field has a type that marshals
+	}
+	record := &member.Record{Network: n.Name, Name: name, Description: description}
+	for _, relay := range n.Relays {
+		record.Relays = append(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key})
+	}
+	return record
+}
+
+// PartOf reads a record's description, and checks that it speaks of its own member alone.
+func PartOf(record *member.Record) (*Network, error) {
+	described, err := parse("the record of "+record.Name, record.Description)
+	if err != nil {
+		return nil, err
+	}
+	part := described.Part(record.Name)
+	if part.Name != record.Network || len(part.Processes()) != len(described.Processes()) {
+		return nil, fmt.Errorf("the record of %s describes what is not that member's", record.Name)
+	}
+	return part, part.CheckPart(record.Name)
+}
+
+// CheckPart returns an error unless a record can hold the member's part.
+func (n *Network) CheckPart(name string) error {
+	if len(n.Relays) > member.MaxRelays {
+		return fmt.Errorf("%s has %d relays, and a member may have %d", name, len(n.Relays), member.MaxRelays)
+	}
+	var mistakes []error
+	for _, p := range n.Processes() {
+		if !member.Owns(name, p.Name) {
+			mistakes = append(mistakes, fmt.Errorf("the name of %s's node %s must start with %q", name, p.Name, name+"."))
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+// With returns the network with approved records laid over it, and leaves n as it is. A record under the
+// member's present key must be later than the one that stands, and one under another key replaces that.
+//
+// A record changes a member's machines and nothing else: a ledger that the file lacks gets no trust root.
+func (n *Network) With(records ...*member.Record) *Network {
+	next := n
+	for _, record := range records {
+		if record.Network != n.Name || !next.supersededBy(record) {
+			continue
+		}
+		if next == n {
+			next = &Network{
+				Name: n.Name, Members: slices.Clone(n.Members), Relays: slices.Clone(n.Relays), FormerRelays: n.FormerRelays,
+				Ledgers: slices.Clone(n.Ledgers), written: n.Written(), records: map[string]*member.Record{},
+			}
+			maps.Copy(next.records, n.records)
+		}
+		next.lay(record)
+	}
+	return next
+}
+
+func (n *Network) supersededBy(record *member.Record) bool {
+	listed, held := n.Member(record.Name), n.records[record.Name]
+	return listed == nil || listed.Key != record.Key || record.Number > 0 && (held == nil || record.Number > held.Number)
+}
+
+func (n *Network) lay(record *member.Record) {
+	n.records[record.Name] = record
+	if listed := n.Member(record.Name); listed != nil {
+		listed.Key = record.Key
+	} else {
+		n.Members = append(n.Members, Member{Name: record.Name, Key: record.Key})
+	}
+	part, err := PartOf(record)
+	if err != nil {
+		return // A member that garbles its own record keeps the machines that it had.
+	}
+	n.Relays = append(slices.DeleteFunc(n.Relays, func(r Relay) bool { return member.Owns(record.Name, r.Name) }), part.Relays...)
+	for _, published := range part.Ledgers {
+		if n.Ledger(record.Name) == nil {
+			published.Validators, published.TrustRoot = nil, nil
+			n.Ledgers = append(n.Ledgers, published)
+		}
+		l := n.Ledger(record.Name)
+		for i, node := range published.Nodes {
+			if at := slices.IndexFunc(l.Nodes, func(old Node) bool { return old.Name == node.Name }); at >= 0 {
+				published.Nodes[i].Chain = l.Nodes[at].Chain
+			}
+		}
+		byHand := slices.DeleteFunc(slices.Clone(l.Gateways), func(g Gateway) bool { return member.Owns(record.Name, g.Name) })
+		l.Nodes, l.Gateways, l.Site = published.Nodes, append(published.Gateways, byHand...), published.Site
+		l.Retired = record.Standing == member.Retired
+	}
+}
+
+// Same reports whether two entries give a node the same name, addresses and key.
+func (n Node) Same(other Node) bool {
+	return n.Name == other.Name && n.Address == other.Address && n.ConsensusAddress == other.ConsensusAddress && n.Key == other.Key
+}
+
+func (c *checker) members(n *Network) {
+	for i, m := range n.Members {
+		at := fmt.Sprintf("members[%d].", i)
+		c.name(at+"name", "member", m.Name)
+		c.key(at+"key", m.Key)
+		c.within(at+"joined", int64(m.Joined), 0, maxEdition)
+		c.add(at+"name", n.Part(m.Name).CheckPart(m.Name))
+		c.add(at+"name", n.CheckMemberName(m.Name))
+	}
+}
+
+// CheckMemberName refuses a name that would let two parties give their processes the same names.
+func (n *Network) CheckMemberName(name string) error {
+	var others []string
+	for _, m := range n.Members {
+		others = append(others, m.Name)
+	}
+	for i := range n.Ledgers {
+		others = append(others, n.Ledgers[i].Name)
+	}
+	for _, other := range others {
+		if member.Owns(name, other) || member.Owns(other, name) {
+			return fmt.Errorf("%s and %s could give their processes the same names", name, other)
+		}
+	}
+	return nil
+}

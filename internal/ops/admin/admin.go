@@ -1,0 +1,177 @@
+// Package admin acts as the admin of a ledger whose admin key is on this machine.
+//
+// Every change is one signed transaction, reported only once it is final. A change that the registry
+// already shows is not sent, so a command that was cut short can simply be run again.
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// Admin is a link to one ledger under its admin key.
+type Admin struct {
+	*ledger.Client
+	Ledger *netfile.Ledger
+
+	network *netfile.Network
+	layout  netfile.Layout
+	config  ledger.Config
+}
+
+// Held lists the ledgers whose admin key is in the layout.
+func Held(network *netfile.Network, layout netfile.Layout) (held []*netfile.Ledger) {
+	for i := range network.Ledgers {
+		if _, err := os.Stat(layout.AdminKey(network.Ledgers[i].Name)); !errors.Is(err, fs.ErrNotExist) {
+			held = append(held, &network.Ledgers[i])
+		}
+	}
+	return held
+}
+
+// Dial loads a ledger's admin key. The ledger is reached when it is first needed.
+func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*Admin, error) {
+	key, err := identity.LoadKey(layout.AdminKey(l.Name))
+	if err != nil {
+		return nil, hint.Next(fmt.Errorf("the admin key of ledger %s: %w", l.Name, err),
+			"put the key there from its backup, with mode 600 and this user as its owner, or name another keys directory with --keys")
+	}
+	return dial(network, layout, l, key)
+}
+
+func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
+	config := ledger.Config{Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	client, err := ledger.Dial(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{client, l, network, layout, config}, nil
+}
+
+// Key is the admin key.
+func (a *Admin) Key() ed25519.PrivateKey { return a.config.Key }
+
+// Current reads the ledger's finalized registry.
+func (a *Admin) Current(ctx context.Context) (*registry.Registry, error) {
+	response, err := a.Registry(ctx, &ledgerv1.RegistryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return registry.Decode(response.Registry)
+}
+
+// Apply makes a change to the registry's lists, and returns the height at which it is final, or zero
+// if the registry already showed it. edit derives the change from the present registry.
+func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (registry.Change, error)) (uint64, error) {
+	current, err := a.Current(ctx)
+	if err != nil {
+		return 0, err
+	}
+	change, err := edit(current)
+	if err != nil || change == (registry.Change{}) {
+		return 0, err
+	}
+	next, err := current.With(change)
+	if err != nil {
+		return 0, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
+	}
+	if reflect.DeepEqual(next, current) {
+		return 0, nil
+	}
+	return a.Admin(ctx, change)
+}
+
+// Set is Apply for a change that does not depend on the registry.
+func (a *Admin) Set(ctx context.Context, change registry.Change) (uint64, error) {
+	return a.Apply(ctx, func(*registry.Registry) (registry.Change, error) { return change, nil })
+}
+
+// unless makes a change that the registry does not show. A refusal counts for nothing if the ledger has it already.
+func (a *Admin) unless(ctx context.Context, change registry.Change, already func() bool) (uint64, error) {
+	height, err := a.Admin(ctx, change)
+	if errors.As(err, new(*ledger.RefusedError)) && already() {
+		return 0, nil
+	}
+	return height, err
+}
+
+// Waive skips one outcome's handler (R6). The height is zero if the outcome was applied under an earlier waiver.
+func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
+	return a.unless(ctx, registry.Change{Waive: &w}, func() bool {
+		pair := &ferryv1.Pair{From: a.Ledger.Name + "/" + w.From, To: w.Peer + "/" + w.To, Lane: uint32(w.Lane)}
+		found, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Pair: pair, Index: w.Index}}})
+		return err == nil && slices.ContainsFunc(found.GetCalls(), (*ferryv1.CallStatus).GetWaived)
+	})
+}
+
+// Remove makes a change that takes an entry off a list. If that is not on it, this fails unless it is
+// known to have been, so that a mistyped name never passes for a revocation.
+func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) (uint64, error) {
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		if _, err := r.With(change); known && errors.Is(err, registry.ErrNotRegistered) {
+			return registry.Change{}, nil
+		}
+		return change, nil
+	})
+}
+
+// EditService changes a service that the ledger has.
+func (a *Admin) EditService(ctx context.Context, name string, edit func(*registry.Service) error) (uint64, error) {
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		at := slices.IndexFunc(r.Services, func(s registry.Service) bool { return s.Name == name })
+		if at < 0 {
+			return registry.Change{}, fmt.Errorf("ledger %s has no service %q", a.Ledger.Name, name)
+		}
+		service := r.Services[at]
+		service.Callers = slices.Clone(service.Callers)
+		return registry.Change{SetService: &service}, edit(&service)
+	})
+}
+
+// EditPeer changes a peer that the ledger has.
+func (a *Admin) EditPeer(ctx context.Context, name string, edit func(*registry.Peer) error) (uint64, error) {
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		at := slices.IndexFunc(r.Peers, func(p registry.Peer) bool { return p.Name == name })
+		if at < 0 {
+			return registry.Change{}, fmt.Errorf("ledger %s has no peer %q", a.Ledger.Name, name)
+		}
+		peer := r.Peers[at]
+		return registry.Change{SetPeer: &peer}, edit(&peer)
+	})
+}
+
+// AddPeer registers a ledger of the network file as a peer. One that is registered is left as it is.
+func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger) (uint64, error) {
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		if slices.ContainsFunc(r.Peers, func(p registry.Peer) bool { return p.Name == peer.Name }) {
+			return registry.Change{}, nil
+		}
+		return registry.Change{SetPeer: new(a.network.Peer(a.Ledger, peer))}, nil
+	})
+}
+
+// AddRelay registers a relay of the roster.
+func (a *Admin) AddRelay(ctx context.Context, relay netfile.Relay) (uint64, error) {
+	return a.Set(ctx, registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}})
+}
+
+// RemoveRelay takes a relay's right to read and deliver away, if it has it.
+func (a *Admin) RemoveRelay(ctx context.Context, name string) (uint64, error) {
+	return a.Remove(ctx, registry.Change{RemoveRelay: name}, true)
+}

@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+var errFound = errors.New("the block has come")
+
+// Reencrypt retires the ledger's encryption key, and waits for the final block that adopts the next (R19).
+func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err error) {
+	retired, err := a.Admin(ctx, registry.Change{RetireKey: true})
+	if err != nil {
+		return "", 0, err
+	}
+	request := &ledgerv1.FollowRequest{From: retired + 1, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}}
+	err = a.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
+		for notice, err := range event.Notices(response.GetBlock().GetNotices()) {
+			if err != nil {
+				return err
+			}
+			if notice.Kind == event.KeyReplaced {
+				key, height = notice.Text, response.GetBlock().GetHeight()
+				return errFound
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		err = nil
+	}
+	return key, height, err
+}

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// Rekey hands the ledger to a new admin key, which then takes the place of the old one's file.
+//
+// The new key is on disk before the ledger hears of it, and the old one until the change is
+// final. So wherever this is cut short, one of the two works, and running it again finishes the job.
+func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint64, err error) {
+	path := a.layout.AdminKey(a.Ledger.Name)
+	nextPath := path + ".next"
+	if _, err := identity.CreateKey(nextPath); err != nil && !errors.Is(err, fs.ErrExist) {
+		return next, 0, err
+	}
+	key, err := identity.LoadKey(nextPath)
+	if err != nil {
+		return next, 0, err
+	}
+	next = identity.Public(key)
+	successor, err := dial(a.network, a.layout, a.Ledger, key)
+	if err != nil {
+		return next, 0, err
+	}
+	defer successor.Close()
+
+	height, err = a.Set(ctx, registry.Change{SetAdmin: new(registry.Key(next))})
+	// An old key that is refused may have been replaced by an earlier run.
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		if current, nextErr := successor.Current(ctx); nextErr == nil && current.Admin == registry.Key(next) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return next, 0, err
+	}
+	return next, height, os.Rename(nextPath, path)
+}

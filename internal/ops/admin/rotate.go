@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// Successors returns the ledger's validators with new keys in place of some, or of all if replace is
+// zero. Each new key is stored beside the one that it replaces, which must be on this machine.
+func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicKey, error) {
+	current, err := a.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var validators []identity.PublicKey
+	for _, key := range quorum.Validators(current.Root.Data) {
+		validators = append(validators, identity.PublicKey(key))
+	}
+	if replace < 0 || replace > len(validators) {
+		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators), a.Ledger.Name)
+	}
+	for i := range cmp.Or(replace, len(validators)) {
+		if validators[i], err = a.layout.Successor(a.Ledger, validators[i]); err != nil {
+			return nil, err
+		}
+	}
+	return validators, nil
+}
+
+// Rotate hands the ledger to new validators (R14). Their nodes must have the private keys already.
+func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (uint64, error) {
+	return a.Admin(ctx, registry.Change{Rotate: new(a.network.TrustRoot(a.Ledger, validators))})
+}
+
+// Reseal has the present validators attest all that waits for a peer. The height is zero if they already do.
+func (a *Admin) Reseal(ctx context.Context, peer string) (last uint64, _ error) {
+	for {
+		height, err := a.Admin(ctx, registry.Change{Reseal: peer})
+		if refused, ok := errors.AsType[*ledger.RefusedError](err); ok && refused.Code == event.TooLate {
+			return last, nil
+		} else if err != nil {
+			return 0, err
+		}
+		last = height
+	}
+}

@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+func (a *app) nodeAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add LEDGER NAME HOST:PORT --consensus HOST:PORT",
+		Short: "Add a node to a CometBFT ledger, as a spare or in place of another",
+		Long: `Add a node to a CometBFT ledger. On its machine, first run "ferry member fetch" and "ferry member key NAME --node", and start it.
+
+With --replace this waits until it has caught up, gives it the other node's seat among the validators, and removes
+that node, which need not be running. If it is cut short, run it again.`,
+		Args: Arguments(3, 3),
+	}
+	key := keyFlag(cmd)
+	consensus := cmd.Flags().String("consensus", "", "the `host:port` on which the other nodes reach it")
+	old := cmd.Flags().String("replace", "", "the `node` whose place it takes")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		l, err := s.nodesOf(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		node := netfile.Node{Name: args[1], Address: args[2], ConsensusAddress: *consensus}
+		switch {
+		case !l.Traits().Consensus:
+			return hint.Next(errors.New("only a CometBFT ledger can be given nodes"), "move one with `ferry admin node move`")
+		case !member.Owns(l.Name, node.Name) || *old == node.Name || *consensus == "":
+			return usageError{fmt.Errorf("give --consensus, and a new name that starts with %q", l.Name+".")}
+		case *old != "" && nodeAt(l, *old) < 0 && nodeAt(l, node.Name) < 0:
+			return noNode(l, *old)
+		}
+		if node.Key = *key; key.IsZero() {
+			if node.Key, err = a.nodeKeys(l, node.Name); err != nil {
+				return err
+			}
+		}
+		if err := s.publish(ctx, l.Name, "add node "+node.Name, func(next *draftRecord) error {
+			if l := &next.Ledgers[0]; !slices.ContainsFunc(l.Nodes, node.Same) {
+				l.Nodes = append(l.Nodes, node)
+			}
+			return nil
+		}); err != nil || *old == "" || nodeAt(l, *old) < 0 {
+			return err
+		}
+		if err := s.passSeat(ctx, l.Name, *old, node.Name); err != nil {
+			return err
+		}
+		s.result.Next = "back up the keys of " + node.Name
+		return s.removeNode(ctx, l.Name, *old)
+	})
+}
+
+// passSeat rotates one node's validator key out and another's in, as soon as the nodes can say which those are.
+func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
+	var present, validators []identity.PublicKey
+	if err := until(ctx, func() error {
+		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) error {
+			seats, err := client.Seats(ctx)
+			if err == nil {
+				present = seats.Validators
+				validators, err = seats.Passing(from, to)
+			}
+			return err
+		})
+	}); err != nil {
+		return hint.Next(err, "%s keeps its seat: see that `ferry ledger %s` runs, and run this again", from, to)
+	}
+	if validators != nil {
+		if err := s.on(ledger, "seat "+to+" in place of "+from, func(client *admin.Admin) (uint64, error) {
+			return patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, validators) })
+		}); err != nil {
+			return err
+		}
+		present = validators
+	}
+	// An earlier run may have been cut short between the rotation and this.
+	l := s.draft.Ledger(ledger)
+	noted := l.Validators
+	for _, rotation := range l.Rotations {
+		noted = rotation.Validators
+	}
+	if s.network.TrustRoot(l, noted).Equal(s.network.TrustRoot(l, present)) {
+		return nil
+	}
+	return s.noteRotation(ledger, present)
+}
+
+func (a *app) nodeMoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move LEDGER NAME HOST:PORT",
+		Short: "Publish a node's new address or key",
+		Long: `Publish a node's new address or key. It keeps its validator keys.
+
+A running node takes the new address if that is on its machine. If not, stop it afterwards and move its data and keys there.`,
+		Args: Arguments(3, 3),
+	}
+	key := new(identity.PublicKey)
+	cmd.Flags().Func("key", "its new public `key` (default the one that it has)", func(text string) error { return key.UnmarshalText([]byte(text)) })
+	consensus := cmd.Flags().String("consensus", "", "its new `host:port` for the other CometBFT nodes")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		l, err := s.nodesOf(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.publish(ctx, l.Name, "move node "+args[1], func(next *draftRecord) error {
+			at := nodeAt(&next.Ledgers[0], args[1])
+			if at < 0 {
+				return noNode(l, args[1])
+			}
+			node := &next.Ledgers[0].Nodes[at]
+			node.Address, node.ConsensusAddress, node.Key = args[2], cmp.Or(*consensus, node.ConsensusAddress), cmp.Or(*key, node.Key)
+			return nil
+		})
+	})
+}
+
+func (a *app) nodeRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove LEDGER NAME", Short: "Remove a CometBFT node that is not a validator", Args: Arguments(2, 2)}
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		l, err := s.nodesOf(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if nodeAt(l, args[1]) < 0 {
+			return noNode(l, args[1])
+		}
+		if err := s.withAdmin(s.network, l, func(client *admin.Admin) error {
+			seats, err := patiently(ctx, func() (*admin.Seats, error) { return client.Seats(ctx) })
+			if err != nil {
+				return err
+			}
+			if seat, err := seats.Of(args[1]); err != nil || seat >= 0 {
+				return hint.Next(cmp.Or(err, fmt.Errorf("%s is a validator", args[1])), "put another node in its place with `ferry admin node add --replace`")
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		return s.removeNode(ctx, l.Name, args[1])
+	})
+}
+
+func (s *session) removeNode(ctx context.Context, ledger, name string) error {
+	return s.publish(ctx, ledger, "remove node "+name, func(next *draftRecord) error {
+		next.Ledgers[0].Nodes = slices.DeleteFunc(next.Ledgers[0].Nodes, func(n netfile.Node) bool { return n.Name == name })
+		return nil
+	})
+}
+
+// nodesOf returns a ledger whose nodes a record can change, with those that it has now.
+func (s *session) nodesOf(ctx context.Context, name string) (*netfile.Ledger, error) {
+	if _, err := findLedger(s.network, name); err != nil {
+		return nil, err
+	}
+	if err := s.catchUp(ctx, name); err != nil {
+		return nil, err
+	}
+	if s.network.Member(name) == nil {
+		return nil, hint.Next(fmt.Errorf("%s has no record in which to publish its nodes", name), "run `ferry member publish%s %s` first", s.pathFlags(), name)
+	}
+	return s.network.Ledger(name), nil
+}
+
+func nodeAt(l *netfile.Ledger, name string) int {
+	return slices.IndexFunc(l.Nodes, func(n netfile.Node) bool { return n.Name == name })
+}
+
+func noNode(l *netfile.Ledger, name string) error {
+	return hint.Next(fmt.Errorf("%s has no node %.80q", l.Name, name), "`ferry admin show %s` lists its nodes", l.Name)
+}
+
+// nodeKeys makes the keys of a new CometBFT node on this machine, unless they are here, and returns its TLS key.
+func (a *app) nodeKeys(l *netfile.Ledger, name string) (identity.PublicKey, error) {
+	key, err := a.processKey(name, identity.PublicKey{})
+	if err != nil {
+		return key, err
+	}
+	return key, a.layout().FirstValidator(l, name)
+}

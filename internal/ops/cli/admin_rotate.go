@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
+)
+
+func (a *app) rotateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rotate LEDGER",
+		Short: "Hand a ledger to new validator keys",
+		Long: `Hand a ledger to new validator keys. Peers learn of it through their routes, and need do nothing.
+
+By default the new keys are made here, which must be where the ledger's nodes run. For nodes on other
+machines, run "ferry member key NODE" on each, and give the whole new set with --validators.`,
+		Args: Arguments(1, 1),
+	}
+	replace := cmd.Flags().Int("replace", 0, "how many validators get new keys (default all)")
+	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` of the whole new set")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		if l := s.network.Ledger(args[0]); l != nil && l.Traits().Attached {
+			return hint.Next(fmt.Errorf("the validators of %s are not Ferry's to rotate", l.Name), "change them on the %s chain itself", l.Engine)
+		}
+		var validators []identity.PublicKey
+		if cmd.Flags().Changed("validators") {
+			if *replace != 0 {
+				return usageError{errors.New("give --replace or --validators, not both")}
+			}
+			if validators, err = parseKeys(*texts); err != nil {
+				return err
+			}
+		}
+		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
+			if validators == nil {
+				if validators, err = client.Successors(ctx, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
+					return 0, hint.Next(err, "run `ferry member key NODE` where each node runs, and give the whole new set with --validators")
+				} else if err != nil {
+					return 0, err
+				}
+			}
+			height, err := client.Rotate(ctx, validators)
+			if err != nil && ctx.Err() != nil {
+				return 0, hint.Next(err, "the rotation may still take effect, but the network file lacks it: rotate again before another member joins")
+			}
+			return height, err
+		}); err != nil {
+			return err
+		}
+		s.result.Next = "back up the new keys"
+		return s.noteRotation(args[0], validators)
+	})
+}
+
+// noteRotation puts a ledger's new validators in the network file, for those who join later and for proofs.
+func (s *session) noteRotation(ledger string, validators []identity.PublicKey) error {
+	l := s.draft.Ledger(ledger)
+	l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.draft.NextEdition(), Validators: validators})
+	s.result.Details["validators"] = validators
+	return s.save()
+}

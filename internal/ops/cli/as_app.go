@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/spf13/cobra"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
+)
+
+// appCommand completes a command whose first argument is a service, and that acts as an app would:
+// through a gateway, with a token.
+func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	tokenFile := cmd.Flags().String("token-file", "", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
+	cmd.GroupID = GroupInspect
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		ledger, _, err := findService(network, args[0])
+		if err != nil {
+			return err
+		}
+		token := os.Getenv("FERRY_TOKEN")
+		if token == "" || *tokenFile != "" {
+			if token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
+				return hint.Next(err, "give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
+			}
+		}
+		c, err := client.Open(a.layout().File, ledger.Name, token)
+		if err != nil {
+			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
+		defer cancel()
+		if err := reach(ctx, ledger.Gateways, token); connect.CodeOf(err) == connect.CodeUnauthenticated {
+			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
+		} else if err != nil {
+			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
+		}
+		return run(ctx, c, args)
+	}
+	return cmd
+}
+
+// reach returns nil as soon as one gateway takes the token. The client would wait patiently for that,
+// which suits an app but not a person who has forgotten `ferry up`.
+func reach(ctx context.Context, gateways []netfile.Gateway, token string) error {
+	ctx, cancel := context.WithTimeout(ctx, inspect.ReadTimeout)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	answers := make(chan error, len(gateways))
+	for _, gateway := range gateways {
+		asking.Go(func() {
+			link, err := client.Dial(client.Gateway{Address: gateway.Address, Key: gateway.Key[:]}, token)
+			if err == nil {
+				defer link.Close()
+				_, err = link.Info(ctx, &ferryv1.InfoRequest{})
+			}
+			// A gateway that has only just started, or has lost its ledger, may serve before the wait ends.
+			// Only its own errors have details.
+			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnavailable && len(failure.Details()) > 0 {
+				err = nil
+			}
+			answers <- err
+		})
+	}
+	var failures []error
+	for range gateways {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}

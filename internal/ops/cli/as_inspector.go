@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
+)
+
+// inspectCommand completes a command that reads ledgers with the admin keys that are here.
+func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error) *cobra.Command {
+	cmd.GroupID = GroupInspect
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		network, stop := a.followRecords(cmd.Context(), network)
+		defer stop()
+		in, err := inspect.Open(network, a.layout())
+		if err == nil {
+			defer in.Close()
+			err = run(in, network, args)
+		}
+		return withoutAdminKey(err)
+	}
+	return cmd
+}
+
+func withoutAdminKey(err error) error {
+	if errors.Is(err, inspect.ErrNoAdminKey) {
+		return hint.Next(err, "only a ledger's admin can read it: name the keys directory with --keys")
+	}
+	return err
+}
+
+func (a *app) unread(err error) error {
+	return hint.Next(err, "start the network with `ferry up%s`, or see what is wrong with `ferry doctor%[1]s`", a.pathFlags())
+}

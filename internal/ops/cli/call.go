@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+func (a *app) callCommand() *cobra.Command {
+	var call client.Call
+	var payloadFile string
+	var detach bool
+	cmd := &cobra.Command{
+		Use:   "call FROM TO [PAYLOAD]",
+		Short: "Call a service and wait for the outcome",
+		Long:  "Call a service and wait for the outcome. The exit code is 0 only if the call is executed, or with --detach, saved.",
+		Example: `  ferry call port/echo customs/echo hello
+  ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1`,
+		Args: Arguments(2, 3),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&call.Key, "key", "", "the call's key, under which it is saved at most once (default a random one)")
+	flags.StringVar(&call.After, "after", "", "refuse the call unless the one with this `key` is saved on the same pair")
+	flags.Uint8Var(&call.Lane, "lane", 0, "the pair's lane, 0 to 255")
+	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
+	flags.StringVar(&payloadFile, "payload-file", "", "read the payload from this `file`, or from standard input if it is -")
+	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
+	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := a.checkCall(args[0], args[1], call); err != nil {
+			return err
+		}
+		call.Payload, err = readPayload(cmd, args[2:], payloadFile)
+		return err
+	}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		call.From, call.To = args[0], args[1]
+		saved, err := c.Send(ctx, call)
+		if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
+			return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
+		} else if err != nil {
+			return hint.Next(err, "put the cause right, and send it under a new key")
+		}
+		var status *ferryv1.CallStatus
+		if detach {
+			status, err = c.Lookup(ctx, call.From, saved.Key)
+		} else {
+			status, err = c.Await(ctx, call.From, saved)
+		}
+		if err != nil {
+			return hint.Next(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w", saved.Key, saved.Index, err),
+				"see what it waits for: `ferry trace%s %s`", a.pathFlags(), hint.Quote(saved.Key))
+		}
+		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach || status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+			return err
+		}
+		return ErrReported
+	})
+}
+
+func (a *app) checkCall(from, to string, call client.Call) error {
+	network, err := a.network()
+	if err != nil {
+		return err
+	}
+	source, _, err := findService(network, from)
+	if err != nil {
+		return err
+	}
+	// The source may have a peer that this copy of the network file lacks.
+	switch destination, service, _ := strings.Cut(to, "/"); {
+	case netfile.CheckName(destination) != nil || netfile.CheckName(service) != nil:
+		return usageError{fmt.Errorf("%q is not a service: want LEDGER/SERVICE", to)}
+	case destination == source.Name:
+		return usageError{errors.New("a call goes to a service on another ledger")}
+	case call.Timeout < time.Millisecond || call.Timeout > txn.MaxTimeout:
+		return usageError{fmt.Errorf("--timeout must be from 1ms to %v", txn.MaxTimeout)}
+	}
+	return cmp.Or(checkKey(cmp.Or(call.Key, "random")), checkKey(cmp.Or(call.After, "none")))
+}
+
+func checkKey(key string) error {
+	if key == "" || len(key) > txn.MaxKeyBytes || !utf8.ValidString(key) {
+		return usageError{fmt.Errorf("%.40q is not a key: want 1 to %d bytes of UTF-8", key, txn.MaxKeyBytes)}
+	}
+	return nil
+}
+
+func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error) {
+	if path == "" {
+		return []byte(strings.Join(args, "")), nil
+	}
+	if len(args) > 0 {
+		return nil, usageError{errors.New("give the payload as an argument or with --payload-file, not both")}
+	}
+	input := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	// A read of a terminal cannot be interrupted, so Ctrl-C leaves it to end with the process.
+	var payload []byte
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		payload, err = io.ReadAll(io.LimitReader(input, txn.MaxPayloadBytes+1))
+		read <- err
+	}()
+	select {
+	case <-cmd.Context().Done():
+		return nil, fmt.Errorf("nothing was sent: %w", cmd.Context().Err())
+	case err := <-read:
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(payload) > txn.MaxPayloadBytes {
+		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes), "send the document's hash in its place")
+	}
+	return payload, nil
+}
+
+func printCall(cmd *cobra.Command, status *ferryv1.CallStatus, duplicate bool) error {
+	call := inspect.CallOf(status)
+	return Print(cmd, struct {
+		inspect.Call
+		Duplicate bool `json:"duplicate,omitempty"`
+	}{call, duplicate}, func(w io.Writer) {
+		writeCall(w, call)
+		if duplicate {
+			fmt.Fprintln(w, "note\tit was already saved under this key, and did not run again")
+		}
+	})
+}
+
+func writeCall(w io.Writer, call inspect.Call) {
+	fmt.Fprintf(w, "key\t%q\n", call.Key)
+	if call.Index > 0 {
+		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
+	}
+	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
+	if call.Verdict != "" {
+		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "), call.Result)
+	}
+}

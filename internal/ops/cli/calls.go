@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
+)
+
+const (
+	// timeToMillisecond keeps the lines of a listing aligned.
+	timeToMillisecond = "2006-01-02T15:04:05.000Z07:00"
+	callsPerPage      = 10_000
+)
+
+func (a *app) callsCommand() *cobra.Command {
+	var req ferryv1.ListCallsRequest
+	var since, until, verdict string
+	cmd := &cobra.Command{
+		Use:   "calls SERVICE",
+		Short: "List the calls that a service made or received, once they have ended",
+		Long: "Calls lists, oldest first, the calls whose outcomes a service has had, or with --incoming those that it\n" +
+			"has decided. It prints a line for each, which with --json is an object.",
+		Example: `  ferry calls port/gate --since 2027-01-05 --until 2027-01-06
+  ferry calls customs/clearance --incoming --peer port --verdict rolled-back --since 2h`,
+		Args: Arguments(1, 1),
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&req.Incoming, "incoming", false, "list the calls to the service, not those from it")
+	flags.StringVar(&req.Peer, "peer", "", "only calls with this `ledger` or ledger/service")
+	flags.StringVar(&verdict, "verdict", "", "only calls that were `executed`, or rolled-back")
+	flags.StringVar(&since, "since", "", "only calls that ended from this `time` on: a date in UTC, an RFC 3339 time, or an age such as 2h")
+	flags.StringVar(&until, "until", "", "only calls that ended before this `time`")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		var errSince, errUntil, errVerdict error
+		req.SinceUnixMs, errSince = parseTime("--since", since)
+		req.UntilUnixMs, errUntil = parseTime("--until", until)
+		req.Verdict, errVerdict = parseVerdict(verdict)
+		if err := errors.Join(errSince, errUntil, errVerdict); err != nil {
+			return usageError{err}
+		}
+		if until != "" && req.UntilUnixMs < req.SinceUnixMs {
+			return usageError{errors.New("--until is before --since")}
+		}
+		return nil
+	}
+	return a.appCommand(cmd, func(_ context.Context, c *client.Client, args []string) error {
+		req.Service, req.Limit = args[0], callsPerPage
+		for {
+			next, err := printPage(cmd, c, &req)
+			if req.Cursor = next; next == nil {
+				return err
+			}
+		}
+	})
+}
+
+// printPage returns the cursor of the next page, if there is one. Each page has the whole of --wait,
+// since a listing may be of millions of calls.
+func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsRequest) (*ferryv1.Cursor, error) {
+	wait, _ := cmd.Flags().GetDuration("wait") // appCommand defines it
+	ctx, cancel := context.WithTimeout(cmd.Context(), wait)
+	defer cancel()
+	page, err := c.ListCalls(ctx, req)
+	if err != nil {
+		return nil, hint.Next(err, "the listing is not complete; once the cause is put right, --since can skip what was printed")
+	}
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	for _, listed := range page.Calls {
+		if call := inspect.EndedCallOf(listed); JSON(cmd) {
+			_ = encoder.Encode(call) // Flush reports a failed write.
+		} else {
+			writeEnded(out, call)
+		}
+	}
+	if err := out.Flush(); err != nil {
+		return nil, err
+	}
+	return page.Next, nil
+}
+
+func writeEnded(w io.Writer, call inspect.EndedCall) {
+	fmt.Fprintf(w, "%s  %s  index %d  %s", call.Time.Format(timeToMillisecond), call.Pair, call.Index, strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "))
+	if call.Key != "" {
+		fmt.Fprintf(w, "  key %q", call.Key)
+	} else {
+		fmt.Fprintf(w, "  height %d", call.Height)
+	}
+	if call.Parent != nil {
+		fmt.Fprintf(w, "  parent %s", call.Parent)
+	}
+	if call.Waived {
+		fmt.Fprint(w, "  handler waived")
+	}
+	fmt.Fprintln(w)
+}
+
+func parseVerdict(text string) (ferryv1.Verdict, error) {
+	switch text {
+	case "":
+		return ferryv1.Verdict_VERDICT_UNSPECIFIED, nil
+	case "executed":
+		return ferryv1.Verdict_VERDICT_EXECUTED, nil
+	case "rolled-back":
+		return ferryv1.Verdict_VERDICT_ROLLED_BACK, nil
+	}
+	return 0, fmt.Errorf("--verdict %q is neither executed nor rolled-back", text)
+}
+
+// parseTime returns Unix milliseconds, or 0 for no text.
+func parseTime(flag, text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	// An API's 0 means no bound, so an earlier time becomes the first millisecond.
+	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+		return max(time.Now().Add(-age).UnixMilli(), 1), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if at, err := time.Parse(layout, text); err == nil {
+			return max(at.UnixMilli(), 1), nil
+		}
+	}
+	return 0, fmt.Errorf("%s %q is not a time such as 2027-01-05, 2027-01-05T09:30:00+01:00 or 2h", flag, text)
+}

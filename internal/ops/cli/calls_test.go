@@ -1,0 +1,28 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/ops/inspect"
+)
+
+func TestCallsListsBothEnds(t *testing.T) {
+	o := clitest.Running(t)
+	o.OK("call", "port/echo", "customs/echo", "tea", "--key", "paid\x1b[2J")
+	o.Expect("call port/echo customs/nobody tea --key lost", 1, "rolled back")
+
+	o.Eventually("calls port/echo --since 1h --peer customs", `index 1 executed key "paid\x1b[2J"`, `rolled back: unknown service key "lost"`)
+	o.Eventually("calls customs/echo --incoming", "port/echo -> customs/echo index 1 executed")
+	var call inspect.EndedCall
+	if o.Decode(o.OK("calls", "port/echo", "--verdict", "rolled-back", "--json"), &call); call.Key != "lost" || call.Time.IsZero() {
+		t.Errorf("the rolled back call is %+v", call)
+	}
+	if out := o.OK("calls", "port/echo", "--until", "2001-01-01"); strings.TrimSpace(out) != "" {
+		t.Errorf("calls ended before 2001: %s", out)
+	}
+	o.Expect("calls port/echo --since yesterday", 2, "is not a time")
+	o.Expect("calls port/echo --verdict good", 2, "neither executed nor rolled-back")
+	o.Expect("calls port/echo --since 1h --until 2h", 2, "before --since")
+}

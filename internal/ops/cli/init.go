@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/adapter"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// maxGenerated bounds the ledgers and the relays that one command makes keys for.
+const maxGenerated = 2000
+
+// planFlags are shared by `init` and `member init`.
+type planFlags struct {
+	plan     netfile.Plan
+	ledger   netfile.LedgerPlan
+	services []string
+}
+
+func (f *planFlags) register(cmd *cobra.Command, relays int) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.plan.Name, "name", "local", "the network's name, which every seal and transaction is bound to")
+	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
+	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
+	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
+	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim, "the ledger engine: sim, comet, or one that this binary adds")
+	flags.StringToStringVar(&f.ledger.Chain, "chain", nil, "`setting=value` that tells an added engine how to reach its chain")
+	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
+	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
+	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
+	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
+	flags.StringArrayVar(&f.services, "service", nil, "add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
+}
+
+// buildPlan makes the plan for the named ledgers. Each has an echo service that anyone may call; callers
+// may call the services that the flags add.
+func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, error) {
+	plan := f.plan
+	if plan.Relays < 0 || plan.Relays > maxGenerated || len(ledgers) > maxGenerated {
+		return plan, usageError{fmt.Errorf("want 0 to %d relays, and at most as many ledgers", maxGenerated)}
+	}
+	if min(f.ledger.ValidatorCount, f.ledger.GatewayCount, f.ledger.BlockMS) < 1 {
+		return plan, usageError{errors.New("--validators, --gateways and --block-ms must be at least 1")}
+	}
+	for _, name := range ledgers {
+		ledger := f.ledger
+		ledger.Name = name
+		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
+		plan.Ledgers = append(plan.Ledgers, ledger)
+	}
+	for _, flag := range f.services {
+		address, contract, _ := strings.Cut(flag, "=")
+		only, name, named := strings.Cut(address, "/")
+		if !named {
+			name = address
+		} else if !slices.Contains(ledgers, only) {
+			return plan, usageError{fmt.Errorf("--service %q: the ledgers are %s", flag, hint.Some(ledgers))}
+		}
+		if contracts := a.contractNames(); !slices.Contains(contracts, contract) {
+			return plan, usageError{fmt.Errorf("--service %q: want NAME=CONTRACT, where this binary's contracts are %s", flag, hint.Some(contracts))}
+		}
+		for i := range plan.Ledgers {
+			if ledger := &plan.Ledgers[i]; !named || ledger.Name == only {
+				ledger.Services = append(ledger.Services, netfile.Service{Name: name, Contract: contract, Callers: callers})
+			}
+		}
+	}
+	for i := range plan.Ledgers {
+		a.startAtNewest(&plan.Ledgers[i].Ledger)
+	}
+	adapter.Plan(&plan, a.Engines)
+	return plan, nil
+}
+
+// startAtNewest gives a new ledger this program's newest versions. The file need not name first ones.
+func (a *app) startAtNewest(l *netfile.Ledger) {
+	newest := broker.BuildWith(a.Contracts).Newest()
+	if newest.Rules > registry.FirstRules {
+		l.Rules = newest.Rules
+	}
+	l.ContractVersions = map[string]uint32{}
+	for _, service := range l.Services {
+		if version := newest.Contracts[service.Contract]; version > 1 {
+			l.ContractVersions[service.Contract] = version
+		}
+	}
+}
+
+func (a *app) contractNames() []string {
+	return append([]string{broker.Echo, broker.Worker}, slices.Sorted(maps.Keys(a.Contracts))...)
+}
+
+func (a *app) initCommand() *cobra.Command {
+	var flags planFlags
+	var groups []string
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Write a network file and all its keys",
+		Long: `Write a network file with all its keys, one app token for each ledger, and the gateways' certificates.
+
+Whoever runs this holds every secret. Members that do not trust each other use "ferry member init".`,
+		Example: `  ferry init
+  ferry init --ledgers port,customs --service customs/clearance=worker
+  ferry init --ledgers port:20,bank:14 --relays 100 --hosts host1,host2,host3`,
+		GroupID: GroupRun,
+		Args:    Arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ledgers, err := expandLedgers(groups)
+			if err != nil {
+				return err
+			}
+			plan, err := a.buildPlan(&flags, ledgers, []string{"*"})
+			if err != nil {
+				return err
+			}
+			layout := a.layout()
+			network, err := generate(layout, plan)
+			if err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"network": layout.File, "keys": layout.Keys, "ledgers": ledgers, "relays": len(network.Relays)}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %s and %s. Its secrets are in %s.\n\n", layout.File, count(len(ledgers), "ledger"), count(len(network.Relays), "relay"), layout.Keys)
+				if len(plan.Hosts) > 0 {
+					fmt.Fprintf(w, "Copy %s to each host, and there run:\tferry up%s --host HOST\n", layout.Dir, a.pathFlags())
+				} else {
+					fmt.Fprintf(w, "Start it:\tferry up%s\n", a.pathFlags())
+				}
+				if len(ledgers) > 1 {
+					fmt.Fprintf(w, "Then call:\tferry call%s %s/echo %s/echo hello\n", a.pathFlags(), ledgers[0], ledgers[1])
+				}
+			})
+		},
+	}
+	flags.register(cmd, 3)
+	cmd.Flags().StringSliceVar(&groups, "ledgers", []string{"port", "customs"}, "the ledgers' `names`; port:3 is port-0, port-1 and port-2")
+	return cmd
+}
+
+func expandLedgers(groups []string) (names []string, err error) {
+	for _, group := range groups {
+		name, size, many := strings.Cut(strings.TrimSpace(group), ":")
+		if !many {
+			names = append(names, name)
+			continue
+		}
+		n, err := strconv.Atoi(size)
+		if err != nil || n < 1 || n > maxGenerated {
+			return nil, usageError{fmt.Errorf("--ledgers %q: want NAME, or NAME:COUNT with a count of 1 to %d", group, maxGenerated)}
+		}
+		for i := range n {
+			names = append(names, fmt.Sprintf("%s-%d", name, i))
+		}
+	}
+	if len(names) == 0 {
+		return nil, usageError{errors.New("--ledgers names no ledger")}
+	}
+	return names, nil
+}
+
+func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error) {
+	network, err := netfile.Generate(layout, plan)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, hint.Next(err, "keys and data are never overwritten: give another --dir, or delete the whole of the old one")
+	}
+	return network, hint.Next(err, "correct the flags and run it again")
+}

@@ -1,0 +1,241 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+)
+
+func (a *app) memberCommand() *cobra.Command {
+	cmd := group("member", "Form a network from members that share only public files",
+		a.memberInitCommand(), a.memberAssembleCommand(), a.memberListCommand(), a.memberJoinCommand(), a.memberApproveCommand(),
+		a.memberFetchCommand(), a.memberKeyCommand(), a.memberPublishCommand(), a.memberRetireCommand(), a.memberAddCommand(), a.memberExportCommand())
+	cmd.GroupID = GroupAdmin
+	return cmd
+}
+
+func (a *app) memberInitCommand() *cobra.Command {
+	var flags planFlags
+	var relaysOnly bool
+	cmd := &cobra.Command{
+		Use:   "init NAME",
+		Short: "Make one member's keys, and the public file that describes it",
+		Long: `Make the keys of one member's ledger, gateways and relays, and write DIR/NAME.member.toml.
+
+That file is public, and is all that the other members need. Edit its parameters, terms and services before you share it.`,
+		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000",
+		Args:    Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ledgers := args
+			if relaysOnly {
+				if flags.plan.Relays == 0 || len(flags.services) > 0 {
+					return usageError{errors.New("--relays-only takes at least one relay, and no --service")}
+				}
+				ledgers = nil
+			}
+			if err := a.initMember(&flags, args[0], ledgers); err != nil {
+				return err
+			}
+			layout := a.layout()
+			layout.File = a.memberFile(args[0])
+			return Print(cmd, map[string]string{"member": layout.File, "keys": layout.Keys}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n", layout.File, layout.Keys)
+				fmt.Fprintf(w, "Swap files with the other members, and give all of them, yours too, to:\tferry member assemble%s FILE...\n", a.pathFlags())
+			})
+		},
+	}
+	flags.register(cmd, 2)
+	cmd.Flags().BoolVar(&relaysOnly, "relays-only", false, "the member runs no ledger")
+	return cmd
+}
+
+func (a *app) memberFile(name string) string {
+	return filepath.Join(a.layout().Dir, name+".member.toml")
+}
+
+// initMember makes a member's keys and its public file.
+func (a *app) initMember(flags *planFlags, name string, ledgers []string) error {
+	if err := netfile.CheckName(name); err != nil {
+		return usageError{err}
+	}
+	plan, err := a.buildPlan(flags, ledgers, nil)
+	if err != nil {
+		return err
+	}
+	plan.Member, plan.RelayPrefix = name, name+".relay"
+	layout := a.layout()
+	layout.File = a.memberFile(name)
+	_, err = generate(layout, plan)
+	return err
+}
+
+func (a *app) memberAssembleCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "assemble FILE...",
+		Short: "Write the network file from the members' files",
+		Long:  "Write the network file from the members' files. Each member runs this itself: the same files, in any order, give the same bytes.",
+		Args:  Arguments(1, maxGenerated),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path := a.layout().File
+			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", path)), "add a member to it with `ferry member add`")
+			}
+			network := new(netfile.Network)
+			for _, file := range args {
+				if _, err := addMember(network, file, 0); err != nil {
+					return err
+				}
+			}
+			slices.SortFunc(network.Ledgers, func(a, b netfile.Ledger) int { return cmp.Compare(a.Name, b.Name) })
+			slices.SortFunc(network.Members, func(a, b netfile.Member) int { return cmp.Compare(a.Name, b.Name) })
+			slices.SortFunc(network.Relays, func(a, b netfile.Relay) int { return cmp.Compare(a.Name, b.Name) })
+			if err := network.Create(path); err != nil {
+				return hint.Next(err, "have the members that clash change their files")
+			}
+			return Print(cmd, map[string]any{"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays)}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %s and %s.\n\nStart your part of it:\tferry up%s\n", path, count(len(network.Ledgers), "ledger"), count(len(network.Relays), "relay"), a.pathFlags())
+			})
+		},
+	}
+}
+
+func addMember(network *netfile.Network, file string, edition int) (*netfile.Network, error) {
+	member, err := netfile.Load(file)
+	if err != nil {
+		return nil, hint.Next(err, "give the file that the member's `ferry member init` wrote")
+	}
+	network.Name = cmp.Or(network.Name, member.Name)
+	if err := network.Add(member, edition); err != nil {
+		return nil, hint.Next(fmt.Errorf("%s: %w", file, err), "check with that member which file is right")
+	}
+	return member, nil
+}
+
+func (a *app) memberAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add FILE",
+		Short: "Add a member to a running network, from its file",
+		Long: `Add a member's ledger and relays to the network file, and register them on your own ledgers.
+
+Each present member runs this on its own copy of the network file. It is safe to run again.`,
+		Args: Arguments(1, 1),
+	}
+	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
+		member, err := addMember(s.draft.Network, args[0], s.draft.NextEdition())
+		if err != nil {
+			return err
+		}
+		ledgers, err := s.chosen()
+		if err != nil {
+			return err
+		}
+		if err := s.save(); err != nil {
+			return err
+		}
+		// If the newcomer's keys are here too, its ledgers have all this in their genesis.
+		for _, l := range member.Ledgers {
+			ledgers = without(ledgers, l.Name)
+		}
+		var failures []error
+		for _, l := range member.Ledgers {
+			peer := s.network.Ledger(l.Name)
+			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }))
+		}
+		for _, relay := range member.Relays {
+			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
+		}
+		for _, m := range member.Members {
+			failures = append(failures, s.onEach(ledgers, "approve "+m.Name, func(client *admin.Admin) (uint64, error) { return client.Approve(ctx, s.network.Record(m.Name)) }))
+		}
+		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes", a.pathFlags())
+		return errors.Join(failures...)
+	})
+}
+
+func (a *app) memberExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write your ledgers and relays as they are now, for a newcomer",
+		Long: `Write your ledgers and relays as they are now, for a newcomer to assemble its network file from.
+
+Do not rotate validators between "ferry member add" and this: your route to the newcomer starts with the set in the file.`,
+		Args: Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			if _, err := os.Stat(args[0]); !errors.Is(err, fs.ErrNotExist) {
+				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", args[0])), "give a new file's name")
+			}
+			share := network.Share(a.layout())
+			if len(share.Processes()) == 0 {
+				return hint.Next(fmt.Errorf("%s holds the key of no ledger or relay", a.layout().Keys), "name the keys directory with --keys")
+			}
+			if err := share.Write(args[0]); err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"member": args[0], "ledgers": len(share.Ledgers), "relays": len(share.Relays)}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"), count(len(share.Relays), "relay"))
+			})
+		},
+	}
+}
+
+func (a *app) memberKeyCommand() *cobra.Command {
+	var newNode bool
+	cmd := &cobra.Command{
+		Use:   "key NAME",
+		Short: "Make a key on this machine and print its public half",
+		Long: `Make a key on this machine and print its public half, for an admin who works elsewhere.
+
+If NAME is a ledger's node, it is a new validator key for "ferry admin rotate". Otherwise it is the key of a
+new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add", or with --node of
+a new node, for "ferry admin node add".`,
+		Args: Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			var key identity.PublicKey
+			use := "the key of a relay or gateway named " + args[0]
+			if node, notNode := process.Find(network, netfile.RoleLedger, args[0]); newNode {
+				l := network.Ledger(network.Owner(args[0]))
+				if l == nil {
+					return usageError{errors.New("a node's name is that of a member's ledger, a dot, and more")}
+				}
+				use = "the key of a node named " + args[0]
+				key, err = a.nodeKeys(l, args[0])
+			} else if notNode == nil {
+				use = "a new validator key of " + node.Name
+				key, err = a.layout().NewValidator(node.Ledger, node.Index)
+			} else {
+				key, err = a.processKey(args[0], key)
+			}
+			if err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"key": key}, func(w io.Writer) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "This is %s.\n", use)
+				fmt.Fprintln(w, key)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&newNode, "node", false, "NAME is a new node, which gets a validator key too")
+	return cmd
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+func (a *app) memberJoinCommand() *cobra.Command {
+	var flags planFlags
+	cmd := &cobra.Command{
+		Use:   "join NAME HOST:PORT FINGERPRINT",
+		Short: "Make a new member's keys and network file, from a running network",
+		Long: `Fetch the members from a node of one of them, make your own keys, and write the network file.
+
+The fingerprint is the network's, from that member's "ferry member list". Compare it with other members' too,
+unless you trust that one to name the rest. To edit your terms or services first, run "ferry member init".`,
+		Example: "  ferry member join customs a.port.example:7000 3e6e55a1-… --hosts ferry.customs.example --base-port 7000",
+		Args:    Arguments(3, 3),
+	}
+	flags.register(cmd, 2)
+	cmd.Flags().Lookup("name").Hidden = true
+	leftOut := cmd.Flags().StringSlice("without", nil, "do not deal with these `members`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		name, path := args[0], a.layout().File
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", path)), "give another --dir")
+		}
+		roll, err := checkedRoll(cmd.Context(), args[1], args[2])
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == name }) {
+			return hint.Next(fmt.Errorf("the network has or had a member named %s", name), "choose another name: one is never used twice")
+		}
+		flags.plan.Name = roll.Entries[0].Record.Network
+		roll.Entries = slices.DeleteFunc(roll.Entries, func(e directory.Entry) bool {
+			return e.Record.Standing != member.Active || slices.Contains(*leftOut, e.Record.Name)
+		})
+		network, err := networkOf(roll, "")
+		if err != nil {
+			return hint.Next(err, "leave that member out with --without")
+		}
+		if _, err := os.Stat(a.memberFile(name)); err != nil {
+			if err := a.initMember(&flags, name, []string{name}); err != nil {
+				return err
+			}
+		}
+		if _, err := addMember(network, a.memberFile(name), network.NextEdition()); err != nil {
+			return err
+		}
+		if network, err = create(path, network, roll); err != nil {
+			return hint.Next(err, "put it right in %s, or leave a member out with --without, and run this again", a.memberFile(name))
+		}
+		l := network.Ledger(name)
+		if l == nil || network.Member(name) == nil {
+			return hint.Next(fmt.Errorf("%s describes no ledger with a record key", a.memberFile(name)), "send it to each member, for `ferry member add`")
+		}
+		own := directory.Entry{Record: network.Record(name), Root: network.TrustRoot(l, l.Validators)}
+		result := map[string]any{"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address, "fingerprint": own.Fingerprint()}
+		return Print(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "Wrote %s, with %s. Your secrets are in %s.\n\n", path, count(len(roll.Entries), "other member"), a.layout().Keys)
+			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(), approveLine(l, own))
+		})
+	}
+	return cmd
+}
+
+func (a *app) memberFetchCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "fetch HOST:PORT FINGERPRINT",
+		Short: "Write the network file on a new machine of yours",
+		Long: `Write the network file on a new machine, from a node of your own ledger. If the file is there, bring its records up to date.
+
+The fingerprint is the network's, from your "ferry member list".`,
+		Args: Arguments(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			roll, err := checkedRoll(cmd.Context(), args[0], args[1])
+			if err != nil {
+				return err
+			}
+			path := a.layout().File
+			network, err := netfile.Load(path)
+			if err == nil {
+				err = directory.Keep(path, network, roll.Records())
+			} else if errors.Is(err, fs.ErrNotExist) {
+				if network, err = networkOf(roll, roll.Ledger); err == nil {
+					_, err = create(path, network, roll)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			return Print(cmd, map[string]any{"network": path, "members": len(roll.Entries)}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s has the %s that %s knows.\n\nMake a process's key:\tferry member key%s NAME\n", path, count(len(roll.Entries), "member"), roll.Ledger, a.pathFlags())
+			})
+		},
+	}
+}
+
+func checkedRoll(ctx context.Context, address, fingerprint string) (*directory.Roll, error) {
+	roll, err := readRoll(ctx, address)
+	if err == nil && (len(roll.Entries) == 0 || roll.Fingerprint() != fingerprint) {
+		return nil, hint.Next(fmt.Errorf("the members that the node at %s names do not have that fingerprint", address),
+			"nothing was written: it changes with every record, so ask for the network's fingerprint that `ferry member list` shows there now")
+	}
+	return roll, err
+}
+
+// networkOf makes a network of a roll. Each ledger has its present validators, but the one named own has its first.
+func networkOf(roll *directory.Roll, own string) (*netfile.Network, error) {
+	network := new(netfile.Network)
+	for _, entry := range roll.Entries {
+		part, err := entry.Part()
+		if err != nil {
+			return nil, err
+		}
+		if entry.Record.Name == own {
+			published, _ := netfile.PartOf(entry.Record) // Part has checked it.
+			part.Ledgers = published.Ledgers
+		}
+		network.Name = cmp.Or(network.Name, part.Name)
+		if err := network.Add(part, part.Members[0].Joined); err != nil {
+			return nil, fmt.Errorf("%s: %w", entry.Record.Name, err)
+		}
+	}
+	return network, nil
+}
+
+// create writes a network file and the records that it was made from, and loads them.
+func create(path string, network *netfile.Network, roll *directory.Roll) (*netfile.Network, error) {
+	if err := network.Create(path); err != nil {
+		return nil, err
+	}
+	if err := directory.Keep(path, network, roll.Records()); err != nil {
+		return nil, err
+	}
+	return netfile.Load(path)
+}

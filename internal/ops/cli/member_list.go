@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
+)
+
+// memberLine is a line of the result of `member list`.
+type memberLine struct {
+	Name        string `json:"name"`
+	Standing    string `json:"standing"`
+	Record      uint64 `json:"record"`
+	Relays      int    `json:"relays"`
+	Fingerprint string `json:"fingerprint"`
+}
+
+func (a *app) memberListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list [LEDGER]",
+		Short: "Show the members that a ledger has approved, with their fingerprints",
+		Args:  Arguments(0, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			if held := admin.Held(network, a.layout()); len(held) > 0 {
+				args = append(args, held[0].Name)
+			} else if len(args) == 0 {
+				return usageError{errors.New("name a ledger: no admin key is here")}
+			}
+			l, err := findLedger(network, args[0])
+			if err != nil {
+				return err
+			}
+			roll, err := rollOf(cmd.Context(), l.Nodes)
+			if err != nil {
+				return hint.Next(err, "see whether the ledger runs with `ferry doctor%s`", a.pathFlags())
+			}
+			members := []memberLine{}
+			for _, e := range roll.Entries {
+				members = append(members, memberLine{e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays), e.Fingerprint()})
+			}
+			return Print(cmd, map[string]any{"members": members, "address": roll.Address, "fingerprint": roll.Fingerprint()}, func(w io.Writer) {
+				if len(members) == 0 {
+					fmt.Fprintf(w, "%s has no member's record. `ferry member publish%s %[1]s` makes its own.\n", l.Name, a.pathFlags())
+					return
+				}
+				fmt.Fprintln(w, "MEMBER\tSTANDING\tRECORD\tRELAYS\tFINGERPRINT")
+				for _, m := range members {
+					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, m.Fingerprint)
+				}
+				fmt.Fprintf(w, "\nThe network, for `ferry member join` and `fetch`: %s %s\n", roll.Address, roll.Fingerprint())
+			})
+		},
+	}
+}

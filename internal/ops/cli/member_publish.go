@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// draftRecord is a member's next record, while a command edits it.
+type draftRecord struct {
+	*netfile.Network
+	Standing member.Standing
+	// NewKey allows a record key other than the approved one.
+	NewKey bool
+}
+
+func (a *app) memberPublishCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "publish NAME",
+		Short: "Publish your record: the first, or under a new key",
+		Long: `Publish a record of your machines as this machine knows them. The commands that change them publish by themselves.
+
+Run this once in a network whose file has no members, and with --new-key when your record key is lost or stolen.
+Either way, each other member then approves the key with "ferry member approve".`,
+		Args: Arguments(1, 1),
+	}
+	newKey := cmd.Flags().Bool("new-key", false, "replace the record key")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		name, path := args[0], a.layout().RecordKey(args[0])
+		if err := errors.Join(netfile.CheckName(name), s.network.CheckMemberName(name)); err != nil {
+			return usageError{err}
+		}
+		if len(s.network.Part(name).Processes()) == 0 || s.network.Ledger(name) != nil && !s.administers(name) {
+			return hint.Next(fmt.Errorf("%s is not a member that is administered here", name), "name your ledger, and the keys directory with --keys")
+		}
+		if err := s.catchUp(ctx, name); err != nil {
+			return err
+		}
+		approved := s.network.Member(name)
+		key, err := identity.LoadKey(path)
+		if *newKey && err == nil && approved != nil && approved.Key == identity.Public(key) {
+			if err = os.Remove(path); err == nil {
+				err = fs.ErrNotExist
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) && (*newKey || approved == nil) {
+			if _, err := identity.CreateKey(path); err != nil {
+				return err
+			}
+		}
+		if err := s.publish(ctx, name, "publish the record", func(next *draftRecord) error { next.NewKey = *newKey; return nil }); err != nil {
+			return err
+		}
+		if approved != nil && !*newKey || s.network.Ledger(name) == nil {
+			return nil
+		}
+		line, err := s.approval(ctx, name)
+		if *newKey {
+			line += " --replace-key"
+		}
+		s.result.Next = "back up " + path + ", and have each other member run: " + line
+		return err
+	})
+}
+
+// administers reports whether a ledger's admin key is here.
+func (s *session) administers(name string) bool {
+	return slices.Contains(admin.Held(s.network, s.layout()), s.network.Ledger(name))
+}
+
+// publisher returns the member whose record must list a process of this name, or "" if the process is one for
+// the network file. It refuses a name that is another member's to change.
+func (s *session) publisher(process string) (string, error) {
+	owner := s.network.Owner(process)
+	if _, err := os.Stat(s.layout().RecordKey(owner)); owner != "" && err != nil {
+		return "", hint.Next(fmt.Errorf("%s is %s's to change, and that member's record key is not here: %w", process, owner, err),
+			"have %s run this command; the change then spreads by itself", owner)
+	}
+	return owner, nil
+}
+
+// catchUp learns the records that a member's own ledger has.
+func (s *session) catchUp(ctx context.Context, name string) (err error) {
+	if l := s.network.Ledger(name); l != nil {
+		// A ledger that cannot be reached here may be on the move, and fails the change itself if it is not.
+		if answers, err := directory.Exchange(ctx, l.Nodes, nil, new(memberv1.ExchangeRequest)); err == nil {
+			return s.keep(answers.Records()...)
+		}
+	}
+	return nil
+}
+
+// keep stores approved records on this machine.
+func (s *session) keep(records ...*member.Record) (err error) {
+	if err := directory.Keep(s.layout().File, s.network, records); err != nil {
+		return err
+	}
+	s.network, err = s.draft.Current()
+	return err
+}
+
+// publish signs a member's next record, enters it on the member's own ledger, and offers it to all others.
+// An edit that changes nothing offers the present record again.
+func (s *session) publish(ctx context.Context, name, change string, edit func(*draftRecord) error) error {
+	key, err := identity.LoadKey(s.layout().RecordKey(name))
+	if err != nil {
+		return hint.Next(fmt.Errorf("the record key of %s: %w", name, err), "run this where that key is; `ferry member publish --help` tells how to make one")
+	}
+	if err := s.catchUp(ctx, name); err != nil {
+		return err
+	}
+	held, next := s.network.Record(name), &draftRecord{Network: s.network.Part(name)}
+	if held != nil {
+		next.Standing = held.Standing
+	}
+	if err := edit(next); err != nil {
+		return err
+	}
+	if err := errors.Join(next.Validate(), next.CheckPart(name)); err != nil {
+		return hint.Next(err, "nothing was published: correct the command and run it again")
+	}
+	record := next.Part(name).Describe(name)
+	record.Standing, record.Number = next.Standing, 1
+	if held != nil {
+		if held.Key != identity.Public(key) && !next.NewKey {
+			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s", s.layout().RecordKey(name), name),
+				"restore that key, or run `ferry member publish%s %s --new-key`", s.pathFlags(), name)
+		}
+		record.Number = held.Number
+	}
+	if record.Sign(key); held != nil && record.ID() != held.ID() {
+		record.Number++
+		record.Sign(key)
+	}
+	if _, err := member.Decode(record.Encode()); err != nil {
+		return err
+	}
+	if err := s.enter(ctx, record, change); err != nil {
+		return err
+	}
+	if err := s.keep(record); err != nil {
+		return err
+	}
+	s.result.Details["record"] = record.Number
+	delete(s.result.Details, "not_yet_at")
+	if missed := directory.Push(ctx, s.network, record, key); len(missed) > 0 {
+		s.result.Details["not_yet_at"] = missed
+	}
+	return nil
+}
+
+// enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
+func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
+	if s.network.Ledger(record.Name) == nil {
+		return nil
+	}
+	l := *s.network.With(record).Ledger(record.Name)
+	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes), func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
+	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
+		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
+	})
+}
+
+// approval returns the command with which others approve a member, as its running ledger has it.
+func (s *session) approval(ctx context.Context, name string) (string, error) {
+	l := s.network.Ledger(name)
+	roll, err := rollOf(ctx, l.Nodes)
+	if err != nil {
+		return "", err
+	}
+	at := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == name })
+	if at < 0 {
+		return "", hint.Next(fmt.Errorf("a node of %s does not show its record yet", name), "run `ferry member list%s` for its fingerprint", s.pathFlags())
+	}
+	s.result.Details["fingerprint"] = roll.Entries[at].Fingerprint()
+	return approveLine(l, roll.Entries[at]), nil
+}
+
+func approveLine(l *netfile.Ledger, entry directory.Entry) string {
+	return strings.Join([]string{"ferry member approve", l.Nodes[0].Address, entry.Fingerprint()}, " ")
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// retryEvery is how often a command looks again at what it waits for.
+const retryEvery = 500 * time.Millisecond
+
+func (a *app) memberRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire NAME",
+		Short: "Leave the network, once every open call has settled",
+		Long: `Stop new calls to and from your ledger, wait until the open ones have settled, and then close your routes and relays.
+
+Keep your processes running until it ends. If it runs out of --wait, run it again. Your name stays yours, with its counters.`,
+		Args: Arguments(1, 1),
+	}
+	gone := cmd.Flags().StringSlice("without", nil, "do not wait for these `peers`; calls with them stay open")
+	undo := cmd.Flags().Bool("undo", false, "take part again")
+	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		name := args[0]
+		if s.network.Member(name) == nil {
+			return hint.Next(fmt.Errorf("%.80q has no record in this network", name), "see `ferry member publish --help`")
+		}
+		if *undo {
+			return s.publish(ctx, name, "take new calls", func(next *draftRecord) error { next.Standing = member.Active; return nil })
+		}
+		if err := s.publish(ctx, name, "stop new calls", func(next *draftRecord) error {
+			next.Standing = max(next.Standing, member.Retiring)
+			return nil
+		}); err != nil {
+			return err
+		}
+		if s.network.Record(name).Standing == member.Retiring {
+			if err := until(ctx, func() error { return s.drained(ctx, name, *gone) }); err != nil {
+				return hint.Next(err, "run this again; for a peer that is gone for good, keep the list from `ferry admin peer calls%s %s PEER` and give --without PEER", a.pathFlags(), name)
+			}
+		}
+		s.result.Next = "stop your processes, and keep the ledger's data: it holds your outcomes and their proofs"
+		return s.publish(ctx, name, "close the routes", func(next *draftRecord) error {
+			next.Standing, next.Relays = member.Retired, nil
+			return nil
+		})
+	})
+}
+
+// drained returns nil once no call between a retiring member and its peers is open, and none can be saved.
+func (s *session) drained(ctx context.Context, name string, gone []string) error {
+	key, err := identity.LoadKey(s.layout().RecordKey(name))
+	if err != nil {
+		return err
+	}
+	isGone := func(peer string) bool { return slices.Contains(gone, peer) }
+	request := &memberv1.ExchangeRequest{Offers: [][]byte{s.network.Record(name).Encode()}, Retiring: name}
+	if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request, (*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
+		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or may still save some: %s", name, hint.Some(peers))
+	}
+	if s.network.Ledger(name) == nil {
+		return nil
+	}
+	return s.withAdmin(s.network, s.network.Ledger(name), func(client *admin.Admin) error {
+		open, err := client.Unsettled(ctx)
+		if peers := slices.DeleteFunc(slices.Sorted(maps.Keys(open)), isGone); len(peers) > 0 {
+			return fmt.Errorf("%s has unsettled calls to %s", name, hint.Some(peers))
+		}
+		return err
+	})
+}
+
+// until tries until there is no error. If ctx ends first, it returns the last that ctx did not cause.
+func until(ctx context.Context, try func() error) error {
+	var last error
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !pause(ctx, retryEvery) {
+			return errors.New(last.Error()) // The caller has its own next step.
+		}
+	}
+}

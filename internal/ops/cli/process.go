@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/chain"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/process"
+)
+
+// processCommand returns the command that runs one process of a role. The role's own flags fill in config.
+func (a *app) processCommand(role netfile.Role, short string, config *process.Config) *cobra.Command {
+	var logLevel string
+	cmd := &cobra.Command{
+		Use:     string(role) + " NAME",
+		Short:   short,
+		GroupID: GroupRun,
+		Args:    Arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if config.Logger, err = a.logger(logLevel); err != nil {
+				return err
+			}
+			config.Layout, config.LoadNetwork = a.layout(), a.network
+			config.Contracts, config.Engines, config.Verifiers = a.Contracts, a.Engines, a.verifiers()
+			return process.Run(cmd.Context(), role, args[0], *config)
+		},
+	}
+	if role != netfile.RoleRelay {
+		cmd.Flags().StringVar(&config.Listen, "listen", "", "listen on this `host:port`, not on the address in the network file")
+	}
+	cmd.Flags().StringVar(&config.MetricsAddress, "metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
+	cmd.Flags().StringVar(&config.CPUProfile, "cpuprofile", "", "write a CPU profile of the whole run to this `file`")
+	cmd.Flags().StringVar(&logLevel, "log-level", cmp.Or(os.Getenv("FERRY_LOG_LEVEL"), "info"), "debug, info, warn or error, also set by $FERRY_LOG_LEVEL")
+	return cmd
+}
+
+func (a *app) logger(levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, usageError{fmt.Errorf("--log-level: %w", err)}
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+}
+
+// verifiers returns Ferry's own and the binary's.
+func (a *app) verifiers() *broker.Verifiers { return chain.NewVerifiers(a.Verifiers) }

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/ops/hint"
+)
+
+func (a *app) proofCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "proof SERVICE [KEY]",
+		Short: "Export the proof of an outcome, or with --caller of a verdict",
+		Args:  Arguments(1, 2),
+	}
+	flags := cmd.Flags()
+	out := flags.String("out", "", "write the proof to this `file` (default standard output)")
+	withParent := flags.Bool("with-parent", false, "let the proof of a handler's call show which call's handler made it")
+	caller := flags.String("caller", "", "prove the service's own verdict on a call from this `ledger/service`")
+	lane := flags.Uint8("lane", 0, "with --caller, the call's lane")
+	index := flags.Uint64("index", 0, "with --caller, the call's index")
+	height := flags.Uint64("height", 0, "with --caller, the block that decided the call")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		switch {
+		case len(args) == 2 && *caller == "" && *lane == 0 && *index == 0 && *height == 0:
+			return checkKey(args[1])
+		case len(args) == 1 && *caller != "" && *index > 0 && *height > 0 && !*withParent:
+			return nil
+		}
+		return usageError{errors.New("give a KEY to prove an outcome, or else only --caller, --index, --height and any --lane to prove a verdict")}
+	}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if *caller != "" {
+			proof, err := c.ProveVerdict(ctx, &ferryv1.Pair{From: *caller, To: args[0], Lane: uint32(*lane)}, *index, *height)
+			if err != nil {
+				return hint.Next(err, "`ferry calls%s %s --incoming` lists each decided call's index and height", a.pathFlags(), hint.Quote(args[0]))
+			}
+			return a.export(cmd, "proof", *out, proof)
+		}
+		prove := c.Prove
+		if *withParent {
+			prove = c.ProveWithParent
+		}
+		proof, err := prove(ctx, args[0], args[1])
+		if err != nil {
+			return hint.Next(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is", a.pathFlags(), hint.Quote(args[1]))
+		}
+		return a.export(cmd, "proof", *out, proof)
+	})
+}
+
+// export writes what `verify` reads to a file, or to standard output if there is no path.
+func (a *app) export(cmd *cobra.Command, what, path string, content []byte) error {
+	if path == "" {
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", content)
+		return err
+	}
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	return Print(cmd, map[string]string{what: path}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s. Check it with `ferry verify%s %s`.\n", path, a.pathFlags(), hint.Quote(path))
+	})
+}

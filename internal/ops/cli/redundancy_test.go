@@ -1,0 +1,27 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+)
+
+// The ledger still makes blocks, and the next restart of any other validator would halt it.
+func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
+	o := clitest.Running(t, "--ledgers", "port", "--engine", "comet", "--relays", "1", "--block-ms", "100")
+	o.Eventually("doctor", "0 problems")
+
+	keys, aside := o.Layout.SigningKeys(o.Network().Ledger("port"), 2), filepath.Join(o.TempDir(), "validators")
+	o.Stop("port.node2")
+	diagnoses(o, "process down: port.node2")
+	o.Must(os.Rename(keys, aside))
+	o.Must(os.Mkdir(keys, 0o700))
+	o.Start("port.node2")
+	o.Eventually("doctor", "lost redundancy", `3 of its 4 validators sign`, `not signing: ["port.node2"]`)
+
+	o.Must(os.Remove(keys))
+	o.Must(os.Rename(aside, keys))
+	o.Eventually("doctor", "0 problems")
+}

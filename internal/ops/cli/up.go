@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/launch"
+)
+
+const startLimit = 2 * time.Minute
+
+// started is a line of the result of `up`.
+type started struct {
+	Name    string       `json:"name"`
+	Role    netfile.Role `json:"role"`
+	Address string       `json:"address,omitempty"`
+	Metrics string       `json:"metrics"`
+	Pid     int          `json:"pid"`
+	Log     string       `json:"log"`
+}
+
+func (a *app) upCommand() *cobra.Command {
+	var host string
+	var restart bool
+	var consolePort uint16
+	cmd := &cobra.Command{
+		Use:     "up",
+		Short:   "Run every process whose key is here, until Ctrl-C",
+		GroupID: GroupRun,
+		Args:    Arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			processes, err := a.share(network, host)
+			if err != nil {
+				return err
+			}
+			ctx := cmd.Context()
+			consoleURL, closeConsole, err := a.startConsole(ctx, network, consolePort)
+			if err != nil {
+				return err
+			}
+			var group launch.Group
+			defer func() { err = errors.Join(err, group.Stop(), closeConsole()) }()
+			starting, cancel := context.WithTimeout(ctx, startLimit)
+			defer cancel()
+			if err := group.StartAll(starting, launch.Specs(a.layout(), processes)); err != nil && ctx.Err() == nil {
+				return err
+			}
+			if ctx.Err() == nil {
+				if err := a.printStarted(cmd, &group, processes, consoleURL); err != nil {
+					return err
+				}
+				report := func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) }
+				var later sync.WaitGroup
+				later.Go(func() {
+					for spec := range a.newcomers(ctx, host, processes) {
+						later.Go(func() { group.Join(ctx, spec, restart, report) })
+					}
+				})
+				group.Supervise(ctx, restart, report)
+				later.Wait()
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "Stopping.")
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
+	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
+	cmd.Flags().Uint16Var(&consolePort, "console-port", 0, "the web console's `port` on loopback (default any free one)")
+	return cmd
+}
+
+// newcomers yields each process that comes to be this machine's to run, until ctx ends.
+func (a *app) newcomers(ctx context.Context, host string, running []netfile.Process) iter.Seq[launch.Spec] {
+	return func(yield func(launch.Spec) bool) {
+		for seen := ""; pause(ctx, followEvery); {
+			stamp := netfile.Stamp(a.layout().File)
+			if stamp == seen {
+				continue
+			}
+			network, err := a.network()
+			if err != nil {
+				continue // Each process logs what is wrong with the file.
+			}
+			seen = stamp
+			mine, _ := a.share(network, host) // It fails only when there are none.
+			for i, spec := range launch.Specs(a.layout(), mine) {
+				if slices.ContainsFunc(running, func(p netfile.Process) bool { return p.Name == spec.Name }) {
+					continue
+				}
+				if running = append(running, mine[i]); !yield(spec) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// share lists the processes that this machine is to run.
+func (a *app) share(network *netfile.Network, host string) (mine []netfile.Process, err error) {
+	var hosts []string
+	for _, p := range network.Processes() {
+		if _, err := os.Stat(a.layout().ProcessKey(p.Name)); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if p.Host != "" && !slices.Contains(hosts, p.Host) {
+			hosts = append(hosts, p.Host)
+		}
+		if host == "" || p.Host == host {
+			mine = append(mine, p)
+		}
+	}
+	if len(mine) == 0 && len(hosts) > 0 {
+		return nil, hint.Next(fmt.Errorf("no process whose key is here runs on host %q", host), "choose from: %s", hint.Some(hosts))
+	}
+	if len(mine) == 0 {
+		return nil, hint.Next(fmt.Errorf("%s holds the key of no process to run", a.layout().Keys), "name the keys directory with --keys")
+	}
+	return mine, nil
+}
+
+func (a *app) printStarted(cmd *cobra.Command, group *launch.Group, processes []netfile.Process, consoleURL string) error {
+	var list []started
+	for _, p := range processes {
+		child := group.Process(p.Name)
+		list = append(list, started{p.Name, p.Role, p.Address, child.Telemetry(), child.Pid(), child.Log})
+	}
+	return Print(cmd, map[string]any{"processes": list, "console": consoleURL}, func(w io.Writer) {
+		fmt.Fprintln(w, "PROCESS\tROLE\tADDRESS\tMETRICS\tPID")
+		for _, p := range list {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\n", p.Name, p.Role, p.Address, p.Metrics, p.Pid)
+		}
+		if consoleURL != "" {
+			fmt.Fprintf(w, "\nConsole: %s\n", consoleURL)
+		}
+		fmt.Fprintf(w, "\nReady. Logs are in %s. Ctrl-C stops everything.\n", filepath.Dir(list[0].Log))
+	})
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/wire/proof"
+)
+
+// verified is the result of `verify`.
+type verified struct {
+	Key     string       `json:"key"`
+	Pair    inspect.Pair `json:"pair"`
+	Index   uint64       `json:"index"`
+	Verdict string       `json:"verdict"`
+	Reason  string       `json:"reason,omitempty"`
+	Result  inspect.Data `json:"result"`
+	Waived  bool         `json:"waived"`
+	Height  uint64       `json:"settled_height"`
+	Time    time.Time    `json:"time"`
+	// Parent is set if the proof discloses it.
+	Parent *inspect.Parent `json:"parent,omitempty"`
+	// PayloadChecked says that the call had the payload in --payload.
+	PayloadChecked bool `json:"payload_checked"`
+}
+
+func (a *app) verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "verify FILE", Short: "Check a proof, or a freeze's evidence, offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
+	}
+	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway stores that")
+	cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
+	cmd.Flags().StringSlice("frozen-by-validators", nil, "for evidence, the same `keys` for the ledger that froze its peer")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		// An empty value, as from a script's unset variable, must not pass for a check that was made.
+		withPayload := cmd.Flags().Changed("payload")
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		encoded, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		if encoded, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), encoded); err != nil {
+			return err
+		}
+		var untrusted proof.Proof
+		if err := json.Unmarshal(encoded, &untrusted); err != nil {
+			return hint.Next(fmt.Errorf("%s is not a proof: %w", args[0], err), "make one with `ferry proof`")
+		}
+		source := network.Ledger(untrusted.Ledger)
+		if source == nil {
+			return hint.Next(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger), "name the right file with --network")
+		}
+		sets, err := validatorSets(cmd, "validators", source)
+		if err != nil {
+			return err
+		}
+		if untrusted.Format == proof.EvidenceFormat {
+			if withPayload {
+				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
+			}
+			return a.verifyEvidence(cmd, network, source, sets, encoded)
+		}
+		if cmd.Flags().Changed("frozen-by-validators") {
+			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the proof of a call")}
+		}
+		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
+		if untrusted.Format == proof.VerdictFormat {
+			return a.verifyVerdict(cmd, trusted, &untrusted)
+		}
+		proven, err := proof.Verify(a.verifiers(), trusted, &untrusted)
+		if err != nil {
+			return notProven(err)
+		}
+		if withPayload {
+			payload, err := os.ReadFile(*payloadFile)
+			if err != nil {
+				return err
+			}
+			if stored, isJSON := gateway.StoredJSON(payload); !proven.Sent(payload) && (!isJSON || !proven.Sent(stored)) {
+				return hint.Next(errors.New("NOT proven: the call had another payload"), "compare the file with what was sent, to the last newline")
+			}
+		}
+		result := verified{
+			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
+			Pair:   inspect.Pair{From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
+			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent), PayloadChecked: withPayload,
+		}
+		if proven.Reason != contract.Executed {
+			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
+		}
+		return Print(cmd, result, result.write)
+	}
+	return cmd
+}
+
+func notProven(err error) error {
+	return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
+}
+
+// validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
+func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][]identity.PublicKey, error) {
+	if ledger.Traits().Attached {
+		if cmd.Flags().Changed(flag) {
+			return nil, usageError{fmt.Errorf("--%s is not for %s, whose trust root is in the network file", flag, ledger.Name)}
+		}
+		return [][]identity.PublicKey{nil}, nil // Its trust root takes the place of any set.
+	}
+	if cmd.Flags().Changed(flag) {
+		texts, _ := cmd.Flags().GetStringSlice(flag) // the flag is of that type
+		validators, err := parseKeys(texts)
+		if err != nil {
+			return nil, fmt.Errorf("--%s: %w", flag, err)
+		}
+		return [][]identity.PublicKey{validators}, nil
+	}
+	if len(ledger.Validators) == 0 {
+		return nil, hint.Next(fmt.Errorf("the network file lacks the validators of %s, which joined later", ledger.Name), "give --%s, or use your admin's copy of the file", flag)
+	}
+	sets := [][]identity.PublicKey{ledger.Validators}
+	for _, rotation := range ledger.Rotations {
+		sets = append(sets, rotation.Validators)
+	}
+	return sets, nil
+}
+
+func (v verified) write(w io.Writer) {
+	verdict := v.Verdict
+	if v.Reason != "" {
+		verdict += ": " + v.Reason
+	}
+	if v.Waived {
+		verdict += ", handler waived"
+	}
+	payload := "not checked; give --payload"
+	if v.PayloadChecked {
+		payload = "matches"
+	}
+	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
+		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
+	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
+	if v.Parent != nil {
+		fmt.Fprintf(w, "parent\t%s\n", v.Parent)
+	}
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/wire/proof"
+)
+
+// verifiedVerdict is the result of `verify` for a destination's proof.
+type verifiedVerdict struct {
+	Pair    inspect.Pair `json:"pair"`
+	Index   uint64       `json:"index"`
+	Verdict string       `json:"verdict"`
+	Reason  string       `json:"reason,omitempty"`
+	Height  uint64       `json:"decided_height"`
+	Time    time.Time    `json:"time"`
+	// Payload and Result are in the proof only if the service is a worker's.
+	Payload inspect.Data `json:"payload,omitempty"`
+	Result  inspect.Data `json:"result,omitempty"`
+}
+
+func (a *app) verifyVerdict(cmd *cobra.Command, trusted proof.Trust, untrusted *proof.Proof) error {
+	if cmd.Flags().Changed("payload") {
+		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the destination's proof of a verdict")}
+	}
+	proven, err := proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
+	if err != nil {
+		return notProven(err)
+	}
+	result := verifiedVerdict{
+		Pair:  inspect.Pair{From: proven.Peer + "/" + proven.Pair.From, To: trusted.Ledger + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
+		Index: proven.Index, Verdict: "executed", Height: proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
+	}
+	if proven.Reason != contract.Executed {
+		result.Verdict, result.Reason = "rolled back", proven.Reason.String()
+	}
+	return Print(cmd, result, result.write)
+}
+
+func (v verifiedVerdict) write(w io.Writer) {
+	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(), v.Pair, v.Index)
+	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", strings.TrimSuffix(v.Verdict+": "+v.Reason, ": "), v.Time.Format(timeToMillisecond))
+	if len(v.Payload)+len(v.Result) > 0 {
+		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
+	}
+}

@@ -1,0 +1,177 @@
+// Package directory keeps a process's view of the network up to date, and spreads members' records (R20).
+//
+// There is no central party. Each ledger holds the latest record of every member that its admin has approved,
+// and its nodes swap records with anyone.
+//
+// Invariants:
+//   - Who is a member, and under which key, comes only from this machine's files or from the process's own ledger.
+//   - Over a third of that ledger's nodes must say so, which is more than may lie. One is enough for a later
+//     record under an approved key, so a process with an old file needs only one node that is still there.
+//   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
+package directory
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// patience is how long a node has to answer.
+const patience = 4 * time.Second
+
+// Link is a connection to one node's MemberService.
+type Link struct {
+	memberv1connect.MemberServiceClient
+	Close func()
+}
+
+// Dial returns a link, on which the caller is known by key. A node with no key is not pinned. It does no I/O.
+func Dial(node netfile.Node, key ed25519.PrivateKey) (*Link, error) {
+	client, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key})
+	if err != nil {
+		return nil, err
+	}
+	return &Link{memberv1connect.NewMemberServiceClient(client.Client), client.Close}, nil
+}
+
+// AskEach puts one question to all the nodes at once. A node that gives no answer has nil in its place, and
+// its failure in the error.
+func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey,
+	ask func(context.Context, *Link) (*Answer, error),
+) ([]*Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers, failures := make([]*Answer, len(nodes)), make([]error, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			link, err := Dial(node, key)
+			if err == nil {
+				defer link.Close()
+				answers[i], err = ask(ctx, link)
+			}
+			if err != nil {
+				answers[i], failures[i] = nil, fmt.Errorf("%s: %w", cmp.Or(node.Name, node.Address), err)
+			}
+		})
+	}
+	asking.Wait()
+	return answers, errors.Join(failures...)
+}
+
+// Answers is what some of a ledger's nodes said.
+type Answers struct {
+	list  []*memberv1.ExchangeResponse
+	nodes int
+}
+
+// Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
+func Exchange(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest) (Answers, error) {
+	all, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
+		return link.Exchange(ctx, request)
+	})
+	answers := Answers{slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes)}
+	if !answers.enough(len(answers.list)) {
+		return answers, err
+	}
+	return answers, nil
+}
+
+func (a Answers) enough(nodes int) bool { return nodes > (a.nodes-1)/3 }
+
+// Agree reports whether enough nodes gave an answer of which this holds.
+func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {
+	return a.enough(len(slices.DeleteFunc(slices.Clone(a.list), func(answer *memberv1.ExchangeResponse) bool { return !holds(answer) })))
+}
+
+// Records returns those that enough nodes gave, by name. Of a member's two it takes the later.
+func (a Answers) Records() []*member.Record {
+	votes, agreed := map[string]int{}, map[string]*member.Record{}
+	for _, answer := range a.list {
+		voted := map[string]bool{}
+		for _, raw := range answer.GetRecords() {
+			record, err := member.Decode(raw)
+			if err != nil || voted[record.Name] {
+				continue
+			}
+			voted[record.Name] = true
+			votes[string(raw)]++
+			if held := agreed[record.Name]; a.enough(votes[string(raw)]) && (held == nil || record.Follows(held) == nil) {
+				agreed[record.Name] = record
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(agreed), func(a, b *member.Record) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Later returns the records that any node gave which are later than a network's, and signed by the same keys.
+func (a Answers) Later(network *netfile.Network) (records []*member.Record) {
+	for _, answer := range a.list {
+		for _, raw := range answer.GetRecords() {
+			if record, err := member.Decode(raw); err == nil && follows(network, record) && record.Verify() == nil {
+				records, network = append(records, record), network.With(record)
+			}
+		}
+	}
+	return records
+}
+
+// Keep stores beside a network file those approved records that change its network.
+func Keep(file string, network *netfile.Network, records []*member.Record) error {
+	for _, record := range records {
+		if network.With(record) == network {
+			continue
+		}
+		if err := netfile.Keep(file, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Push offers a record to every other ledger at once, and returns those that neither have it nor took it.
+// Relays bring it to them later.
+func Push(ctx context.Context, network *netfile.Network, record *member.Record, key ed25519.PrivateKey) (missed []string) {
+	request := &memberv1.ExchangeRequest{Offers: [][]byte{record.Encode()}, Held: Held(network)}
+	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool { return answer.GetRefusal() == "" })
+}
+
+// Survey sends a request to every ledger but a member's own, and returns those whose answer is not the one wanted.
+func Survey(ctx context.Context, network *netfile.Network, own string, key ed25519.PrivateKey,
+	request *memberv1.ExchangeRequest, wanted func(*memberv1.ExchangeResponse) bool,
+) (others []string) {
+	var asking sync.WaitGroup
+	names := make([]string, len(network.Ledgers))
+	for i, l := range network.Ledgers {
+		if l.Name == own || l.Retired {
+			continue
+		}
+		asking.Go(func() {
+			if answers, err := Exchange(ctx, l.Nodes, key, request); err != nil || !answers.Agree(wanted) {
+				names[i] = l.Name
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// Held lists the IDs of a network's records.
+func Held(network *netfile.Network) (ids []uint64) {
+	for _, m := range network.Members {
+		ids = append(ids, network.Record(m.Name).ID())
+	}
+	return ids
+}

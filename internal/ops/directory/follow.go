@@ -1,0 +1,218 @@
+package directory
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+const (
+	// pollEvery is how often a process looks at its files and asks its own ledger.
+	// Linux gives a user 128 inotify instances, fewer than one machine may have processes.
+	pollEvery = 2 * time.Second
+	// A network with no members seldom gains its first, so its ledgers are asked once in so many polls.
+	quietPolls = 15
+	// A relay swaps records with one ledger once in so many polls.
+	gossipPolls = 3
+)
+
+// Config describes the process that follows.
+type Config struct {
+	// File is the network file. Network is what Load returned for it, and Stamp was taken before that.
+	File    string
+	Network *netfile.Network
+	Stamp   string
+	// Name and Key are the process's own, and Listen is where a node listens, if not on its address.
+	Name   string
+	Key    ed25519.PrivateKey
+	Listen string
+	// Relay says that the process spreads records. It then keeps none on disk.
+	Relay  bool
+	Logger *slog.Logger
+	// Changed gets each later network.
+	Changed func(*netfile.Network)
+	// Read, if set, is told after each look at the files why they could not be read, or nil.
+	Read func(error)
+}
+
+type endpoint struct {
+	address string
+	key     identity.PublicKey
+}
+
+type follower struct {
+	Config
+	// trusted is Network with the approved records laid over it, and current has those that were heard too.
+	trusted, current *netfile.Network
+	// approved are the records of the process's own ledger, and heard the later ones that others had.
+	approved, heard map[string]*member.Record
+	// ids are those of current's records.
+	ids   []uint64
+	links map[endpoint]*Link
+	// complaints holds the last failure of each task, so that one which lasts is logged once.
+	complaints map[string]string
+}
+
+// Follow tells of every change to the network until ctx ends. What it cannot read changes nothing, and is tried again.
+func Follow(ctx context.Context, config Config) {
+	f := &follower{
+		Config: config, trusted: config.Network, current: config.Network,
+		approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
+		links: map[endpoint]*Link{}, complaints: map[string]string{},
+	}
+	defer f.closeLinks(nil)
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	for poll := 1; ; poll++ {
+		err := f.reload()
+		if f.complain("ignoring the network file until it can be read", err); f.Read != nil {
+			f.Read(err)
+		}
+		if len(f.current.Members) > 0 || poll%quietPolls == 0 {
+			f.askHome(ctx, poll)
+		}
+		if !f.Relay {
+			f.complain("cannot keep members' records, so a restart begins with older addresses", f.keep())
+		} else if len(f.current.Members) > 0 && poll%gossipPolls == 0 {
+			f.gossip(ctx)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (f *follower) complain(task string, err error) {
+	if err == nil {
+		delete(f.complaints, task)
+	} else if f.complaints[task] != err.Error() {
+		f.complaints[task] = err.Error()
+		f.Logger.Error(task, "error", err)
+	}
+}
+
+// reload notes the stamp only once the file has been read, so a failure that passes needs no edit.
+func (f *follower) reload() error {
+	stamp := netfile.Stamp(f.File)
+	if stamp == f.Stamp {
+		return nil
+	}
+	network, err := netfile.Load(f.File)
+	if err != nil {
+		return err
+	}
+	if network.Name != f.Network.Name {
+		return fmt.Errorf("it is for the network %q, not %q", network.Name, f.Network.Name)
+	}
+	f.Network, f.Stamp = network, stamp
+	f.rebuild()
+	return nil
+}
+
+func (f *follower) rebuild() {
+	f.trusted = f.Network.With(sorted(f.approved)...)
+	maps.DeleteFunc(f.heard, func(_ string, record *member.Record) bool { return !follows(f.trusted, record) })
+	if network := f.trusted.With(sorted(f.heard)...); network != f.current {
+		f.current, f.ids = network, nil
+		f.Changed(network)
+	}
+}
+
+func sorted(records map[string]*member.Record) (list []*member.Record) {
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		list = append(list, records[name])
+	}
+	return list
+}
+
+func follows(network *netfile.Network, record *member.Record) bool {
+	present := network.Record(record.Name)
+	return present != nil && record.Follows(present) == nil
+}
+
+func (f *follower) keep() error { return Keep(f.File, f.Network, sorted(f.approved)) }
+
+// home lists the nodes of the process's own ledger in a network, if it has one.
+func (f *follower) home(network *netfile.Network) []netfile.Node {
+	for _, l := range network.Ledgers {
+		serves := slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return g.Name == f.Name })
+		if !serves && !member.Owns(l.Name, f.Name) {
+			continue
+		}
+		nodes := slices.Clone(l.Nodes)
+		if at := slices.IndexFunc(nodes, func(n netfile.Node) bool { return n.Name == f.Name }); at >= 0 && f.Listen != "" {
+			nodes[at].Address = f.Listen
+		}
+		return nodes
+	}
+	return nil
+}
+
+// askHome turns to nodes that a relay has only heard of when those that it knew are gone. A thief with the
+// record key could otherwise keep it from ever hearing of the next key.
+func (f *follower) askHome(ctx context.Context, turn int) {
+	known, heard := f.home(f.trusted), f.home(f.current)
+	f.closeLinks(slices.Concat(known, heard))
+	if len(known) > 0 && !f.askNodes(ctx, known, turn) && !slices.EqualFunc(known, heard, netfile.Node.Same) {
+		f.askNodes(ctx, heard, turn)
+	}
+}
+
+// askNodes asks one node in turn whether anything is new, and all of them only if so. It reports whether they answered.
+func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int) bool {
+	request := new(memberv1.ExchangeRequest)
+	for _, record := range f.approved {
+		request.Held = append(request.Held, record.ID())
+	}
+	if answer, err := f.ask(ctx, nodes[turn%len(nodes)], request); err == nil && len(answer.GetRecords()) == 0 {
+		return true
+	}
+	answers, err := Exchange(ctx, nodes, f.Key, request)
+	if err != nil {
+		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
+	}
+	records := slices.Concat(answers.Later(f.trusted), answers.Records())
+	for _, record := range records {
+		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
+			f.approved[record.Name] = record
+		}
+	}
+	if f.trusted.With(records...) != f.trusted {
+		f.rebuild()
+	}
+	return err == nil
+}
+
+func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
+	link := f.links[endpoint{node.Address, node.Key}]
+	if link == nil {
+		if link, err = Dial(node, f.Key); err != nil {
+			return nil, err
+		}
+		f.links[endpoint{node.Address, node.Key}] = link
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return link.Exchange(ctx, request)
+}
+
+func (f *follower) closeLinks(except []netfile.Node) {
+	for to, link := range f.links {
+		if !slices.ContainsFunc(except, func(n netfile.Node) bool { return to == endpoint{n.Address, n.Key} }) {
+			link.Close()
+			delete(f.links, to)
+		}
+	}
+}

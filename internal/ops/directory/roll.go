@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Entry is a member as one ledger knows it.
+type Entry struct {
+	Record *member.Record
+	// Root is the trust root in use, which comes from the ledger and never from the record. It is empty for a
+	// member that has no ledger.
+	Root route.TrustRoot
+}
+
+// Roll is every member that one ledger has approved, by name.
+type Roll struct {
+	// Ledger is the one whose node at Address gave it.
+	Ledger, Address string
+	Entries         []Entry
+}
+
+// Fingerprint is short enough to read out, and covers all that an approval takes on trust.
+func (e Entry) Fingerprint() string { return fingerprint("ferry/member-fingerprint/v1", e) }
+
+// Fingerprint covers every entry. Ledgers that know the same members alike have the same one.
+func (r *Roll) Fingerprint() string { return fingerprint("ferry/roll-fingerprint/v1", r.Entries...) }
+
+// Records lists the entries' records.
+func (r *Roll) Records() (records []*member.Record) {
+	for _, e := range r.Entries {
+		records = append(records, e.Record)
+	}
+	return records
+}
+
+func fingerprint(domain string, entries ...Entry) string {
+	content := []byte(domain)
+	for _, e := range entries {
+		content = codec.AppendBytes(codec.AppendBytes(content, e.Record.Encode()), e.Root.Encode())
+	}
+	digest := sha256.Sum256(content)
+	var groups []string
+	for group := range slices.Chunk(digest[:20], 4) {
+		groups = append(groups, hex.EncodeToString(group))
+	}
+	return strings.Join(groups, "-")
+}
+
+// ReadRoll returns the roll of the first of these nodes that answers. Nothing vouches for that of a node
+// with no key, until a fingerprint has been compared.
+func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey) (*Roll, error) {
+	answers, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
+		return link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
+	})
+	at := slices.IndexFunc(answers, func(answer *memberv1.ExchangeResponse) bool { return answer != nil })
+	if at < 0 {
+		return nil, err
+	}
+	roll := &Roll{Ledger: answers[at].GetLedger(), Address: nodes[at].Address}
+	for _, record := range (Answers{answers[at : at+1], 1}).Records() {
+		entry := Entry{Record: record}
+		if encoded := answers[at].GetRoots()[record.Name]; encoded != nil {
+			in := codec.NewReader(encoded)
+			if entry.Root = route.ReadTrustRoot(&in); in.Done() != nil {
+				return nil, errors.New("the node gave a trust root that does not decode")
+			}
+		}
+		roll.Entries = append(roll.Entries, entry)
+	}
+	return roll, nil
+}
+
+// Part is the member's file that an entry stands for, with the validators of its trust root.
+func (e Entry) Part() (*netfile.Network, error) {
+	part, err := netfile.PartOf(e.Record)
+	if err != nil {
+		return nil, err
+	}
+	part.Members = []netfile.Member{{Name: e.Record.Name, Key: e.Record.Key}}
+	for i := range part.Ledgers {
+		l := &part.Ledgers[i]
+		l.Validators, part.Members[0].Joined = nil, l.Joined
+		if l.TrustRoot != nil {
+			l.TrustRoot.Data = e.Root.Data
+		} else {
+			for _, key := range quorum.Validators(e.Root.Data) {
+				l.Validators = append(l.Validators, identity.PublicKey(key))
+			}
+		}
+		if !part.TrustRoot(l, l.Validators).Equal(e.Root) {
+			return nil, fmt.Errorf("the ledger that %s describes is not one whose trust root is registered", l.Name)
+		}
+	}
+	return part, nil
+}

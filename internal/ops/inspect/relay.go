@@ -1,0 +1,59 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// reconnect is how long a relay may take to find a ledger that has come back.
+const reconnect = 4 * time.Second
+
+// Relay is a relay as the ledgers that were read see it. Nothing is known of it if none was.
+type Relay struct {
+	Name string `json:"name"`
+	// Own is false if it belongs to a member whose admin key is not here.
+	Own bool `json:"own"`
+	// Reaches and Misses list the ledgers to which it is connected, and is not.
+	Reaches []string `json:"reaches,omitempty"`
+	Misses  []string `json:"misses,omitempty"`
+}
+
+func relaysOf(network *netfile.Network, readings []*reading) []Relay {
+	relays := []Relay{}
+	for _, listed := range network.Relays {
+		relay := Relay{Name: listed.Name, Own: true}
+		for _, r := range readings {
+			if member.Owns(r.Name, relay.Name) {
+				relay.Own = r.Own && !network.Ledger(r.Name).Retired
+			}
+			switch {
+			case !r.Read() || network.Ledger(r.Name).Retired:
+			case slices.Contains(r.relays, relay.Name):
+				relay.Reaches = append(relay.Reaches, r.Name)
+			default:
+				relay.Misses = append(relay.Misses, r.Name)
+			}
+		}
+		relays = append(relays, relay)
+	}
+	return relays
+}
+
+// relay reports a relay that is gone while others still carry its routes.
+func (v *visit) relay(r *Relay) {
+	if !r.Own || len(r.Misses) == 0 {
+		return
+	}
+	if _, late := v.overdue(waitKey{ProcessDown, r.Name, ""}, 0, reconnect+slack); late {
+		v.add(Finding{
+			Kind: ProcessDown, Subject: r.Name, From: r.Misses[0],
+			Problem: "it is not connected to " + hint.Some(r.Misses),
+			Next:    fmt.Sprintf("read its log, which names a ledger that refuses it; if it is down, start it with `ferry relay %s`", r.Name),
+		})
+	}
+}

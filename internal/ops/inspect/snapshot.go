@@ -1,0 +1,280 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+// heldLimit bounds the held pairs that one ledger lists.
+const heldLimit = 1000
+
+// Snapshot is the network at about one moment. Ledgers are read at once, but not atomically.
+type Snapshot struct {
+	Network string    `json:"network"`
+	Taken   time.Time `json:"taken"`
+	// Ledgers are in the order of the network file.
+	Ledgers []Ledger `json:"ledgers"`
+	// Routes are all those of which an end could be read, sorted.
+	Routes []Route `json:"routes"`
+	// Held are the ends of pairs whose head cannot move, longest held first.
+	Held []PairEnd `json:"held"`
+	// Relays are in the order of the network file.
+	Relays []Relay `json:"relays"`
+}
+
+// Ledger is what is known of one ledger.
+type Ledger struct {
+	Name   string `json:"name"`
+	Engine string `json:"engine"`
+	// Own says that its admin key is here. Otherwise only Unreachable and Down can be set.
+	Own bool `json:"own"`
+	// Unreachable says why none of its nodes could be read.
+	Unreachable string `json:"unreachable,omitempty"`
+	// Refused says that it is unreachable because it does not know the admin key.
+	Refused bool `json:"refused,omitempty"`
+	// Down lists the nodes and gateways that do not serve.
+	Down   []Down    `json:"down,omitempty"`
+	Height uint64    `json:"height,omitempty"`
+	Time   time.Time `json:"time,omitzero"`
+	// Totals over its routes: calls saved, those not yet settled, and peers' calls not yet decided.
+	Saved     uint64 `json:"saved"`
+	Unsettled uint64 `json:"unsettled"`
+	Undecided uint64 `json:"undecided"`
+	HeldPairs uint64 `json:"held_pairs"`
+	// StuckHandler names the run of a handler that has not returned.
+	StuckHandler string `json:"stuck_handler,omitempty"`
+	// Validators is nil unless the ledger is replicated.
+	Validators *Validators `json:"validators,omitempty"`
+}
+
+// Read reports whether the ledger's state is in the snapshot.
+func (l *Ledger) Read() bool { return l.Own && l.Unreachable == "" }
+
+// Down is a process that does not serve.
+type Down struct {
+	Name    string       `json:"name"`
+	Role    netfile.Role `json:"role"`
+	Address string       `json:"address"`
+	Cause   string       `json:"cause"`
+}
+
+// Window is the use of one backpressure limit (R8).
+type Window struct {
+	Calls    uint64 `json:"calls"`
+	Bytes    uint64 `json:"bytes"`
+	MaxCalls uint64 `json:"max_calls"`
+	MaxBytes uint64 `json:"max_bytes"`
+}
+
+func windowOf(w *ferryv1.Window) Window {
+	return Window{w.GetCalls(), w.GetBytes(), w.GetMaxCalls(), w.GetMaxBytes()}
+}
+
+// Route is all that one ledger sends to another. An end is nil if its ledger was not read, or does
+// not have the other as a peer.
+type Route struct {
+	From        string            `json:"from"`
+	To          string            `json:"to"`
+	Source      *RouteSource      `json:"source"`
+	Destination *RouteDestination `json:"destination"`
+}
+
+// RouteSource is a route as its source sees it.
+type RouteSource struct {
+	// Head is the last segment cut, and Acked the last that the destination is known to have.
+	Head  uint64 `json:"head"`
+	Acked uint64 `json:"acked"`
+	// Saved and Settled count calls since genesis.
+	Saved    uint64 `json:"saved"`
+	Settled  uint64 `json:"settled"`
+	Unsealed uint64 `json:"unsealed"`
+	// Window holds the calls whose receipts have not arrived.
+	Window        Window    `json:"window"`
+	OldestUnacked time.Time `json:"oldest_unacked,omitzero"`
+}
+
+// RouteDestination is a route as its destination sees it.
+type RouteDestination struct {
+	// Cursor is the last segment in a final block, and Pending the last in any block or the mempool.
+	Cursor    uint64 `json:"cursor"`
+	Pending   uint64 `json:"pending"`
+	Decided   uint64 `json:"decided"`
+	Undecided uint64 `json:"undecided"`
+	// Window holds the calls whose receipts are not acked.
+	Window   Window    `json:"window"`
+	Received time.Time `json:"received,omitzero"`
+	// Carrier is the relay that last moved the cursor.
+	Carrier string `json:"carrier,omitempty"`
+	// Frozen is why the destination has frozen the source (R15).
+	Frozen string `json:"frozen,omitempty"`
+}
+
+// Lag is how many final segments no relay has delivered. It is zero unless both ends were read.
+func (r *Route) Lag() uint64 {
+	if r.Source == nil || r.Destination == nil {
+		return 0
+	}
+	return r.Source.Head - min(r.Source.Head, r.Destination.Pending)
+}
+
+// Ledger returns the named ledger, or nil.
+func (s *Snapshot) Ledger(name string) *Ledger {
+	if at := slices.IndexFunc(s.Ledgers, func(l Ledger) bool { return l.Name == name }); at >= 0 {
+		return &s.Ledgers[at]
+	}
+	return nil
+}
+
+// Route returns a route, which has neither end if nothing is known of it.
+func (s *Snapshot) Route(from, to string) Route {
+	route := Route{From: from, To: to}
+	if at, ok := slices.BinarySearchFunc(s.Routes, route, compareRoutes); ok {
+		return s.Routes[at]
+	}
+	return route
+}
+
+func compareRoutes(a, b Route) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+}
+
+// reading is one ledger's answers.
+type reading struct {
+	Ledger
+	routes *ledgerv1.RoutesResponse
+	survey *ledgerv1.SurveyResponse
+	held   *ledgerv1.HeldResponse
+	// relays are those connected to any of its nodes.
+	relays []string
+}
+
+// Snapshot reads the named ledgers, or all if none is named. It returns within ReadTimeout.
+func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	s := &Snapshot{Network: in.network.Name, Taken: time.Now(), Ledgers: []Ledger{}, Routes: []Route{}, Held: []PairEnd{}}
+	processes := map[string][]netfile.Process{}
+	for _, p := range in.network.Processes() {
+		if in.probes[p.Name] != nil {
+			processes[p.Ledger.Name] = append(processes[p.Ledger.Name], p)
+		}
+	}
+	var readings []*reading
+	var running sync.WaitGroup
+	for _, l := range in.network.Ledgers {
+		if len(ledgers) == 0 || slices.Contains(ledgers, l.Name) {
+			r := &reading{Ledger: Ledger{Name: l.Name, Engine: l.Engine, Own: in.admins[l.Name] != nil}}
+			readings = append(readings, r)
+			if l.Retired && !r.Own {
+				r.Unreachable = retired
+				continue
+			}
+			running.Go(func() { in.read(ctx, r, processes[l.Name]) })
+		}
+	}
+	running.Wait()
+	s.Relays = relaysOf(in.network, readings)
+	if s.merge(readings); len(ledgers) == 0 {
+		s.dropRetired()
+	}
+	return s
+}
+
+const retired = "it has retired"
+
+// dropRetired leaves out each ledger that has retired, with its routes, unless calls to it are still open.
+func (s *Snapshot) dropRetired() {
+	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
+		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Window.Calls > 0 }
+		if l.Unreachable != retired || slices.ContainsFunc(s.Routes, owed) {
+			return false
+		}
+		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool { return r.From == l.Name || r.To == l.Name })
+		return true
+	})
+}
+
+func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.Process) {
+	answers := make([]probed, len(processes))
+	var requests errgroup.Group
+	for i, p := range processes {
+		requests.Go(func() error { answers[i] = in.probe(ctx, p); return nil })
+	}
+	if client := in.admins[r.Name]; client != nil {
+		requests.Go(func() (err error) { r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{}); return err })
+		requests.Go(func() (err error) { r.survey, err = client.Survey(ctx, &ledgerv1.SurveyRequest{}); return err })
+		requests.Go(func() (err error) {
+			r.held, err = client.Held(ctx, &ledgerv1.HeldRequest{Limit: heldLimit})
+			return err
+		})
+	}
+	err := requests.Wait()
+	answering := 0
+	for i, p := range processes {
+		r.relays = append(r.relays, answers[i].relays...)
+		if cause := answers[i].cause; cause != "" {
+			r.Down = append(r.Down, Down{p.Name, p.Role, p.Address, cause})
+		} else if p.Role == netfile.RoleLedger {
+			answering++
+		}
+	}
+	if err != nil {
+		r.Unreachable, r.Refused = explain(err), refused(err)
+	} else if answering == 0 && !r.Own {
+		r.Unreachable = answers[0].cause
+	}
+}
+
+func (s *Snapshot) merge(readings []*reading) {
+	routes := map[[2]string]*Route{}
+	route := func(from, to string) *Route {
+		if routes[[2]string{from, to}] == nil {
+			routes[[2]string{from, to}] = &Route{From: from, To: to}
+		}
+		return routes[[2]string{from, to}]
+	}
+	for _, r := range readings {
+		if !r.Read() {
+			s.Ledgers = append(s.Ledgers, r.Ledger)
+			continue
+		}
+		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
+		r.StuckHandler, r.Validators = r.routes.StuckHandler, validatorsOf(r.routes.Validators)
+		for _, status := range r.routes.Routes {
+			r.Saved += status.Saved
+			r.Unsettled += status.Saved - status.Settled
+			r.Undecided += status.Undecided
+			route(r.Name, status.Peer).Source = &RouteSource{
+				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled, Unsealed: status.Unsealed,
+				Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
+			}
+			route(status.Peer, r.Name).Destination = &RouteDestination{
+				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,
+				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: status.Frozen,
+			}
+		}
+		for _, cursor := range r.survey.Cursors {
+			if end := route(cursor.Peer, r.Name).Destination; end != nil {
+				end.Pending, end.Carrier = max(end.Pending, cursor.Pending), cursor.Carrier
+			}
+		}
+		for _, status := range r.held.Pairs {
+			s.Held = append(s.Held, *pairEndOf(status, r.Time))
+		}
+		s.Ledgers = append(s.Ledgers, r.Ledger)
+	}
+	for _, route := range routes {
+		s.Routes = append(s.Routes, *route)
+	}
+	slices.SortFunc(s.Routes, compareRoutes)
+	slices.SortStableFunc(s.Held, func(a, b PairEnd) int { return cmp.Compare(b.HeldMS, a.HeldMS) })
+}

@@ -1,0 +1,150 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+)
+
+// errReplaced ends a run whose process has another place in the network now.
+var errReplaced = errors.New("the process's place in the network has changed")
+
+// latest is the network as it now is. It is safe for concurrent use.
+type latest struct {
+	mu      sync.Mutex
+	network *netfile.Network
+	changed chan struct{}
+}
+
+func (l *latest) set(network *netfile.Network) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.changed != nil {
+		close(l.changed)
+	}
+	l.network, l.changed = network, make(chan struct{})
+}
+
+// after waits for a network other than seen. It returns nil if ctx ends first.
+func (l *latest) after(ctx context.Context, seen *netfile.Network) *netfile.Network {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		network, changed := l.network, l.changed
+		l.mu.Unlock()
+		if network != seen {
+			return network
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	return nil
+}
+
+// in finds the process in a network, by its role, name and key.
+func (p *process) in(network *netfile.Network) (netfile.Process, bool) {
+	all := network.Processes()
+	at := slices.IndexFunc(all, func(other netfile.Process) bool {
+		return other.Role == p.Role && other.Name == p.Name && other.Key == identity.Public(p.PrivateKey)
+	})
+	if at < 0 {
+		return netfile.Process{}, false
+	}
+	return all[at], true
+}
+
+// staysIn reports whether a network leaves alone all that the process read when it started. A relay follows
+// every change as it runs, and hands its routes over when it is taken off the roster.
+func (p *process) staysIn(network *netfile.Network) bool {
+	now, listed := p.in(network)
+	return p.Role == netfile.RoleRelay || listed && now.Address == p.Address && slices.EqualFunc(now.Ledger.Nodes, p.Ledger.Nodes, netfile.Node.Same)
+}
+
+// follow runs the process whenever the network lists it, and starts it afresh when its address or its
+// ledger's nodes change.
+func (p *process) follow(ctx context.Context, run runner) error {
+	metrics := new(runMetrics)
+	p.Metrics.MustRegister(metrics)
+	var seen *netfile.Network
+	for bound, waiting := "", false; ; {
+		if seen = p.Latest.after(ctx, seen); seen == nil {
+			return nil
+		}
+		place, listed := p.in(seen)
+		if !listed {
+			if !waiting {
+				p.Logger.Warn("waiting until the network lists this process under its key", "key", identity.Public(p.PrivateKey))
+			}
+			waiting = true
+			continue
+		}
+		next := *p
+		next.Process, next.Network, waiting = place, seen, false
+		if p.Role != netfile.RoleRelay {
+			var err error
+			if next.Listener, err = rpcserver.Listen(ctx, cmp.Or(p.Listen, place.Address)); err != nil && bound != "" {
+				p.Logger.Warn("staying on the former address, until this process is moved to its new one", "error", err)
+				next.Listener, err = rpcserver.Listen(ctx, bound)
+			}
+			if err != nil {
+				return hint.Next(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
+			}
+			bound = next.Listener.Addr().String()
+		}
+		metrics.Store(prometheus.NewRegistry())
+		next.Metrics = metrics.Load()
+		replaced, err := next.runOnce(ctx, run)
+		if metrics.Store(nil); !replaced {
+			return err
+		}
+		p.Ready(false)
+		p.Logger.Info("following a change to its ledger's machines")
+		seen = nil
+	}
+}
+
+// runOnce runs the process until it ends, or is replaced.
+func (p *process) runOnce(ctx context.Context, run runner) (replaced bool, err error) {
+	if p.Listener != nil {
+		defer p.Listener.Close()
+	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	watcher.Go(func() {
+		for network := p.Network; network != nil; network = p.Latest.after(running, network) {
+			if !p.staysIn(network) {
+				stop(errReplaced)
+			}
+		}
+	})
+	if err = run(running, p); running.Err() != nil && errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return err == nil && errors.Is(context.Cause(running), errReplaced), err
+}
+
+// runMetrics serves the metrics of the present run, each of which registers its own.
+type runMetrics struct {
+	atomic.Pointer[prometheus.Registry]
+}
+
+func (*runMetrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *runMetrics) Collect(out chan<- prometheus.Metric) {
+	if registry := m.Load(); registry != nil {
+		registry.Collect(out)
+	}
+}

@@ -1,0 +1,37 @@
+package process
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/ops/headroom"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/threads"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+func runGateway(ctx context.Context, p *process) error {
+	headroom.Fix(200)
+	go threads.Fit(ctx)
+	l := p.Ledger
+	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
+		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)
+	}
+	err := gateway.Run(ctx, gateway.Config{
+		Network: p.Network.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l),
+		Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
+		CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile, Origins: p.Origins,
+		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
+		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
+	})
+	if errors.Is(err, gateway.ErrOtherHistory) {
+		return hint.Next(err, "if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data", l.Name)
+	}
+	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
+		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)
+	}
+	return hint.Next(err, "check the network file, and any --certificate and --certificate-key, which take PEM files")
+}

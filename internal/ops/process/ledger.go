@@ -1,0 +1,96 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/sim"
+	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/ops/headroom"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// An engine runs one node of a ledger.
+type engine func(context.Context, *process, history.Config) error
+
+// engines lists Ferry's own and then the binary's, by their names in the network file.
+func (p *process) engines() (map[string]engine, error) {
+	all := map[string]engine{sim.Name: runSim, comet.Name: runComet}
+	for _, attached := range p.Engines {
+		if all[attached.Name] != nil {
+			return nil, fmt.Errorf("this binary has two engines named %q", attached.Name)
+		}
+		all[attached.Name] = adapterFor(attached)
+	}
+	return all, nil
+}
+
+func runLedger(ctx context.Context, p *process) error {
+	engines, err := p.engines()
+	if err != nil {
+		return err
+	}
+	run := engines[p.Ledger.Engine]
+	if run == nil {
+		return hint.Next(fmt.Errorf("this binary has no engine %q, which ledger %s needs", p.Ledger.Engine, p.Ledger.Name),
+			"run the node with the binary that registers that engine; see docs/engines.md")
+	}
+	if err := checkState(p); err != nil {
+		return err
+	}
+	if err := keepName(p); err != nil {
+		return err
+	}
+	past, err := historyOf(p)
+	if err != nil {
+		return err
+	}
+	headroom.Limit()
+	return abandonIfStuck(ctx, p, func() error { return afterLedger(run(ctx, p, past)) })
+}
+
+// keepName refuses a network file that names another network than the one that the node has served.
+// The name is in every seal, so a ledger that took a new one could never again prove an old segment.
+func keepName(p *process) error {
+	path := filepath.Join(p.Layout.NodeState(p.Name), "network")
+	if served, _ := os.ReadFile(path); len(served) == 0 {
+		ready, record := p.Ready, sync.OnceFunc(func() {
+			if err := os.WriteFile(path, []byte(p.Network.Name), 0o600); err != nil {
+				p.Logger.Warn("cannot record the network's name", "error", err)
+			}
+		})
+		p.Ready = func(is bool) { record(); ready(is) }
+	} else if string(served) != p.Network.Name {
+		return hint.Next(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served, p.Layout.File, p.Network.Name),
+			"put the name back: a network that has started cannot be renamed")
+	}
+	return nil
+}
+
+// afterLedger adds the next step to the error that ended a node.
+func afterLedger(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		return hint.Next(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
+	}
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+
+			"to keep the keys read-only, give that a link named state, as docs/deployment.md shows")
+	}
+	return hint.Next(err, "check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes through each cause")
+}
+
+// keyringOf describes where a node of a replicated ledger finds the ledger's decryption key.
+func keyringOf(p *process) keyring.Config {
+	siblings := slices.Delete(ledger.NodesOf(p.Ledger), p.Index, p.Index+1)
+	return keyring.Config{Dir: p.Layout.DecryptionKeys(p.Name), Siblings: siblings, Key: p.PrivateKey}
+}

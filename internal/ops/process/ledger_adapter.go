@@ -1,0 +1,46 @@
+package process
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"tidewater.example/ferry/chain"
+	"tidewater.example/ferry/internal/adapter"
+	"tidewater.example/ferry/internal/storage/history"
+)
+
+func adapterFor(attached chain.Engine) engine {
+	return func(ctx context.Context, p *process, past history.Config) error {
+		return runAdapter(ctx, p, past, attached)
+	}
+}
+
+func runAdapter(ctx context.Context, p *process, past history.Config, engine chain.Engine) error {
+	l := p.Ledger
+	config := chain.Config{
+		Spec:  adapter.SpecOf(p.Network, l, p.Contracts, p.Verifiers),
+		Index: p.Index, Key: p.PrivateKey, KeysDir: p.Layout.ProcessKeys(p.Name), DataDir: p.Layout.NodeData(p.Name),
+		Logger: p.Logger, Metrics: p.Metrics,
+	}
+	for _, node := range l.Nodes {
+		config.Nodes = append(config.Nodes, chain.Node{Name: node.Name, Key: node.Key[:], Settings: node.Chain})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	opened, err := engine.Open(ctx, config)
+	if err != nil {
+		return fmt.Errorf("ledger %s cannot open its chain: %w", l.Name, err)
+	}
+	if closer, ok := opened.(io.Closer); ok {
+		defer closer.Close()
+	}
+	// The launcher must not wait for the chain, which may be on other machines. /readyz does.
+	p.Ready(true)
+	p.Ready(false)
+	return adapter.Run(ctx, adapter.Config{
+		Spec: config.Spec, Engine: engine.Name, Chain: opened, MaxBatchBytes: engine.MaxBatchBytes,
+		Key: p.PrivateKey, Listener: p.Listener, Keyring: keyringOf(p), History: past,
+		Logger: p.Logger, Metrics: p.Metrics, Answering: p.Ready,
+	})
+}

@@ -1,0 +1,83 @@
+// Package telemetry serves a process's metrics, health, readiness and profiles over plain HTTP.
+//
+// It answers without authentication, so it holds no secrets and no call's content. Profiles, which
+// cost CPU to take, are served only by a listener on loopback.
+package telemetry
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tidewater.example/ferry/internal/transport/listen"
+)
+
+// Server answers /metrics, /healthz, /readyz and /debug/pprof/.
+type Server struct {
+	// Registry starts with the Go runtime's and the process's metrics.
+	Registry *prometheus.Registry
+
+	ready    atomic.Bool
+	stuck    atomic.Pointer[string]
+	listener net.Listener
+	server   *http.Server
+	served   chan error
+}
+
+// Start serves on address until Close. The server starts out not ready.
+func Start(address string) (*Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("serve metrics: %w", err)
+	}
+	s := &Server{Registry: prometheus.NewRegistry(), listener: listener, served: make(chan error, 1)}
+	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if run := s.stuck.Load(); run != nil && *run != "" {
+			http.Error(w, "not ready: a handler has not returned: "+*run, http.StatusServiceUnavailable)
+			return
+		}
+		if !s.ready.Load() {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	s.server, listener = listen.Pages(listener, mux)
+	go func() { s.served <- s.server.Serve(listener) }()
+	return s, nil
+}
+
+// Address is the host and port that the server listens on.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// SetReady sets the answer of /readyz.
+func (s *Server) SetReady(ready bool) { s.ready.Store(ready) }
+
+// SetStuck makes /readyz fail and name a run of a handler, unless that is empty.
+func (s *Server) SetStuck(run string) { s.stuck.Store(&run) }
+
+// Close stops the server.
+func (s *Server) Close() error {
+	_ = s.server.Close()
+	if err := <-s.served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

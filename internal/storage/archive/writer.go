@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Writer writes one run of consecutive blocks. Nobody finds them until Finish has returned.
+type Writer struct {
+	archive  *Archive
+	manifest Manifest
+	// pending holds the blocks from height first up to next, which are in no part yet.
+	pending     []byte
+	first, next uint64
+}
+
+// Begin starts a run at a height.
+func (a *Archive) Begin(first uint64) *Writer {
+	return &Writer{archive: a, manifest: Manifest{First: first}, first: first, next: first}
+}
+
+// Add takes the next block.
+func (w *Writer) Add(ctx context.Context, block *ledgerv1.Block) (err error) {
+	size := proto.Size(block)
+	if len(w.pending)+size > partBytes {
+		if err := w.writePart(ctx); err != nil {
+			return err
+		}
+	}
+	w.pending, err = proto.MarshalOptions{}.MarshalAppend(codec.AppendUints(w.pending, uint64(size)), block)
+	w.next++
+	return err
+}
+
+func (w *Writer) writePart(ctx context.Context) error {
+	if w.next == w.first {
+		return nil
+	}
+	object := w.archive.seal(w.archive.place(w.first), w.pending)
+	p := part{w.next - w.first, sha256.Sum256(object)}
+	name := w.archive.partName(w.first, p)
+	if err := w.archive.bucket.put(ctx, name, object); err != nil {
+		return objectError(name, err)
+	}
+	w.manifest.parts = append(w.manifest.parts, p)
+	w.pending, w.first = w.pending[:0], w.next
+	return nil
+}
+
+// Finish writes the manifest. The run is durable when it returns.
+func (w *Writer) Finish(ctx context.Context, note []byte) error {
+	if err := w.writePart(ctx); err != nil {
+		return err
+	}
+	w.manifest.Note = note
+	name := w.archive.manifestName(w.manifest.First)
+	if err := w.archive.bucket.put(ctx, name, w.archive.seal(name, w.manifest.Encode())); err != nil {
+		return objectError(name, err)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Each key of the index is one of these, a name and a span's number.
+const (
+	// answerKind is named by a question, and holds the span's blocks that answer it.
+	answerKind = 'q'
+	// timesKind is named by the time of the span's last block, and holds the times of them all.
+	timesKind = 't'
+	// indexedKind has no name and no value. It marks a span as indexed.
+	indexedKind = 'i'
+	// archivedKind has no name. It holds the manifest that this node checked, and reads the span by.
+	archivedKind = 'a'
+	// keptKind has no name, and a height in place of the span. It holds what Keep returns.
+	keptKind = 'k'
+)
+
+const (
+	indexMemoryBytes = 1 << 20
+	numberBytes      = 8
+)
+
+// index holds the summaries of whole spans. All of it can be made again, so it keeps no log, and
+// whatever a crash takes from its end is indexed anew.
+type index struct{ db *pebble.DB }
+
+// openIndex starts afresh if what is there cannot be opened. With no directory it lives in memory.
+func openIndex(config Config, logger *slog.Logger) (index, error) {
+	dir, disk := config.IndexDir, cmp.Or(config.fs, vfs.Default)
+	if dir == "" {
+		disk = vfs.NewMem()
+	}
+	open := func() (*pebble.DB, error) {
+		options := store.PebbleOptions(disk, logger, func(err error) {
+			logger.Error("the index of the history is failing: stop the node and delete it, and it is made again", "dir", dir, "error", err)
+		})
+		options.CacheSize, options.MemTableSize = indexMemoryBytes, indexMemoryBytes
+		// Each flush is small and covers every key, so it must not have much to be merged with.
+		options.LBaseMaxBytes = indexMemoryBytes
+		return pebble.Open(dir, options)
+	}
+	db, err := open()
+	if err != nil {
+		logger.Warn("making the index of the history again", "dir", dir, "reason", err)
+		if err = disk.RemoveAll(dir); err == nil {
+			db, err = open()
+		}
+	}
+	return index{db}, err
+}
+
+func key(kind byte, name []byte, span uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{kind}, name...), span)
+}
+
+func spanIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-numberBytes:]) }
+
+func number(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+// add indexes a whole span, all at once.
+func (x index) add(span uint64, s *summary) error {
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	err := errors.Join(
+		batch.Set(key(indexedKind, nil, span), nil, nil),
+		batch.Set(key(timesKind, number(uint64(s.timesMs[SpanBlocks-1])), span), appendTimes(nil, s.timesMs), nil))
+	for question, blocks := range s.answers() {
+		err = errors.Join(err, batch.Set(key(answerKind, question.appendTo(nil), span), number(blocks), nil))
+	}
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// pin returns once the manifest is on the disk. A node that lost it after freeing the span's blocks would
+// have nothing to check the archive against.
+func (x index) pin(span uint64, manifest archive.Manifest) error {
+	manifest.Note = nil
+	if err := x.db.Set(key(archivedKind, nil, span), manifest.Encode(), pebble.NoSync); err != nil {
+		return err
+	}
+	return x.db.Flush()
+}
+
+func (x index) pinned(span uint64) (manifest archive.Manifest, found bool, err error) {
+	encoded, err := x.get(key(archivedKind, nil, span))
+	if encoded == nil {
+		return manifest, false, err
+	}
+	manifest, err = archive.DecodeManifest(encoded)
+	return manifest, true, err
+}
+
+func (x index) set(key, value []byte) error {
+	if err := x.db.Set(key, value, pebble.NoSync); err != nil {
+		return err
+	}
+	return x.flush()
+}
+
+// get returns nil for a key that is absent.
+func (x index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return slices.Clone(value), closer.Close()
+}
+
+// flush starts to write what is in memory to the disk.
+func (x index) flush() error {
+	_, err := x.db.AsyncFlush()
+	return err
+}
+
+func (x index) between(first, end []byte, use func(*pebble.Iterator)) error {
+	entries, err := x.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	use(entries)
+	return entries.Close()
+}
+
+// count returns how many spans have a nameless key of some kind. They are always the first ones.
+func (x index) count(kind byte) (spans uint64, err error) {
+	err = x.between([]byte{kind}, []byte{kind + 1}, func(entries *pebble.Iterator) {
+		if entries.Last() {
+			spans = spanIn(entries.Key()) + 1
+		}
+	})
+	return spans, err
+}
+
+// firstSince returns the first indexed block that is no earlier than a time, or 0.
+func (x index) firstSince(timeMs int64) (height uint64, err error) {
+	err = x.between(key(timesKind, number(uint64(timeMs)), 0), []byte{timesKind + 1}, func(entries *pebble.Iterator) {
+		if entries.First() {
+			r := codec.NewReader(entries.Value())
+			place, _ := slices.BinarySearch(readTimes(&r), timeMs)
+			height = firstOf(spanIn(entries.Key())) + uint64(place)
+		}
+	})
+	return height, err
+}
+
+// answers returns the indexed blocks from a height on that answer a question, until it has enough.
+func (x index) answers(question topic, from uint64, enough int) (heights []uint64, err error) {
+	name := question.appendTo(nil)
+	err = x.between(key(answerKind, name, spanOf(from)), key(answerKind, name, math.MaxUint64), func(entries *pebble.Iterator) {
+		for more := entries.First(); more && len(heights) < enough; more = entries.Next() {
+			heights = appendHeights(heights, spanIn(entries.Key()), binary.BigEndian.Uint64(entries.Value()), from)
+		}
+	})
+	return heights, err
+}
+
+func appendHeights(heights []uint64, span, blocks, from uint64) []uint64 {
+	for height := firstOf(span); blocks != 0; height, blocks = height+1, blocks>>1 {
+		if blocks&1 != 0 && height >= from {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}

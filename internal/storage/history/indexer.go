@@ -1,0 +1,80 @@
+package history
+
+import (
+	"context"
+	"errors"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
+)
+
+// indexPublished brings the index up to the last block.
+func (h *History) indexPublished(ctx context.Context) error {
+	defer h.indexedMore.raise()
+	for ctx.Err() == nil {
+		if len(h.open.timesMs) == SpanBlocks {
+			if err := h.closeSpan(h.open); err != nil {
+				return err
+			}
+		}
+		block, next := h.latest.Load(), h.indexedHeight()+1
+		if next > block.GetHeight() {
+			return nil
+		}
+		var err error
+		if next < block.GetHeight() {
+			block, err = h.local.Block(next)
+		}
+		switch {
+		case err == nil:
+			err = h.extendSpan(block)
+		case h.archive != nil && errors.Is(err, store.ErrNoBlock):
+			var whole *summary
+			if whole, err = h.archivedSummary(ctx, h.indexed); err == nil {
+				err = h.closeSpan(whole)
+			}
+		}
+		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, archive.ErrMissing) {
+			return nil // The node is still fetching these blocks from its peers.
+		} else if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (h *History) extendSpan(block *ledgerv1.Block) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.open.add(block)
+}
+
+func (h *History) closeSpan(whole *summary) error {
+	if err := h.index.add(h.indexed, whole); err != nil {
+		return err
+	}
+	// In a backlog, spans gather in memory until they fill a table.
+	if h.latest.Load().GetHeight() < firstOf(h.indexed+2) {
+		if err := h.index.flush(); err != nil {
+			return err
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.indexed, h.open = h.indexed+1, newSummary()
+	h.indexedMore.raise()
+	return nil
+}
+
+func (h *History) indexedHeight() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.indexed*SpanBlocks + uint64(len(h.open.timesMs))
+}
+
+func (h *History) indexedSpans() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.indexed
+}

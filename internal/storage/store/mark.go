@@ -1,0 +1,69 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+const (
+	// In Pebble, markKey follows the ledger's keys.
+	markKey = "t"
+	// heightKey is all the mark that format 1 has.
+	heightKey = "h"
+)
+
+// mark says what the tables hold. Each checkpoint writes it with them.
+type mark struct {
+	height uint64
+	// whole is a height by which the log has every key that the checkpoint left out.
+	whole    uint64
+	keyFiles span
+	// An import's mark also has where the history ended before it, and the encoded record of its block.
+	attested uint64
+	imported []byte
+}
+
+func (m *mark) encode() []byte {
+	return append(codec.AppendUints(nil, m.height, m.whole, m.keyFiles.after, m.keyFiles.last, m.attested), m.imported...)
+}
+
+func readMark(db *pebble.DB) (mark, error) {
+	value, err := get(db, markKey)
+	if err != nil {
+		return mark{}, err
+	}
+	if value == nil {
+		if value, err = get(db, heightKey); value == nil {
+			return mark{}, err
+		}
+		return mark{height: binary.BigEndian.Uint64(value), whole: math.MaxUint64}, nil
+	}
+	r := codec.NewReader(value)
+	m := mark{height: r.Uint(), whole: r.Uint(), keyFiles: span{r.Uint(), r.Uint()}, attested: r.Uint()}
+	if r.Len() > 0 {
+		m.imported = r.Rest()
+	}
+	if err := r.Done(); err != nil {
+		return mark{}, fmt.Errorf("%w: the mark of the last checkpoint: %w", ErrCorrupt, err)
+	}
+	return m, nil
+}
+
+func get(db *pebble.DB, key string) ([]byte, error) {
+	value, closer, err := db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classify(err)
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+// Keys are added at one end of a range and deleted at the other, but some stay, come back or never existed.
+func TestDeletingNeighboursSparesTheKeysBetweenThem(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	const perBlock, window, blocks = 50, 30, 150
+	key := func(i int) []byte { return fmt.Appendf(nil, "D%06d", i) }
+	options := Options{FS: vfs.NewMem(), GenerationBytes: tiny}
+	s, want := mustOpen(t, "data", options), kv.Memory{}
+	ranges := false
+	for height := range blocks {
+		d := s.Begin()
+		script(d, d.Height())
+		script(want, d.Height())
+		for i := height * perBlock; i < (height+1)*perBlock; i++ {
+			added, old, other := random.IntN(50) > 0, i-window*perBlock, random.IntN(100*(i+1))
+			deleted := old >= 0 && random.IntN(100) > 0
+			for _, state := range []kv.Store{d, want} {
+				if added {
+					state.Set(key(i), key(height))
+				}
+				if deleted {
+					state.Delete(key(old))
+				}
+				if other < i {
+					state.Set(key(other), key(height))
+				}
+			}
+		}
+		d.Seal()
+		must(t, s.Commit(recordAt(uint64(height+1), "")))
+		must(t, s.Attest(recordAt(uint64(height+1), "")))
+		<-s.checkpointing
+		levels, err := s.tables.db.SSTables(pebble.WithProperties())
+		must(t, err)
+		for _, level := range levels {
+			for _, table := range level {
+				ranges = ranges || table.Properties.NumRangeDeletions > 0
+			}
+		}
+	}
+	if must(t, s.Close()); !ranges {
+		t.Error("no range was deleted")
+	}
+	s = mustOpen(t, "data", options)
+	defer s.Close()
+	final := s.Final()
+	defer final.Release()
+	must(t, differs(final, want))
+	for i := range blocks * perBlock {
+		if got := final.Get(key(i)); !bytes.Equal(got, want.Get(key(i))) {
+			t.Fatalf("%s is %q, want %q", key(i), got, want.Get(key(i)))
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+// epoch is where committed state lies between two rotations, newest first. The tables are pinned
+// as they were when it began, so later checkpoints do not show through.
+type epoch struct {
+	active *generation
+	// previous is checkpointed during this epoch.
+	previous *generation
+	tables   *pinnedTables
+	// earliest is the first height whose state is whole here.
+	earliest uint64
+	holders  atomic.Int64
+}
+
+func (e *epoch) hold() *epoch {
+	e.holders.Add(1)
+	return e
+}
+
+func (e *epoch) release() {
+	if e.holders.Add(-1) == 0 {
+		e.tables.close()
+	}
+}
+
+// Snapshot is the state after one block. It is safe for concurrent use, and must be released once.
+type Snapshot struct {
+	epoch     *epoch
+	committed uint64
+	pending   []*layer
+}
+
+// Height returns the height of the block.
+func (s *Snapshot) Height() uint64 { return s.committed + uint64(len(s.pending)) }
+
+// Get implements kv.Reader. It panics with a kv.Failure if the disk cannot be read.
+func (s *Snapshot) Get(key []byte) []byte {
+	if value, found := s.fromMemory(tagOf(key), key); found {
+		return value
+	}
+	return s.fromTables(key)
+}
+
+// Release lets go of the memory and files that the snapshot holds. Values read from it stay valid.
+func (s *Snapshot) Release() {
+	s.epoch.release()
+	s.epoch, s.pending = nil, nil
+}
+
+func (s *Snapshot) fromMemory(tag uint32, key []byte) (value []byte, found bool) {
+	for i := len(s.pending) - 1; i >= 0; i-- {
+		if value, found := s.pending[i].get(tag, key); found {
+			return value, true
+		}
+	}
+	active := s.epoch.active
+	if value, found := active.get(tag, key, s.committed); found {
+		return value, true
+	}
+	return s.epoch.previous.get(tag, key, active.base)
+}
+
+func (s *Snapshot) fromTables(key []byte) (value []byte) {
+	if err := s.epoch.tables.read(func(c *cursor) { value = c.get(key) }); err != nil {
+		panic(kv.Failure{Err: err})
+	}
+	return value
+}

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/store/keyfile"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+const (
+	tablesName  = "state"
+	stagingName = "staging"
+
+	// statePrefix comes before each of the ledger's keys in Pebble.
+	statePrefix = 's'
+)
+
+// tables is the checkpointed state: Pebble, and the index of permanent keys. Pebble is written only by ingesting
+// sorted tables, so it needs no log or memtable of its own.
+type tables struct {
+	db      *pebble.DB
+	options *pebble.Options
+	keys    *keyIndex
+	staging directory
+	// large marks the kinds of key, told by their first byte, that the last checkpoint had many of.
+	large [256]bool
+	// bytes is their size at the last checkpoint.
+	bytes atomic.Int64
+}
+
+func openTables(dir directory, salt salt, logger *slog.Logger, fail func(error) error) (*tables, mark, error) {
+	t := &tables{staging: directory{dir.fs, dir.join(stagingName)}, options: tableOptions(dir.fs, logger, fail)}
+	err := dir.fs.RemoveAll(t.staging.path)
+	if err == nil {
+		err = t.staging.make()
+	}
+	if err == nil {
+		t.db, err = pebble.Open(dir.join(tablesName), t.options)
+	}
+	if err != nil {
+		return nil, mark{}, classify(err)
+	}
+	m, err := readMark(t.db)
+	if err == nil {
+		t.keys, err = openKeyIndex(dir, salt, m.keyFiles, fail)
+	}
+	if err != nil {
+		return nil, mark{}, errors.Join(err, t.db.Close())
+	}
+	t.measure()
+	return t, m, nil
+}
+
+func tableOptions(disk vfs.FS, logger *slog.Logger, fail func(error) error) *pebble.Options {
+	options := PebbleOptions(disk, logger, func(err error) { _ = fail(err) })
+	options.MemTableSize, options.CacheSize = 256<<10, tableCacheBytes
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = levelZeroThreshold, 64
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = tableBytes
+		options.Levels[level].BlockSize = tableBlockBytes
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (t *tables) measure() {
+	keys := t.keys.pin()
+	defer keys.release()
+	t.bytes.Store(t.db.Metrics().Total().TablesSize + keys.bytes())
+}
+
+func (t *tables) close() error {
+	t.keys.close()
+	return t.db.Close()
+}
+
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, keyfile.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// pinnedTables reads the tables as they were at one moment.
+//
+// It seeks with long-lived iterators because DB.Get sets up each level afresh for every key, and
+// skips the bloom filters of the last level, where most keys are. Every new call looks up a key
+// that is absent.
+type pinnedTables struct {
+	keys pinnedKeys
+
+	mu     sync.Mutex
+	origin *pebble.Iterator
+	idle   []*cursor
+}
+
+type cursor struct {
+	iterator *pebble.Iterator
+	keys     pinnedKeys
+	key      []byte
+	err      error
+}
+
+func (t *tables) pin() (*pinnedTables, error) {
+	origin, err := t.db.NewIter(&pebble.IterOptions{UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	return &pinnedTables{keys: t.keys.pin(), origin: origin}, nil
+}
+
+// read lends a cursor. If it fails, what the cursor found must not be used.
+func (p *pinnedTables) read(use func(*cursor)) error {
+	c, err := p.take()
+	if err != nil {
+		return err
+	}
+	if use(c); c.err != nil {
+		_ = c.iterator.Close() // it would return the same error
+		return classify(c.err)
+	}
+	return p.put(c)
+}
+
+func (c *cursor) get(key []byte) (value []byte) {
+	if c.err != nil {
+		return nil
+	}
+	if kv.Permanent(key) {
+		value, c.err = c.keys.get((*keyfile.Key)(key[1:]))
+		return value
+	}
+	c.key = append(c.key[:1], key...)
+	if c.iterator.SeekPrefixGE(c.key) {
+		value = slices.Clone(c.iterator.Value())
+	}
+	c.err = c.iterator.Error()
+	return value
+}
+
+func (p *pinnedTables) take() (*cursor, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c := p.idle[last]
+		p.idle = p.idle[:last]
+		return c, nil
+	}
+	iterator, err := p.origin.Clone(pebble.CloneOptions{})
+	return &cursor{iterator: iterator, keys: p.keys, key: []byte{statePrefix}}, err
+}
+
+func (p *pinnedTables) put(c *cursor) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == maxIdleCursors {
+		return c.iterator.Close()
+	}
+	p.idle = append(p.idle, c)
+	return nil
+}
+
+// close has no error to report: an iterator returns only those that read has seen.
+func (p *pinnedTables) close() {
+	for _, c := range p.idle {
+		_ = c.iterator.Close()
+	}
+	_ = p.origin.Close()
+	p.keys.release()
+}

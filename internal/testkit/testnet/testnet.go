@@ -1,0 +1,170 @@
+// Package testnet runs a small network of real processes for a test, with the test binary as each node.
+package testnet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli"
+	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// patience turns a test that hangs into one that fails.
+const patience = 2 * time.Minute
+
+// Main is the body of TestMain. In a process that Start launched it runs the node and exits.
+func Main(m *testing.M, contracts map[string]contract.Contract) {
+	if launch.IsChild() {
+		cli.Main(cli.Options{Contracts: contracts})
+	}
+	os.Exit(m.Run())
+}
+
+// Ledger plans a simulated ledger with quick blocks, an echo service and the given others, each as its
+// name and its contract. Anyone may call them.
+func Ledger(name string, services ...[2]string) netfile.LedgerPlan {
+	plan := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: name, BlockMS: 40, FinalityMS: 20}}
+	for _, service := range append(services, [2]string{"echo", "echo"}) {
+		plan.Services = append(plan.Services, netfile.Service{Name: service[0], Contract: service[1], Callers: []string{"*"}})
+	}
+	return plan
+}
+
+// Net is a running network. Its processes are named like port.node0, port.gateway0 and relay-0.
+type Net struct {
+	*launch.Group
+	Layout  netfile.Layout
+	Network *netfile.Network
+	// Ctx ends with the test, or when the test has hung.
+	Ctx context.Context
+	t   testing.TB
+}
+
+// Start runs the ledgers with their gateways and one relay until the test ends.
+func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	n := &Net{Group: &launch.Group{}, Layout: netfile.In(t.TempDir()), Ctx: ctx, t: t}
+	var err error
+	n.Network, err = netfile.Generate(n.Layout, netfile.Plan{Name: "test", Ledgers: ledgers, Relays: 1})
+	n.Check(err)
+	t.Cleanup(func() {
+		cancel()
+		if err := n.Stop(); err != nil {
+			t.Error(err)
+		}
+		if t.Failed() {
+			for _, p := range n.Processes() {
+				log, _ := os.ReadFile(p.Log)
+				t.Logf("%s:\n%s", p.Name, log[max(0, len(log)-2000):])
+			}
+		}
+	})
+	n.Check(n.StartAll(ctx, launch.Specs(n.Layout, n.Network.Processes())))
+	return n
+}
+
+// Check ends the test if err is not nil.
+func (n *Net) Check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// Revive kills a process if it runs, and returns when it serves again.
+func (n *Net) Revive(name string) {
+	n.t.Helper()
+	p, err := n.Restart(name)
+	n.Check(err)
+	n.Check(p.WaitReady(n.Ctx))
+}
+
+// Token returns the token that covers all of a ledger's services.
+func (n *Net) Token(ledger string) string {
+	n.t.Helper()
+	token, err := identity.LoadToken(n.Layout.Token(ledger, netfile.AppToken))
+	n.Check(err)
+	return token
+}
+
+// Gateways returns a ledger's gateways.
+func (n *Net) Gateways(ledger string) []client.Gateway {
+	n.t.Helper()
+	gateways, err := client.Gateways(n.Layout.File, ledger)
+	n.Check(err)
+	return gateways
+}
+
+// Client returns a client for all of a ledger's services.
+func (n *Net) Client(ledger string) *client.Client {
+	n.t.Helper()
+	c, err := client.Open(n.Layout.File, ledger, n.Token(ledger))
+	n.Check(err)
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+// Link returns the bare API of a ledger's first gateway.
+func (n *Net) Link(ledger, token string) *client.Link {
+	n.t.Helper()
+	link, err := client.Dial(n.Gateways(ledger)[0], token)
+	n.Check(err)
+	n.t.Cleanup(link.Close)
+	return link
+}
+
+func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
+	n.t.Helper()
+	key, err := identity.LoadKey(n.Layout.AdminKey(ledger))
+	n.Check(err)
+	return key
+}
+
+// Admin makes a change, and returns the height at which it took effect.
+func (n *Net) Admin(name string, change registry.Change) uint64 {
+	n.t.Helper()
+	c, err := ledger.Dial(ledger.Config{
+		Network: n.Network.Name, Name: name, Key: n.adminKey(name), Logger: slog.New(slog.DiscardHandler),
+		Nodes: ledger.NodesOf(n.Network.Ledger(name)),
+	})
+	n.Check(err)
+	defer c.Close()
+	height, err := c.Admin(n.Ctx, change)
+	n.Check(err)
+	return height
+}
+
+// Control returns the fault controls of a simulated ledger.
+func (n *Net) Control(ledger string) simv1connect.ControlServiceClient {
+	n.t.Helper()
+	node := n.Network.Ledger(ledger).Nodes[0]
+	link, err := rpc.NewClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: n.adminKey(ledger)})
+	n.Check(err)
+	n.t.Cleanup(link.Close)
+	return simv1connect.NewControlServiceClient(link.Client)
+}
+
+// Until returns once the condition holds.
+func (n *Net) Until(what string, holds func() bool) {
+	n.t.Helper()
+	for !holds() {
+		select {
+		case <-n.Ctx.Done():
+			n.t.Fatalf("gave up waiting until %s", what)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,176 @@
+// Package ledger is the client of the one ledger interface, for relays, gateways and admins. It knows
+// no engine.
+//
+// A ledger may have several nodes. A client uses one at a time, so that what it submits meets one
+// mempool in order, and moves to another when that one fails, goes silent or falls behind. Every
+// request is safe to repeat, which is what allows the move. After one, reads may come from a block or
+// two earlier than before; each response names its height.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/rpc"
+)
+
+// Node is one server of a ledger.
+type Node struct {
+	Name string
+	// Address is host:port.
+	Address string
+	Key     identity.PublicKey
+}
+
+// NodesOf returns the nodes that a network file lists for a ledger.
+func NodesOf(l *netfile.Ledger) (nodes []Node) {
+	for _, node := range l.Nodes {
+		nodes = append(nodes, Node{Name: node.Name, Address: node.Address, Key: node.Key})
+	}
+	return nodes
+}
+
+// Config describes a client.
+type Config struct {
+	// Network and Name name the ledger. Only Admin needs the network, to sign.
+	Network, Name string
+	Nodes         []Node
+	// Key is the client's own, to which the ledger gives a role.
+	Key ed25519.PrivateKey
+	// Ping is as in rpc.ClientConfig.
+	Ping time.Duration
+	// Patience is how long a request waits for one node before it also asks the next. Zero means 750 ms.
+	Patience time.Duration
+	// OnDemand is for a process with many clients. The nodes are then compared only at Compare, and not all the time.
+	OnDemand bool
+	Logger   *slog.Logger
+}
+
+// Client reaches one ledger. It is safe for concurrent use.
+type Client struct {
+	config Config
+	nodes  []node
+	// life ends at Close.
+	life    context.Context
+	close   context.CancelFunc
+	watcher sync.WaitGroup
+
+	stay atomic.Pointer[stay]
+	// doubts has a value when Compare has been called.
+	doubts chan struct{}
+	// opened has a value when a stream has been opened.
+	opened chan struct{}
+	// streams counts the open streams, and heard is set whenever one brings a message.
+	streams atomic.Int32
+	heard   atomic.Bool
+}
+
+type node struct {
+	Node
+	link    *rpc.Client
+	service ledgerv1connect.LedgerServiceClient
+	// left is when the client last moved away from it, if it has.
+	left *atomic.Pointer[time.Time]
+}
+
+// A stay is one period of using one node. Its end breaks the streams that were opened during it.
+type stay struct {
+	index int
+	ctx   context.Context
+	end   context.CancelFunc
+}
+
+// Dial returns a client. It does no I/O: a node is reached when first needed.
+func Dial(config Config) (*Client, error) {
+	if len(config.Nodes) == 0 {
+		return nil, fmt.Errorf("ledger %s has no nodes", config.Name)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
+	// Each client has an order of its own, so the clients of a failed node spread over all the others.
+	for _, at := range rand.Perm(len(config.Nodes)) {
+		n := config.Nodes[at]
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping})
+		if err != nil {
+			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
+		}
+		c.nodes = append(c.nodes, node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
+	}
+	c.life, c.close = context.WithCancel(context.Background())
+	c.stay.Store(c.newStay(0))
+	if len(c.nodes) > 1 {
+		c.watcher.Go(c.watch)
+		c.watcher.Go(c.approach)
+	}
+	return c, nil
+}
+
+// Close fails the client's calls and streams, and frees its connections.
+func (c *Client) Close() {
+	c.close()
+	c.watcher.Wait()
+	for _, n := range c.nodes {
+		n.link.Close()
+	}
+}
+
+// Name is the ledger's name.
+func (c *Client) Name() string { return c.config.Name }
+
+// Node is the node now in use.
+func (c *Client) Node() Node { return c.nodes[c.stay.Load().index].Node }
+
+// Move leaves the present node, if there is another, and breaks the streams to it. It is for a caller
+// that sees no progress from a node that answers.
+func (c *Client) Move() { c.leave(c.stay.Load(), errors.New("no progress")) }
+
+func (c *Client) newStay(index int) *stay {
+	ctx, end := context.WithCancel(c.life)
+	return &stay{index, ctx, end}
+}
+
+func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%len(c.nodes), why) }
+
+// moveTo does nothing if the client has already moved on, so many calls that fail together move it once.
+func (c *Client) moveTo(from *stay, index int, why error) {
+	if index == from.index || c.life.Err() != nil {
+		return
+	}
+	next := c.newStay(index)
+	if !c.stay.CompareAndSwap(from, next) {
+		next.end()
+		return
+	}
+	c.nodes[from.index].left.Store(new(time.Now()))
+	from.end()
+	c.config.Logger.Debug("moving to another node", "ledger", c.config.Name,
+		"from", c.nodes[from.index].Name, "to", c.nodes[index].Name, "reason", why)
+}
+
+// Refusal reports whether err is a ledger's answer to the request itself, which sending it again, to
+// this node or another, does not change.
+func Refusal(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodePermissionDenied,
+		connect.CodeUnauthenticated, connect.CodeResourceExhausted, connect.CodeFailedPrecondition,
+		connect.CodeOutOfRange, connect.CodeDataLoss, connect.CodeUnimplemented:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Client) wrap(err error) error { return fmt.Errorf("ledger %s: %w", c.config.Name, err) }

@@ -1,0 +1,199 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/transport/socket"
+)
+
+// PinningProtocol is never chosen. A client offers it to say that only the server's own key will do.
+const PinningProtocol = "ferry-pinned"
+
+// ClientConfig describes a link to one server.
+type ClientConfig struct {
+	// Address is host:port.
+	Address string
+	// Server is the key that the server must hold.
+	Server identity.PublicKey
+	// AnyServer takes the place of Server in a mux client whose caller checks the answers in another way.
+	AnyServer bool
+	// Key is who the client is. It is nil for apps, which show a token.
+	Key ed25519.PrivateKey
+	// Ping is the silence after which the server's process is probed; one that stays silent as long
+	// again is dropped, over HTTP after 5 s at most. Zero means 10 s, which suits a process with many links.
+	Ping time.Duration
+	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
+	MaxMessageBytes int
+	Interceptors    []connect.ClientInterceptor
+	// Options are for HTTP. They follow the standard ones, and so override them.
+	Options []connecthttp.Option
+}
+
+// Client is a link to one server, for the constructor of a generated service client. It connects
+// when first used, and again when used after a failure. It is safe for concurrent use.
+type Client struct {
+	*connect.Client
+	close func()
+}
+
+// Close breaks the client's connections, which fails its calls in progress, and makes no more.
+func (c *Client) Close() { c.close() }
+
+// NewMuxClient returns a client of a ledger that speaks package mux's format. It does no I/O.
+func NewMuxClient(config ClientConfig) (*Client, error) {
+	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.NextProtos = []string{mux.Protocol}
+	if config.AnyServer {
+		tlsConfig.VerifyConnection = nil
+	}
+	dial := func(ctx context.Context) (net.Conn, error) {
+		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+		defer cancel()
+		secure := tls.Client(socket.Gather(socket.Quieten(raw)), tlsConfig)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			_ = raw.Close()
+			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)
+		}
+		return secure, nil
+	}
+	ping := cmp.Or(config.Ping, defaultPing)
+	transport := mux.NewTransport(dial, mux.Config{
+		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
+		Ping: ping, PingTimeout: ping,
+	})
+	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
+}
+
+// NewClient returns a client that speaks HTTP/2. It does no I/O.
+func NewClient(config ClientConfig) (*Client, error) {
+	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.NextProtos = []string{"h2", PinningProtocol}
+	conns := &connections{open: map[*clientConn]struct{}{}}
+	ping := cmp.Or(config.Ping, defaultPing)
+	transport := &http.Transport{
+		DialContext:         conns.dial,
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: HandshakeTimeout,
+		DisableCompression:  true,
+		// Otherwise each request that finds no connection dials its own, and a server that is slow to shake
+		// hands gets thousands. One whose streams are all taken stops counting, so another may follow it.
+		MaxConnsPerHost: 1,
+		Protocols:       new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize:          FrameBytes,
+			MaxReceiveBufferPerStream: StreamWindowBytes,
+			SendPingTimeout:           ping,
+			PingTimeout:               min(ping, socket.CutTimeout),
+		},
+	}
+	transport.Protocols.SetHTTP2(true)
+	options := append([]connecthttp.Option{
+		connecthttp.WithCompressors(),
+		connecthttp.WithCodecs(&BinaryCodec{Decode: proto.Unmarshal}, connectproto.NewJSONCodec()),
+		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
+	}, config.Options...)
+	calls := connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...)
+	return &Client{connect.NewClient(calls, config.Interceptors...), conns.close}, nil
+}
+
+var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
+
+// connections tracks those of an HTTP client, because a transport can close only its idle ones.
+type connections struct {
+	mu     sync.Mutex
+	open   map[*clientConn]struct{}
+	closed bool
+}
+
+func (c *connections) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for conn := range c.open {
+		_ = conn.Conn.Close()
+	}
+	clear(c.open)
+}
+
+func (c *connections) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	raw, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		_ = raw.Close()
+		return nil, net.ErrClosed
+	}
+	conn := &clientConn{socket.Gather(socket.Quieten(raw)), c}
+	c.open[conn] = struct{}{}
+	return conn, nil
+}
+
+type clientConn struct {
+	net.Conn
+	owner *connections
+}
+
+func (c *clientConn) Close() error {
+	c.owner.mu.Lock()
+	delete(c.owner.open, c)
+	c.owner.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// direct sends requests without http.Client, which would follow redirects and copy every header.
+type direct struct{ http.RoundTripper }
+
+// Do also closes a streaming request's body when its context ends. The transport does not look at the
+// context while it waits for more of the body, so Receive would otherwise block for ever.
+func (d direct) Do(request *http.Request) (*http.Response, error) {
+	if request.Body == nil || request.GetBody != nil {
+		return d.RoundTrip(request)
+	}
+	stop := context.AfterFunc(request.Context(), func() { _ = request.Body.Close() })
+	response, err := d.RoundTrip(request)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	response.Body = watchedBody{response.Body, stop}
+	return response, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	stop func() bool
+}
+
+func (b watchedBody) Close() error {
+	b.stop()
+	return b.ReadCloser.Close()
+}

@@ -1,0 +1,99 @@
+package rpcserver
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/listen"
+)
+
+const (
+	// LongestDoze is the most that a request can wait unread because of Doze.
+	LongestDoze = 50 * time.Millisecond
+	// dozeBytes are worth waking for at once.
+	dozeBytes = 64 << 10
+	// A client that makes requests beside a dozing stream has one delayed in this time, at most.
+	awakeAfterRequest = time.Minute
+	// A response of responseBytes or more may have to wait for the client's credit. Less is bookkeeping.
+	responseBytes      = 1 << 10
+	awakeAfterResponse = 20 * time.Millisecond
+)
+
+// Doze lets what the client sends next wait in the kernel for up to the given time, so that many small
+// messages wake the server once. It is for the handler of a stream whose messages are in no hurry, and
+// does nothing while the connection has other work.
+func Doze(ctx context.Context, longest time.Duration) { dozerOf(ctx).doze(min(longest, LongestDoze)) }
+
+// dozingConn is a server's connection. Only doze and requested accept a nil one.
+type dozingConn struct {
+	net.Conn
+	slot *listen.Conn
+	// wakeAt sets how many bytes must wait before the reader is woken.
+	wakeAt func(bytes int)
+
+	mu     sync.Mutex
+	dozing bool
+	// alarm ends the latest doze. It is nil until the first.
+	alarm      *time.Timer
+	awakeUntil time.Time
+}
+
+type dozerKey struct{}
+
+func withDozer(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, dozerKey{}, conn.(*tls.Conn).NetConn())
+}
+
+// dozerOf returns nil unless the request's connection came from Listen.
+func dozerOf(ctx context.Context) *dozingConn {
+	c, _ := ctx.Value(dozerKey{}).(*dozingConn)
+	return c
+}
+
+func (c *dozingConn) doze(length time.Duration) {
+	if c == nil || length <= 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dozing || time.Now().Before(c.awakeUntil) {
+		return
+	}
+	c.dozing = true
+	c.wakeAt(dozeBytes)
+	c.alarm = time.AfterFunc(length, func() { c.rouse(0) })
+}
+
+func (c *dozingConn) requested() {
+	if c != nil {
+		c.rouse(awakeAfterRequest)
+	}
+}
+
+// rouse ends any doze, and allows no other for the given time. Until the first doze it does nothing,
+// so the requests with which a client starts do not count.
+func (c *dozingConn) rouse(awake time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.alarm == nil {
+		return
+	}
+	if until := time.Now().Add(awake); until.After(c.awakeUntil) {
+		c.awakeUntil = until
+	}
+	if c.dozing {
+		c.dozing = false
+		c.alarm.Stop()
+		c.wakeAt(1)
+	}
+}
+
+func (c *dozingConn) Write(data []byte) (int, error) {
+	if len(data) >= responseBytes {
+		c.rouse(awakeAfterResponse)
+	}
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,76 @@
+package socket
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+)
+
+const (
+	// recordBytes is the most that a TLS record carries.
+	recordBytes = 16 << 10
+	gatherBytes = 256 << 10
+	// gatherWait bounds the delay of a message that happens to end with a full record.
+	gatherWait = time.Millisecond
+)
+
+// gatheringConn goes under TLS, which writes each record apart, and so wakes the peer 16 times for
+// the largest payload. A full record all but always has another behind it, so it waits for that one.
+type gatheringConn struct {
+	net.Conn
+
+	mu sync.Mutex
+	// held is nil unless records wait, and then timer runs.
+	held  []byte
+	timer *time.Timer
+	// failed is the error of a write, which the timer has nobody to return to.
+	failed error
+}
+
+// Gather returns a connection that writes a run of full TLS records in one system call.
+func Gather(conn net.Conn) net.Conn {
+	c := &gatheringConn{Conn: conn}
+	c.timer = time.AfterFunc(time.Hour, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.flush()
+	})
+	c.timer.Stop()
+	return c
+}
+
+func (c *gatheringConn) Write(record []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	full := len(record) >= recordBytes
+	if len(c.held)+len(record) > gatherBytes {
+		c.flush()
+	}
+	switch {
+	case c.failed != nil:
+		return 0, c.failed
+	case c.held == nil && !full:
+		return c.Conn.Write(record)
+	case c.held == nil:
+		c.held = pool.Get(gatherBytes)[:0]
+		c.timer.Reset(gatherWait)
+	}
+	if c.held = append(c.held, record...); !full {
+		c.flush()
+	}
+	if c.failed != nil {
+		return 0, c.failed
+	}
+	return len(record), nil
+}
+
+func (c *gatheringConn) flush() {
+	if c.held != nil {
+		c.timer.Stop()
+		_, c.failed = c.Conn.Write(c.held)
+		pool.Put(c.held)
+		c.held = nil
+	}
+}

@@ -1,0 +1,18 @@
+package socket
+
+import (
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// BoundSilence ends a connection whose data stays unacknowledged. Otherwise retransmission backs off
+// for minutes, and the link stays dead that long after a partition heals. Accepted sockets inherit it.
+func BoundSilence(_, _ string, conn syscall.RawConn) error {
+	var setErr error
+	err := conn.Control(func(fd uintptr) {
+		setErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(CutTimeout.Milliseconds()))
+	})
+	return errors.Join(err, setErr)
+}

@@ -1,0 +1,177 @@
+package cosmos
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	cmtmath "github.com/cometbft/cometbft/libs/math"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	ics23 "github.com/cosmos/ics23/go"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// The log's head is under HeadKey in the store StoreName.
+const (
+	StoreName = "ferry"
+	HeadKey   = "head"
+)
+
+// MaxAnchorBytes leaves room in an attestation for the longest path.
+const MaxAnchorBytes = route.MaxAttestationBytes - (maxPath+2)*tlog.HashSize
+
+// Head is the state of the log: the number of blocks in it, and the root of their tree.
+type Head struct {
+	Blocks uint64
+	Tree   tlog.Hash
+}
+
+// Encode gives the value of HeadKey.
+func (h Head) Encode() []byte { return append(codec.AppendUints(nil, h.Blocks), h.Tree[:]...) }
+
+// DecodeHead decodes what Encode gave.
+func DecodeHead(value []byte) (Head, error) {
+	r := codec.NewReader(value)
+	// The library's arithmetic needs a tree's size to be well within an int64.
+	head := Head{Blocks: r.UpTo(1 << 60), Tree: r.Hash()}
+	return head, r.Done()
+}
+
+// Anchor proves the log's head. Its header is the one after the block whose state is proven.
+type Anchor struct {
+	Signed     types.SignedHeader
+	Validators []Validator
+	// InStore leads from HeadKey to the store's root, and InChain from there to the header's app hash.
+	InStore, InChain *ics23.ExistenceProof
+}
+
+// Encode keeps only the precommits that make the first two thirds, since the library reads no more.
+func (a *Anchor) Encode() ([]byte, error) {
+	header, errHeader := a.Signed.Header.ToProto().Marshal()
+	inStore, errStore := a.InStore.Marshal()
+	inChain, errChain := a.InChain.Marshal()
+	if err := errors.Join(errHeader, errStore, errChain); err != nil {
+		return nil, err
+	}
+	commit, set := a.Signed.Commit, setOf(a.Validators)
+	if len(commit.Signatures) != set.Size() {
+		return nil, fmt.Errorf("commit %d is not by these validators", commit.Height)
+	}
+	out := appendValidators(codec.AppendBytes(nil, header), a.Validators)
+	parts := commit.BlockID.PartSetHeader
+	out = append(codec.AppendUints(out, uint64(commit.Round), uint64(parts.Total)), parts.Hash...)
+	var signed int64
+	for i, precommit := range commit.Signatures {
+		if precommit.BlockIDFlag == types.BlockIDFlagCommit && !isQuorum(signed, set) {
+			at := precommit.Timestamp
+			out = codec.AppendUints(out, uint64(i), uint64(at.Unix()), uint64(at.Nanosecond()))
+			out = append(out, precommit.Signature...)
+			signed += set.Validators[i].VotingPower
+		}
+	}
+	if !isQuorum(signed, set) {
+		return nil, fmt.Errorf("commit %d has too few precommits", commit.Height)
+	}
+	return codec.AppendBytes(codec.AppendBytes(out, inStore), inChain), nil
+}
+
+func isQuorum(power int64, set *types.ValidatorSet) bool { return power > set.TotalVotingPower()*2/3 }
+
+// latestSecond ends the year 9999. CometBFT panics when it encodes a later time.
+const latestSecond = 253402300799
+
+// decodeAnchor returns the header's validators too. What CometBFT's commit repeats, it takes from them and the header.
+func decodeAnchor(encoded []byte) (*Anchor, *types.ValidatorSet, error) {
+	r := codec.NewReader(encoded)
+	encodedHeader := r.Bytes()
+	anchor := &Anchor{Validators: readValidators(&r), InStore: new(ics23.ExistenceProof), InChain: new(ics23.ExistenceProof)}
+	if err := r.Err(); err != nil {
+		return nil, nil, err
+	}
+	set := setOf(anchor.Validators)
+	commit := readCommit(&r, set)
+	var message cmtproto.Header
+	err := errors.Join(message.Unmarshal(encodedHeader), anchor.InStore.Unmarshal(r.Bytes()), anchor.InChain.Unmarshal(r.Bytes()), r.Done())
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := types.HeaderFromProto(&message)
+	if err != nil {
+		return nil, nil, err
+	}
+	commit.Height, commit.BlockID.Hash = header.Height, header.Hash()
+	anchor.Signed = types.SignedHeader{Header: &header, Commit: commit}
+	// Protobuf skips unknown fields and accepts padded numbers, which no hash would cover.
+	if canonical, err := anchor.Encode(); err != nil || !bytes.Equal(canonical, encoded) {
+		return nil, nil, codec.ErrMalformed
+	}
+	return anchor, set, nil
+}
+
+func readCommit(r *codec.Reader, set *types.ValidatorSet) *types.Commit {
+	commit := &types.Commit{Round: int32(r.UpTo(math.MaxInt32)), Signatures: make([]types.CommitSig, set.Size())}
+	commit.BlockID.PartSetHeader = types.PartSetHeader{Total: uint32(r.UpTo(math.MaxUint32)), Hash: r.Take(32)}
+	for i := range commit.Signatures {
+		commit.Signatures[i] = types.NewCommitSigAbsent()
+	}
+	var signed int64
+	for lowest := 0; !isQuorum(signed, set) && r.Err() == nil; {
+		position := int(r.UpTo(uint64(set.Size() - 1)))
+		if position < lowest {
+			r.Fail()
+		}
+		validator := set.Validators[position]
+		commit.Signatures[position] = types.CommitSig{
+			BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: validator.Address,
+			Timestamp: time.Unix(int64(r.UpTo(latestSecond)), int64(r.UpTo(999_999_999))).UTC(),
+			Signature: r.Take(ed25519.SignatureSize),
+		}
+		signed, lowest = signed+validator.VotingPower, position+1
+	}
+	return commit
+}
+
+// Check returns the head that an encoded Anchor proves, if the root attests its header.
+func (r Root) Check(untrustedAnchor []byte) (Head, error) {
+	anchor, set, err := decodeAnchor(untrustedAnchor)
+	if err != nil {
+		return Head{}, fmt.Errorf("attestation: %w", err)
+	}
+	if err := errors.Join(r.checkHeader(anchor.Signed, set), anchor.checkPath()); err != nil {
+		return Head{}, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)
+	}
+	return DecodeHead(anchor.InStore.Value)
+}
+
+func (r Root) checkHeader(signed types.SignedHeader, own *types.ValidatorSet) error {
+	if err := signed.ValidateBasic(r.ChainID); err != nil {
+		return err
+	}
+	if !bytes.Equal(signed.ValidatorsHash, own.Hash()) {
+		return errors.New("it names other validators")
+	}
+	// The trusted set goes first, since a stranger chooses the other and could make it large.
+	checked, third := types.NewSignatureCache(), cmtmath.Fraction{Numerator: 1, Denominator: 3}
+	if err := types.VerifyCommitLightTrustingWithCache(r.ChainID, setOf(r.Validators), signed.Commit, third, checked); err != nil {
+		return err
+	}
+	return types.VerifyCommitLightWithCache(r.ChainID, own, signed.Commit.BlockID, signed.Height, signed.Commit, checked)
+}
+
+func (a *Anchor) checkPath() error {
+	storeRoot := a.InChain.Value
+	if err := a.InStore.Verify(ics23.IavlSpec, storeRoot, []byte(HeadKey), a.InStore.Value); err != nil {
+		return fmt.Errorf("the proof within the store: %w", err)
+	}
+	if err := a.InChain.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(a.Signed.AppHash), []byte(StoreName), storeRoot); err != nil {
+		return fmt.Errorf("the proof of the store: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+// Package event is the format of what a block reports.
+//
+// Events come in sections, so that a follower takes only the kinds that it needs. A section is a run
+// of records, each after its length. Decoded events share the section's memory.
+package event
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Block is the sections of one block.
+type Block struct {
+	Results, Outcomes, Verdicts, Offers, Logs, Notices []byte
+	// Seed salts the Outcomes and Verdicts in their trees, and is empty if there are none.
+	Seed []byte
+}
+
+// record appends what write appends, after its length.
+func record(section []byte, write func([]byte) []byte) []byte {
+	start := len(section)
+	section = write(append(section, 0))
+	size := len(section) - start - 1
+	if size < 0x80 {
+		section[start] = byte(size)
+		return section
+	}
+	var length [binary.MaxVarintLen64]byte
+	width := binary.PutUvarint(length[:], uint64(size))
+	section = append(section, length[1:width]...)
+	copy(section[start+width:], section[start+1:])
+	copy(section[start:], length[:width])
+	return section
+}
+
+// records decodes a section. A malformed record ends it, with an error.
+func records[T any](section []byte, read func(*codec.Reader) T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		outer := codec.NewReader(section)
+		var inner codec.Reader
+		for outer.Len() > 0 {
+			inner = codec.NewReader(outer.Bytes())
+			value := read(&inner)
+			if err := inner.Done(); !yield(value, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Place names a call on the ledger that reports it.
+type Place struct {
+	// Peer is the other ledger.
+	Peer  string
+	Pair  route.Pair
+	Index uint64
+}
+
+// Append encodes the place.
+func (p *Place) Append(out []byte) []byte {
+	return codec.AppendUints(p.Pair.Append(codec.AppendBytes(out, p.Peer)), p.Index)
+}
+
+// ReadPlace decodes what Append wrote.
+func ReadPlace(r *codec.Reader) Place {
+	return Place{Peer: r.Text(), Pair: route.ReadPair(r), Index: r.Uint()}
+}
+
+// Outcome is a verdict that the source applied. A pair's outcomes come in index order, once each.
+// The block's commitment covers each record.
+type Outcome struct {
+	Place
+	Key string
+	// Digest is the call's txn.ContentDigest.
+	Digest      route.Hash
+	SavedHeight uint64
+	Reason      contract.Reason
+	// Waived means that the handler did not run.
+	Waived bool
+	// Timed says that the next three are set, as they are from rules version 2 on.
+	Timed      bool
+	CancelSent bool
+	// AgeMs is the time from saving to the outcome's block, and TimeoutMs that from saving to the deadline.
+	AgeMs, TimeoutMs int64
+	// Parent is what AppendParent wrote, if a handler made the call. See ConcealParents for its form in a proof.
+	Parent []byte
+	Result []byte
+}
+
+// The bits of an outcome's flags.
+const (
+	waivedFlag = 1 << iota
+	cancelSentFlag
+	timedFlag
+	parentFlag
+)
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// AppendTo adds the outcome to its section.
+func (o *Outcome) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte {
+		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
+		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
+		flags |= flag(len(o.Parent) > 0, parentFlag)
+		if out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags); o.Timed {
+			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
+		}
+		if len(o.Parent) > 0 {
+			out = codec.AppendBytes(out, o.Parent)
+		}
+		return append(out, o.Result...)
+	})
+}
+
+// ReadOutcome decodes one record, without its length.
+func ReadOutcome(r *codec.Reader) Outcome {
+	o := Outcome{Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte())}
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
+	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0, flags&timedFlag != 0; o.Timed {
+		o.AgeMs, o.TimeoutMs = r.Int(), r.Int()
+	}
+	if flags&parentFlag != 0 {
+		if o.Parent = r.Bytes(); len(o.Parent) == 0 {
+			r.Fail()
+		}
+	}
+	o.Result = r.Rest()
+	return o
+}
+
+// Outcomes decodes a section.
+func Outcomes(section []byte) iter.Seq2[Outcome, error] { return records(section, ReadOutcome) }
+
+// Verdict is the destination's decision. A pair's verdicts come in index order, once each.
+type Verdict struct {
+	Place
+	Reason contract.Reason
+	// Payload and Result are kept for workers' services only, which act on them.
+	Payload, Result []byte
+}
+
+// AppendTo adds the verdict to its section.
+func (v *Verdict) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte {
+		return append(codec.AppendBytes(append(v.Append(out), byte(v.Reason)), v.Payload), v.Result...)
+	})
+}
+
+// ReadVerdict decodes one record, without its length.
+func ReadVerdict(r *codec.Reader) Verdict {
+	return Verdict{Place: ReadPlace(r), Reason: contract.Reason(r.Byte()), Payload: r.Bytes(), Result: r.Rest()}
+}
+
+// Verdicts decodes a section.
+func Verdicts(section []byte) iter.Seq2[Verdict, error] { return records(section, ReadVerdict) }
+
+// Offer says that a worker's pair changed in this block and still has calls in its inbox.
+type Offer struct {
+	// Place is the first undecided call.
+	Place
+	// Last is the last call that has arrived.
+	Last  uint64
+	Round uint64
+}
+
+// AppendTo adds the offer to its section.
+func (o *Offer) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte { return codec.AppendUints(o.Append(out), o.Last, o.Round) })
+}
+
+// Offers decodes a section.
+func Offers(section []byte) iter.Seq2[Offer, error] {
+	return records(section, func(r *codec.Reader) Offer { return Offer{Place: ReadPlace(r), Last: r.Uint(), Round: r.Uint()} })
+}
+
+// Log is what a contract logged in a handler that succeeded.
+type Log struct {
+	Service string
+	Data    []byte
+}
+
+// AppendTo adds the log to its section.
+func (l *Log) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte { return append(codec.AppendBytes(out, l.Service), l.Data...) })
+}
+
+// Logs decodes a section.
+func Logs(section []byte) iter.Seq2[Log, error] {
+	return records(section, func(r *codec.Reader) Log { return Log{Service: r.Text(), Data: r.Rest()} })
+}
+
+// NoticeKind is what a Notice is about.
+type NoticeKind uint8
+
+// The kinds of notice.
+const (
+	// Changed means that the registry is different.
+	Changed NoticeKind = iota + 1
+	Frozen
+	Thawed
+	Waived
+	// Rotated is this ledger's own rotation if Peer is empty.
+	Rotated
+	// Upgraded means that this block is the first under the versions in Text.
+	Upgraded
+	// KeyReplaced has this ledger's new encryption key as its Text.
+	KeyReplaced
+)
+
+// Notice is a rare event for operators.
+type Notice struct {
+	Kind NoticeKind
+	Peer string
+	Text string
+}
+
+// AppendTo adds the notice to its section.
+func (n *Notice) AppendTo(section []byte) []byte {
+	return record(section, func(out []byte) []byte {
+		return codec.AppendBytes(codec.AppendBytes(append(out, byte(n.Kind)), n.Peer), n.Text)
+	})
+}
+
+// Notices decodes a section.
+func Notices(section []byte) iter.Seq2[Notice, error] {
+	return records(section, func(r *codec.Reader) Notice {
+		return Notice{Kind: NoticeKind(r.Byte()), Peer: r.Text(), Text: r.Text()}
+	})
+}

@@ -1,0 +1,161 @@
+// Package merkle computes RFC 6962 tree hashes with SHA-256, and inclusion paths.
+//
+// A path names the side of each sibling instead of a leaf index and tree size, so that none of its
+// bits can change without changing the root.
+package merkle
+
+import (
+	"crypto/sha256"
+	"hash"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Hash is a SHA-256 digest.
+type Hash = [sha256.Size]byte
+
+var leafPrefix = []byte{0}
+
+func nodeHash(left, right *Hash) Hash {
+	var input [1 + 2*sha256.Size]byte
+	input[0] = 1
+	copy(input[1:], left[:])
+	copy(input[1+sha256.Size:], right[:])
+	return sha256.Sum256(input[:])
+}
+
+// Builder finds the root of a stream of leaves without allocating for each. Its zero value is empty.
+type Builder struct {
+	digest      hash.Hash
+	prefix, sum []byte
+	count       uint64
+	// peaks are the roots of the complete subtrees so far, largest first.
+	peaks []Hash
+}
+
+func (b *Builder) leafHash(leaf []byte) Hash { return b.hash(leafPrefix, leaf) }
+
+func (b *Builder) hash(prefix, leaf []byte) Hash {
+	if b.digest == nil {
+		b.digest = sha256.New()
+	}
+	b.digest.Reset()
+	b.digest.Write(prefix)
+	b.digest.Write(leaf)
+	b.sum = b.digest.Sum(b.sum[:0])
+	return Hash(b.sum)
+}
+
+// Add appends a leaf.
+func (b *Builder) Add(leaf []byte) { b.addNode(b.leafHash(leaf)) }
+
+func (b *Builder) addNode(peak Hash) {
+	for carry := b.count; carry&1 == 1; carry >>= 1 {
+		last := len(b.peaks) - 1
+		peak = nodeHash(&b.peaks[last], &peak)
+		b.peaks = b.peaks[:last]
+	}
+	b.peaks = append(b.peaks, peak)
+	b.count++
+}
+
+// Finish returns the root and empties the builder.
+func (b *Builder) Finish() Hash {
+	if b.count == 0 {
+		return sha256.Sum256(nil)
+	}
+	root := b.peaks[len(b.peaks)-1]
+	for i := len(b.peaks) - 2; i >= 0; i-- {
+		root = nodeHash(&b.peaks[i], &root)
+	}
+	b.count, b.peaks = 0, b.peaks[:0]
+	return root
+}
+
+// Tree keeps every level, to prove any leaf.
+type Tree struct{ levels [][]Hash }
+
+// NewTree hashes the leaves.
+func NewTree(leaves [][]byte) Tree {
+	var builder Builder
+	level := make([]Hash, len(leaves))
+	for i, leaf := range leaves {
+		level[i] = builder.leafHash(leaf)
+	}
+	levels := [][]Hash{level}
+	for len(level) > 1 {
+		// Lifting an odd last node unchanged gives RFC 6962's split at the largest power of two.
+		above := make([]Hash, (len(level)+1)/2)
+		for i := range above {
+			above[i] = level[2*i]
+			if 2*i+1 < len(level) {
+				above[i] = nodeHash(&level[2*i], &level[2*i+1])
+			}
+		}
+		levels, level = append(levels, above), above
+	}
+	return Tree{levels}
+}
+
+// Root is the tree's hash.
+func (t Tree) Root() Hash {
+	if top := t.levels[len(t.levels)-1]; len(top) == 1 {
+		return top[0]
+	}
+	return sha256.Sum256(nil)
+}
+
+// Path proves the leaf at position, which must exist.
+func (t Tree) Path(position int) Path {
+	var path Path
+	for _, level := range t.levels {
+		if sibling := position ^ 1; sibling < len(level) {
+			path.Left |= uint64(position&1) << len(path.Siblings)
+			path.Siblings = append(path.Siblings, level[sibling])
+		}
+		position /= 2
+	}
+	return path
+}
+
+// MaxDepth bounds a path, and so a tree to 2^32 leaves.
+const MaxDepth = 32
+
+// Path leads from a leaf up to the root.
+type Path struct {
+	// Left has bit i set if Siblings[i] is on the left.
+	Left     uint64
+	Siblings []Hash
+}
+
+// Root is the root of a tree that has leaf at the end of this path.
+func (p Path) Root(leaf []byte) Hash {
+	hash := new(Builder).leafHash(leaf)
+	for i := range p.Siblings {
+		if p.Left>>i&1 == 1 {
+			hash = nodeHash(&p.Siblings[i], &hash)
+		} else {
+			hash = nodeHash(&hash, &p.Siblings[i])
+		}
+	}
+	return hash
+}
+
+// Append encodes the path.
+func (p Path) Append(out []byte) []byte {
+	out = codec.AppendUints(out, uint64(len(p.Siblings)), p.Left)
+	for i := range p.Siblings {
+		out = append(out, p.Siblings[i][:]...)
+	}
+	return out
+}
+
+// ReadPath decodes what Append wrote.
+func ReadPath(r *codec.Reader) Path {
+	depth := r.UpTo(MaxDepth)
+	path := Path{Left: r.UpTo(1<<depth - 1), Siblings: make([]Hash, depth)}
+	for i := range path.Siblings {
+		path.Siblings[i] = r.Hash()
+	}
+	return path
+}

@@ -1,0 +1,36 @@
+package merkle_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/merkle"
+)
+
+func TestLongRunsOfRecordsHaveTheRootOfTheirTree(t *testing.T) {
+	var builder merkle.Builder
+	for _, size := range []int{0, 1, 255, 256, 257, 512, 769, 1024, 1025, 1791, 5000} {
+		var leaves [][]byte
+		var records, want []byte
+		for i := range size {
+			want = fmt.Appendf(nil, "leaf %d", i)
+			leaves, records = append(leaves, want), codec.AppendBytes(records, want)
+		}
+		if _, _, err := builder.HashRecords(append(records, 1)); err == nil {
+			t.Errorf("%d records and one that is cut short were hashed", size)
+		}
+		root, last, err := builder.HashRecords(records)
+		if err != nil || root != merkle.NewTree(leaves).Root() || !bytes.Equal(last, want) {
+			t.Errorf("%d records: the root is %x and the last %q (%v)", size, root, last, err)
+		}
+		salt := func(out []byte, position uint64) []byte { return fmt.Appendf(out, "salt %d", position) }
+		for i := range leaves {
+			leaves[i] = append(salt(nil, uint64(i)), leaves[i]...)
+		}
+		if root, _, err := builder.HashSalted(records, salt); err != nil || root != merkle.NewTree(leaves).Root() {
+			t.Errorf("%d salted records: the root is %x (%v)", size, root, err)
+		}
+	}
+}

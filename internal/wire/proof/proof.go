@@ -1,0 +1,115 @@
+// Package proof exports one call's outcome or verdict with the evidence for it, and checks that evidence offline.
+//
+// A block commits to the tree of the outcomes that it applied, and to any change of validators. So
+// a proof leads from a trust root, through each later rotation, to one outcome record, and shows no
+// other call. Whoever exported it is trusted for nothing.
+package proof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+const (
+	// Format names the encoding of a Proof.
+	Format = "ferry/proof/v2"
+	// VerdictFormat is for a Proof of the destination's verdict.
+	VerdictFormat = "ferry/verdict/v1"
+	// unsaltedFormat is for an outcome that was applied under rules version 1.
+	unsaltedFormat = "ferry/proof/v1"
+)
+
+// Proof is the content of a proof file. It has no readable copy of the outcome, since a reader might believe it unchecked.
+type Proof struct {
+	Format string `json:"format"`
+	// Ledger's trust root checks the proof. It is the source for an outcome, and the destination for a verdict.
+	Ledger string `json:"ledger"`
+	// Rotations are route.Proofs of the ledger's rotations before the outcome, oldest first.
+	Rotations [][]byte `json:"rotations"`
+	// Outcomes or Verdicts is the route.Proof of the block's tree, and Path leads from Salt and Record to its root.
+	Outcomes []byte `json:"outcomes,omitempty"`
+	Verdicts []byte `json:"verdicts,omitempty"`
+	Path     []byte `json:"path"`
+	Salt     []byte `json:"salt,omitempty"`
+	Record   []byte `json:"record"`
+	// Parent, if it is disclosed, is the salted parent whose hash is in Record.
+	Parent []byte `json:"parent,omitempty"`
+}
+
+// Trust is what the verifier knows beforehand about the proof's ledger.
+type Trust = route.Trust
+
+// Proven is an outcome that the source ledger's validators finalized.
+type Proven struct {
+	event.Outcome
+	Block
+	// Parent is nil unless the proof discloses it.
+	Parent *ferryv1.Parent
+}
+
+// Block is where and when a proven record was made.
+type Block struct {
+	Height uint64
+	Time   time.Time
+}
+
+// Sent reports whether the call had this payload.
+func (p *Proven) Sent(payload []byte) bool {
+	return txn.ContentDigest(contract.Address{Ledger: p.Peer, Service: p.Pair.To}, p.Pair.Lane, payload) == p.Digest
+}
+
+// Verify returns the outcome only if the proof leads to it from the trusted root.
+func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Proven, error) {
+	topic := route.OutcomesTopic
+	switch {
+	case untrusted.Format == Format && len(untrusted.Salt) == route.SaltBytes:
+	case untrusted.Format == unsaltedFormat && len(untrusted.Salt) == 0:
+		topic = route.UnsaltedOutcomesTopic
+	default:
+		return nil, fmt.Errorf("the format is %.40q with %d bytes of salt, not %s with %d", untrusted.Format, len(untrusted.Salt), Format, route.SaltBytes)
+	}
+	block, err := untrusted.checkRecord(verifiers, trusted, topic, untrusted.Outcomes)
+	if err != nil {
+		return nil, err
+	}
+	record := codec.NewReader(untrusted.Record)
+	proven := &Proven{Outcome: event.ReadOutcome(&record), Block: block}
+	if len(untrusted.Parent) > 0 {
+		hash := sha256.Sum256(untrusted.Parent)
+		if len(untrusted.Parent) < route.SaltBytes || !bytes.Equal(hash[:], proven.Outcome.Parent) {
+			return nil, errors.New("the call did not have this parent")
+		}
+		proven.Parent = event.ParentOf(trusted.Ledger, untrusted.Parent[route.SaltBytes:])
+	}
+	if err := record.Done(); err != nil {
+		return nil, err
+	}
+	return proven, nil
+}
+
+// checkRecord checks that the record is in the tree of a statement on the topic.
+func (p *Proof) checkRecord(verifiers *route.Verifiers, trusted Trust, topic route.Topic, statement []byte) (Block, error) {
+	claim, err := trusted.Follow(verifiers, p.Rotations, topic, statement)
+	if err != nil {
+		return Block{}, fmt.Errorf("its block: %w", err)
+	}
+	path := codec.NewReader(p.Path)
+	root := merkle.ReadPath(&path).Root(slices.Concat(p.Salt, p.Record))
+	if path.Done() != nil || !bytes.Equal(root[:], claim.Value) {
+		return Block{}, fmt.Errorf("block %d does not have this record", claim.Height)
+	}
+	attested, err := verifiers.Attested(trusted.Root, route.ReadProof(new(codec.NewReader(statement))).Attestation)
+	return Block{claim.Height, time.UnixMilli(attested.TimeMs).UTC()}, err
+}

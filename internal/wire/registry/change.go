@@ -1,0 +1,172 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// ErrNotRegistered refuses the removal of a name that is not on its list.
+var ErrNotRegistered = errors.New("is not registered")
+
+// Change is one act of an admin. Exactly one field is set.
+//
+// Peers and services are never removed, and no change touches a counter (R1).
+type Change struct {
+	// SetPeer adds a peer or raises its terms. A Root other than the one registered replaces the root in use.
+	SetPeer *Peer `json:"set_peer,omitempty"`
+	// SetService adds a service, or changes its callers and stall limit.
+	SetService *Service `json:"set_service,omitempty"`
+	SetRelay   *Node    `json:"set_relay,omitempty"`
+	SetGateway *Node    `json:"set_gateway,omitempty"`
+	SetToken   *Token   `json:"set_token,omitempty"`
+	SetAdmin   *Key     `json:"set_admin,omitempty"`
+	// SetMember approves a member and its record key, or enters a later record of it (R20).
+	SetMember *member.Record `json:"set_member,omitempty"`
+	// SetKeyWindowS changes Registry.KeyWindowS.
+	SetKeyWindowS int64  `json:"set_key_window_s,omitempty"`
+	RemoveRelay   string `json:"remove_relay,omitempty"`
+	RemoveGateway string `json:"remove_gateway,omitempty"`
+	RemoveToken   string `json:"remove_token,omitempty"`
+
+	// Rotate hands this ledger to new validators (R14).
+	Rotate *route.TrustRoot `json:"rotate,omitempty"`
+	// RetireKey has the next block replace this ledger's encryption key (R19).
+	RetireKey bool   `json:"retire_key,omitempty"`
+	Trust     *Trust `json:"trust,omitempty"`
+	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the
+	// segments that wait for it, and the answer is event.TooLate once they have attested all.
+	Reseal  string   `json:"reseal,omitempty"`
+	Thaw    *Thaw    `json:"thaw_and_pardon,omitempty"`
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	Waive   *Waiver  `json:"waive,omitempty"`
+}
+
+// Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.
+type Trust struct {
+	Peer string          `json:"peer"`
+	Root route.TrustRoot `json:"root"`
+}
+
+// Thaw takes deliveries from a frozen peer again, and pardons all that it has attested so far (R15).
+type Thaw struct {
+	Peer string `json:"peer"`
+	// AheadMs is how far the evidence showed the peer's clock to be ahead of this ledger's.
+	AheadMs uint64 `json:"ahead_ms,omitempty"`
+}
+
+// Waiver excuses the handler of one outcome whose verdict has arrived (R6).
+type Waiver struct {
+	// From is the local service, and To the service on Peer.
+	From  string `json:"from"`
+	Peer  string `json:"peer"`
+	To    string `json:"to"`
+	Lane  uint8  `json:"lane"`
+	Index uint64 `json:"index"`
+}
+
+// Encode gives the change's one encoding, the body of a txn.Admin operation.
+func (c Change) Encode() []byte { return mustMarshal(c) }
+
+// Encode gives the registry as JSON.
+func (r *Registry) Encode() []byte { return mustMarshal(r) }
+
+func mustMarshal(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // every field has a type that marshals
+	}
+	return encoded
+}
+
+// Decode decodes what Registry.Encode gave.
+func Decode(encoded []byte) (*Registry, error) {
+	r := new(Registry)
+	return r, json.Unmarshal(encoded, r)
+}
+
+// DecodeChange accepts only the very bytes that Encode gives, and also returns the name of the field that is set.
+func DecodeChange(encoded []byte) (change Change, field string, err error) {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(encoded, &change) != nil || json.Unmarshal(encoded, &fields) != nil ||
+		len(fields) != 1 || !bytes.Equal(change.Encode(), encoded) {
+		return Change{}, "", errors.New("not the encoding of exactly one change")
+	}
+	return change, slices.Collect(maps.Keys(fields))[0], nil
+}
+
+// With returns the registry after a change to one of its lists or its admin, and leaves r as it is.
+func (r *Registry) With(change Change) (*Registry, error) {
+	next := *r
+	var err error
+	switch {
+	case change.SetPeer != nil:
+		next.Peers, err = set(r.Peers, *change.SetPeer, func(old Peer) error {
+			return errors.Join(change.SetPeer.Send.checkRaised(old.Send), change.SetPeer.Accept.checkRaised(old.Accept))
+		})
+	case change.SetService != nil:
+		next.Services, err = set(r.Services, *change.SetService, func(old Service) error {
+			if old.Contract != change.SetService.Contract {
+				return fmt.Errorf("service %s runs contract %s, which its open calls depend on", old.Name, old.Contract)
+			}
+			return nil
+		})
+	case change.SetRelay != nil:
+		next.Relays, err = set(r.Relays, *change.SetRelay, nil)
+	case change.SetGateway != nil:
+		next.Gateways, err = set(r.Gateways, *change.SetGateway, nil)
+	case change.SetToken != nil:
+		next.Tokens, err = set(r.Tokens, *change.SetToken, nil)
+	case change.SetMember != nil:
+		err = next.setMember(change.SetMember)
+	case change.SetAdmin != nil:
+		next.Admin = *change.SetAdmin
+	case change.SetKeyWindowS != 0:
+		next.KeyWindowS = change.SetKeyWindowS
+	case change.RemoveRelay != "":
+		next.Relays, err = remove(r.Relays, change.RemoveRelay)
+	case change.RemoveGateway != "":
+		next.Gateways, err = remove(r.Gateways, change.RemoveGateway)
+	case change.RemoveToken != "":
+		next.Tokens, err = remove(r.Tokens, change.RemoveToken)
+	default:
+		err = errors.New("not a change to the registry's lists")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &next, next.Validate()
+}
+
+func find[T entry](list []T, name string) int {
+	return slices.IndexFunc(list, func(item T) bool { return item.name() == name })
+}
+
+func set[T entry](list []T, item T, checkReplaced func(old T) error) ([]T, error) {
+	at := find(list, item.name())
+	list = slices.Clone(list)
+	if at < 0 {
+		return append(list, item), nil
+	}
+	if checkReplaced != nil {
+		if err := checkReplaced(list[at]); err != nil {
+			return nil, err
+		}
+	}
+	list[at] = item
+	return list, nil
+}
+
+func remove[T entry](list []T, name string) ([]T, error) {
+	at := find(list, name)
+	if at < 0 {
+		return nil, fmt.Errorf("%.80q %w", name, ErrNotRegistered)
+	}
+	return slices.Delete(slices.Clone(list), at, at+1), nil
+}

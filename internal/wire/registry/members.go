@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// Member returns the record of an approved member, or nil.
+func (r *Registry) Member(name string) *member.Record {
+	if at := slices.IndexFunc(r.Members, func(m *member.Record) bool { return m.Name == name }); at >= 0 {
+		return r.Members[at]
+	}
+	return nil
+}
+
+// Suspended reports whether the admin has suspended a peer.
+func (r *Registry) Suspended(peer string) bool {
+	at := find(r.Peers, peer)
+	return at >= 0 && r.Peers[at].Suspended
+}
+
+// Takes returns nil if the ledger of this name takes a record from anyone who brings it with a sound
+// signature (R20). Its own record comes only from its admin, since the nodes in that may read its state.
+func (r *Registry) Takes(ledger string, record *member.Record) error {
+	held := r.Member(record.Name)
+	if held == nil {
+		return fmt.Errorf("%s has not approved a member named %s", ledger, record.Name)
+	}
+	switch err := record.Follows(held); {
+	case err != nil:
+		return err
+	case record.Name == ledger:
+		return errors.New("a ledger takes its own record only from its admin")
+	case r.Suspended(record.Name):
+		return fmt.Errorf("%s has suspended %s", ledger, record.Name)
+	}
+	return nil
+}
+
+// setMember also registers the relays that the record brings, and removes those that it drops. One that the
+// admin has removed by hand stays out for as long as the member's records list it.
+func (r *Registry) setMember(record *member.Record) error {
+	var before []member.Relay
+	held := r.Member(record.Name)
+	if held != nil {
+		before = held.Relays
+		if errors.Is(record.Follows(held), member.ErrOld) && record.ID() != held.ID() {
+			return fmt.Errorf("record %d of %s is no later than its record %d", record.Number, record.Name, held.Number)
+		}
+	}
+	r.Members = slices.Clone(r.Members)
+	if held == nil {
+		r.Members = append(r.Members, record)
+	} else {
+		r.Members[slices.Index(r.Members, held)] = record
+	}
+	r.Relays = slices.DeleteFunc(slices.Clone(r.Relays), func(relay Node) bool {
+		return member.Owns(record.Name, relay.Name) && !slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key})
+	})
+	for _, relay := range record.Relays {
+		if !slices.Contains(before, relay) && find(r.Relays, relay.Name) < 0 {
+			r.Relays = append(r.Relays, Node{relay.Name, relay.Key})
+		}
+	}
+	return nil
+}
+
+func (r *Registry) validateMembers() error {
+	if slices.Contains(r.Members, nil) {
+		return errors.New("a member has no record")
+	}
+	for i, m := range r.Members {
+		for j, other := range r.Members {
+			if i != j && (m.Name == other.Name || member.Owns(m.Name, other.Name)) {
+				return fmt.Errorf("the members %s and %s could give their processes the same names", m.Name, other.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Trust is what a verifier knows beforehand about a ledger.
+type Trust struct {
+	Network, Ledger string
+	// Root is any that the ledger had up to the claim.
+	Root TrustRoot
+}
+
+// Follow checks the encoded Proof of a claim against the root that the rotations, encoded Proofs too, lead to.
+// It leaves that root in t.
+func (t *Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, encoded []byte) (Claim, error) {
+	var rotatedAt uint64
+	for _, rotation := range rotations {
+		claim, err := t.check(verifiers, RotationTopic, rotation)
+		if err != nil && rotatedAt == 0 {
+			continue // it is from before the trusted root's time
+		}
+		if err != nil || claim.Height <= rotatedAt {
+			return Claim{}, fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
+		}
+		if t.Root, err = DecodeTrustRoot(claim.Value); err != nil {
+			return Claim{}, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)
+		}
+		rotatedAt = claim.Height
+	}
+	claim, err := t.check(verifiers, topic, encoded)
+	if err == nil && rotatedAt > 0 && claim.Height <= rotatedAt {
+		err = fmt.Errorf("block %d is from before its validators took over, after block %d", claim.Height, rotatedAt)
+	}
+	return claim, err
+}
+
+func (t *Trust) check(verifiers *Verifiers, topic Topic, encoded []byte) (Claim, error) {
+	r := codec.NewReader(encoded)
+	proof := ReadProof(&r)
+	claim, err := DecodeClaim(topic, proof.Statement)
+	if err := errors.Join(r.Done(), err); err != nil {
+		return Claim{}, err
+	}
+	if claim.Network != t.Network || claim.Ledger != t.Ledger {
+		return Claim{}, fmt.Errorf("it is of ledger %.64q in network %.64q", claim.Ledger, claim.Network)
+	}
+	_, err = verifiers.Check(t.Root, proof)
+	return claim, err
+}

@@ -1,0 +1,119 @@
+package route
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+const (
+	// AnnouncementTag is an announcement's first byte, which tells it from other transactions.
+	AnnouncementTag = 3
+	// MaxAnnouncedRotations bounds the signatures that one announcement makes a ledger check.
+	MaxAnnouncedRotations = 8
+)
+
+// PublicKey is the X25519 key to which deliveries for a ledger are encrypted. Zero is none.
+type PublicKey [32]byte
+
+// IsZero reports whether there is no key.
+func (k PublicKey) IsZero() bool { return k == PublicKey{} }
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// Key is a ledger's encryption key (R19).
+type Key struct {
+	// Number rises with each key. It is the block time at which the key was adopted, or the next free
+	// number, so that it also rises on a ledger that was restored from a backup.
+	Number uint64
+	Public PublicKey
+}
+
+// Append encodes the key.
+func (k Key) Append(out []byte) []byte {
+	return append(codec.AppendUints(out, k.Number), k.Public[:]...)
+}
+
+// ReadKey decodes what Append wrote.
+func ReadKey(r *codec.Reader) Key { return Key{Number: r.Uint(), Public: r.Hash()} }
+
+// HeldKey is a peer's key, with the hash of the trust root that attested it.
+type HeldKey struct {
+	Key
+	Attester Hash
+}
+
+// After returns the key once the peer has rotated to a root. A key that others attested serves on, but
+// gives way to any that the new validators announce. Stolen keys may have given it the highest number.
+func (k HeldKey) After(rotation TrustRoot) HeldKey {
+	if k.Attester != sha256.Sum256(rotation.Encode()) {
+		k.Number = 0
+	}
+	return k
+}
+
+// Announcement shows a ledger's key to its peers. It proves itself, and needs no segment, since a ledger
+// that has lost its key can read none. Nothing in it is trusted until Receiver.CheckKey has passed it.
+type Announcement struct {
+	Ledger string
+	Key    Key
+
+	rotations [][]byte
+	proof     []byte
+}
+
+// EncodeAnnouncement takes encoded Proofs: of the ledger's last rotations, oldest first, and of its claim on KeyTopic.
+func EncodeAnnouncement(rotations [][]byte, proof []byte) []byte {
+	out := codec.AppendUints([]byte{AnnouncementTag}, uint64(len(rotations)))
+	for _, rotation := range rotations {
+		out = codec.AppendBytes(out, rotation)
+	}
+	return append(out, proof...)
+}
+
+// DecodeAnnouncement decodes what EncodeAnnouncement gave.
+func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
+	r := codec.NewReader(encoded)
+	if r.Byte() != AnnouncementTag {
+		r.Fail()
+	}
+	a := &Announcement{rotations: make([][]byte, r.UpTo(MaxAnnouncedRotations))}
+	for i := range a.rotations {
+		a.rotations[i] = r.Bytes()
+	}
+	a.proof = r.Rest()
+	proof := codec.NewReader(a.proof)
+	claim, err := DecodeClaim(KeyTopic, ReadProof(&proof).Statement)
+	value := codec.NewReader(claim.Value)
+	a.Ledger, a.Key = claim.Ledger, ReadKey(&value)
+	if err != nil || proof.Done() != nil || value.Done() != nil {
+		return nil, fmt.Errorf("announcement: %w", codec.ErrMalformed)
+	}
+	return a, nil
+}
+
+// Place returns ErrReplay unless the announced key is later than the one that is held.
+func (a *Announcement) Place(held HeldKey) error {
+	if a.Key.Number <= held.Number {
+		return ErrReplay
+	}
+	return nil
+}
+
+// CheckKey is R19. Beside the error of Place, it returns ErrProof unless the source's validators
+// attested the key: those of Root, or those to whom the announcement's rotations lead from there.
+func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldKey, error) {
+	if err := untrusted.Place(r.Key); err != nil {
+		return HeldKey{}, err
+	}
+	if err := verifiers.CheckExpiry(r.Root, r.NowMs); err != nil {
+		return HeldKey{}, err
+	}
+	trusted := Trust{Network: r.Network, Ledger: r.Source, Root: r.Root}
+	if _, err := trusted.Follow(verifiers, untrusted.rotations, KeyTopic, untrusted.proof); err != nil {
+		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)
+	}
+	return HeldKey{untrusted.Key, sha256.Sum256(trusted.Root.Encode())}, nil
+}

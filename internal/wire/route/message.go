@@ -1,0 +1,119 @@
+package route
+
+import (
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// MaxNameBytes bounds the name of a network, ledger, service or node.
+const MaxNameBytes = 64
+
+// NameRule describes ValidName, for error messages.
+const NameRule = "1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a letter or digit"
+
+// ValidName reports whether name follows NameRule.
+func ValidName(name string) bool {
+	for i := range len(name) {
+		c := name[i]
+		plain := c >= 'a' && c <= 'z' || c >= '0' && c <= '9'
+		if !plain && (i == 0 || c != '.' && c != '_' && c != '-') {
+			return false
+		}
+	}
+	return len(name) > 0 && len(name) <= MaxNameBytes
+}
+
+// Pair names a pair within its route. From is always the caller, in a receipt too.
+type Pair struct {
+	From, To string
+	Lane     uint8
+}
+
+// Append encodes the pair.
+func (p Pair) Append(out []byte) []byte {
+	return append(codec.AppendBytes(codec.AppendBytes(out, p.From), p.To), p.Lane)
+}
+
+// ReadPair decodes what Append wrote.
+func ReadPair(r *codec.Reader) Pair {
+	return Pair{From: r.Text(), To: r.Text(), Lane: r.Byte()}
+}
+
+// Kind is the first byte of a message.
+type Kind uint8
+
+// The kinds of message.
+const (
+	Call Kind = iota + 1
+	Receipt
+	Cancel
+	// Rotation carries the sender's next trust root, as the last message of a segment (R14).
+	Rotation
+)
+
+// MaxMessageOverhead bounds what a message adds to its Body in a segment: length, kind, pair, index and deadline.
+const MaxMessageOverhead = 5 + 1 + 2*(1+MaxNameBytes) + 1 + 10 + 10
+
+// Message is one entry of a segment. It names no ledger: both come from the seal (R2).
+type Message struct {
+	Kind  Kind
+	Pair  Pair
+	Index uint64
+	// DeadlineMs is a call's deadline, in Unix milliseconds of the destination's block time.
+	DeadlineMs int64
+	// Reason is a receipt's verdict.
+	Reason contract.Reason
+	// Body is a call's payload, a receipt's result or a rotation's encoded trust root.
+	Body []byte
+}
+
+// AppendHead encodes all of the message but its Body, which follows with no length.
+func (m *Message) AppendHead(out []byte) []byte {
+	out = append(out, byte(m.Kind))
+	if m.Kind == Rotation {
+		return out
+	}
+	out = codec.AppendUints(m.Pair.Append(out), m.Index)
+	switch m.Kind {
+	case Call:
+		out = codec.AppendUints(out, uint64(m.DeadlineMs))
+	case Receipt:
+		out = append(out, byte(m.Reason))
+	}
+	return out
+}
+
+// AppendTo adds the message, after its length, to a segment's body.
+func (m *Message) AppendTo(segment []byte) []byte {
+	var scratch [MaxMessageOverhead]byte
+	head := m.AppendHead(scratch[:0])
+	segment = codec.AppendUints(segment, uint64(len(head)+len(m.Body)))
+	return append(append(segment, head...), m.Body...)
+}
+
+// ReadMessage decodes the next message of a segment's body.
+func ReadMessage(segment *codec.Reader) Message {
+	r := codec.NewReader(segment.Bytes())
+	m := Message{Kind: Kind(r.Byte())}
+	if m.Kind != Rotation {
+		m.Pair, m.Index = ReadPair(&r), r.Uint()
+		if m.Index == 0 || !ValidName(m.Pair.From) || !ValidName(m.Pair.To) {
+			r.Fail()
+		}
+	}
+	switch m.Kind {
+	case Call:
+		m.DeadlineMs, m.Body = r.Int(), r.Rest()
+	case Receipt:
+		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Failed))), r.Rest()
+	case Rotation:
+		m.Body = r.Rest()
+	case Cancel:
+	default:
+		r.Fail()
+	}
+	if r.Done() != nil {
+		segment.Fail()
+	}
+	return m
+}

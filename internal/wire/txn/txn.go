@@ -1,0 +1,160 @@
+// Package txn is the format of a ledger's transactions.
+//
+// A transaction is a delivery, an announcement or a member's record, which prove themselves, or a signed batch of operations.
+// A batch runs only as the next of its session, so it runs at most once and after all that its signer sent before.
+package txn
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// BatchTag is a batch's first byte.
+	BatchTag = 2
+	// MaxBatchOps bounds the operations of one batch.
+	MaxBatchOps = 4096
+	// BatchOverhead bounds what a batch adds to its operations.
+	BatchOverhead = 1 + ed25519.PublicKeySize + 16 + 10 + 2 + ed25519.SignatureSize
+
+	batchDomain = "ferry/batch/v1"
+)
+
+// Session is one run of a signer, whose batches are numbered from 1.
+type Session struct {
+	Signer [ed25519.PublicKeySize]byte
+	// ID is random, so that a signer needs no memory of its earlier sessions.
+	ID [16]byte
+}
+
+// Append encodes the session.
+func (s Session) Append(out []byte) []byte { return append(append(out, s.Signer[:]...), s.ID[:]...) }
+
+// ReadSession decodes what Append wrote.
+func ReadSession(r *codec.Reader) Session {
+	session := Session{Signer: r.Hash()}
+	copy(session.ID[:], r.Take(uint64(len(session.ID))))
+	return session
+}
+
+// Batch is operations that run in order, each succeeding or failing alone.
+type Batch struct {
+	Session  Session
+	Sequence uint64
+	Ops      []Op
+}
+
+// Target is the ledger that a batch is signed for.
+type Target struct{ Network, Ledger string }
+
+func (t Target) signedBytes(unsigned []byte) []byte {
+	digest := sha256.Sum256(unsigned)
+	return append(codec.AppendBytes(codec.AppendBytes([]byte(batchDomain), t.Network), t.Ledger), digest[:]...)
+}
+
+// Sign encodes the batch as a transaction. The key must be that of Session.Signer.
+func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
+	size := BatchOverhead
+	for i := range b.Ops {
+		size += b.Ops[i].MaxSize()
+	}
+	out := b.Session.Append(append(make([]byte, 0, size), BatchTag))
+	out = codec.AppendUints(out, b.Sequence, uint64(len(b.Ops)))
+	for i := range b.Ops {
+		out = b.Ops[i].append(out)
+	}
+	return append(out, ed25519.Sign(key, target.signedBytes(out))...)
+}
+
+// Tx is a parsed transaction: a Delivery, an Announcement, a Record or a Batch.
+// It shares Raw's memory and must not be changed.
+type Tx struct {
+	Raw          []byte
+	Delivery     *route.Delivery
+	Announcement *route.Announcement
+	Record       *member.Record
+	Batch        *Batch
+}
+
+// Steps is the block capacity that the transaction takes at once. A delivery's messages take theirs
+// when they are decided or applied.
+func (tx *Tx) Steps() int {
+	if tx.Batch == nil {
+		return 0
+	}
+	return len(tx.Batch.Ops)
+}
+
+// Peek reads a batch's session and sequence without checking anything else.
+func Peek(raw []byte) (Session, uint64, error) {
+	r := codec.NewReader(raw)
+	batch := readHead(&r)
+	return batch.Session, batch.Sequence, r.Err()
+}
+
+func readHead(r *codec.Reader) Batch {
+	if r.Byte() != BatchTag {
+		r.Fail()
+	}
+	return Batch{Session: ReadSession(r), Sequence: r.Uint()}
+}
+
+// Parse decodes a transaction, and checks a batch's operations, and its or a record's signature. It does not
+// know whether the signer is registered. A delivery or announcement is only decoded: route.Receiver checks it.
+func Parse(target Target, raw []byte) (*Tx, error) {
+	if len(raw) > 0 && raw[0] == route.DeliveryTag {
+		delivery, err := route.DecodeDelivery(raw)
+		if err != nil {
+			return nil, err
+		}
+		return &Tx{Raw: raw, Delivery: delivery}, nil
+	}
+	if len(raw) > 0 && raw[0] == route.AnnouncementTag {
+		announcement, err := route.DecodeAnnouncement(raw)
+		if err != nil {
+			return nil, err
+		}
+		return &Tx{Raw: raw, Announcement: announcement}, nil
+	}
+	if len(raw) > 0 && raw[0] == member.Tag {
+		record, err := member.Decode(raw)
+		if err == nil {
+			err = record.Verify()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &Tx{Raw: raw, Record: record}, nil
+	}
+	r := codec.NewReader(raw)
+	batch := readHead(&r)
+	batch.Ops = make([]Op, r.UpTo(uint64(min(MaxBatchOps, r.Len()))))
+	for i := range batch.Ops {
+		batch.Ops[i].read(&r)
+	}
+	signature := r.Take(ed25519.SignatureSize)
+	if r.Done() != nil || len(batch.Ops) == 0 {
+		return nil, fmt.Errorf("batch: %w", codec.ErrMalformed)
+	}
+	if !voi.Verify(batch.Session.Signer[:], target.signedBytes(raw[:len(raw)-len(signature)]), signature) {
+		return nil, errors.New("batch: not signed for this ledger by its signer")
+	}
+	for i := range batch.Ops {
+		op := &batch.Ops[i]
+		if err := op.Validate(); err != nil {
+			return nil, fmt.Errorf("batch: operation %d: %w", i, err)
+		}
+		if op.Kind == Send {
+			op.Digest = ContentDigest(op.Peer, op.Lane, op.Body)
+		}
+	}
+	return &Tx{Raw: raw, Batch: &batch}, nil
+}
