@@ -1,8 +1,9 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nilerr, revive, unconvert, unparam, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, lll, misspell, nilerr, revive, unconvert, unparam, wastedassign]
   settings:
+    lll: { line-length: 120, tab-width: 4 }
     # Imports point one way, as docs/architecture.md describes. Each rule lists what a layer may take
     # from this module. Tests, and packages whose names end in "test", may import anything.
     depguard:
@@ -164,5 +165,8 @@ linters:
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      # An inline table in a test's TOML cannot be broken.
+      - { linters: [lll], path: _test\.go, source: '\{ (name|group) = "' }
 formatters:
   enable: [gofmt]

@@ -55,7 +55,8 @@ func (b *Block) register(change registry.Change, field string) error {
 			return err
 		}
 		// Terms are never lowered, so a delivery that no block holds would stop its route for good.
-		if old := b.settings.peers[peer.Name]; peer.Accept.DeliveryBytes > uint64(b.env.Bytes) && (old == nil || old.Accept.DeliveryBytes < peer.Accept.DeliveryBytes) {
+		if old := b.settings.peers[peer.Name]; peer.Accept.DeliveryBytes > uint64(b.env.Bytes) &&
+			(old == nil || old.Accept.DeliveryBytes < peer.Accept.DeliveryBytes) {
 			return fmt.Errorf("delivery_bytes is %d, and a block holds %d", peer.Accept.DeliveryBytes, b.env.Bytes)
 		}
 		// Naming the registered root again, as when raising terms, must not undo the peer's rotations.
@@ -128,7 +129,8 @@ func (b *Block) waive(w *registry.Waiver) error {
 	}
 	p := b.pair(r, true, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
 	if w.Index <= p.done || w.Index > p.received {
-		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index, p.done, p.received)
+		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
+			p.done, p.received)
 	}
 	m := b.mark(p, w.Index)
 	m.waived = true

@@ -15,9 +15,12 @@ func BenchmarkCall(b *testing.B) {
 	const perBlock = 1000
 	for _, lanes := range []int{1, 256} {
 		b.Run(strconv.Itoa(lanes)+"-pairs", func(b *testing.B) {
-			accept := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) { return []byte("cleared"), nil }}
+			accept := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) {
+				return []byte("cleared"), nil
+			}}
 			ledgers := brokertest.New(b, brokertest.Terms(),
-				brokertest.Spec{Name: "a"}, brokertest.Spec{Name: "b", Services: map[string]contract.Contract{"gate": accept}})
+				brokertest.Spec{Name: "a"},
+				brokertest.Spec{Name: "b", Services: map[string]contract.Contract{"gate": accept}})
 			source, destination := ledgers[0], ledgers[1]
 			ops, payload := make([]txn.Op, perBlock), make([]byte, 300)
 			b.ReportAllocs()
@@ -25,7 +28,8 @@ func BenchmarkCall(b *testing.B) {
 				for i := range ops {
 					ops[i] = txn.Op{
 						Kind: txn.Send, Service: "echo", Key: strconv.FormatUint(rand.Uint64(), 36),
-						Peer: contract.Address{Ledger: "b", Service: "gate"}, Lane: uint8(rand.IntN(lanes)), Body: payload,
+						Peer: contract.Address{Ledger: "b", Service: "gate"}, Lane: uint8(rand.IntN(lanes)),
+						Body: payload,
 					}
 				}
 				source.Do(ops...)

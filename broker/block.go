@@ -113,7 +113,9 @@ type Block struct {
 // Begin starts a block on a store that has had Genesis.
 func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	memory := b.takeScratch()
-	block := &Block{state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli()}
+	block := &Block{
+		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
+	}
 	block.adoptVersions()
 	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
 	block.agenda = block.readAgenda()
@@ -266,7 +268,8 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claimTree(route.OutcomesTopic, outcomes, seed.AppendOutcomeSalt))
 	}
 	if len(b.events.Verdicts) > 0 {
-		out.Statements = append(out.Statements, b.claimTree(route.VerdictsTopic, b.events.Verdicts, seed.AppendVerdictSalt))
+		out.Statements = append(out.Statements,
+			b.claimTree(route.VerdictsTopic, b.events.Verdicts, seed.AppendVerdictSalt))
 	}
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
@@ -289,7 +292,9 @@ func (b *Block) End() Output {
 
 func (b *Block) claim(topic route.Topic, value []byte) []byte {
 	config := &b.broker.config
-	return route.Claim{Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value}.Statement()
+	return route.Claim{
+		Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value,
+	}.Statement()
 }
 
 func (b *Block) claimTree(topic route.Topic, section []byte, salt merkle.Salt) []byte {

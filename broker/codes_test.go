@@ -20,8 +20,10 @@ func TestR17ReceiptsHoldCodesAndNoSentences(t *testing.T) {
 	}
 	back := contract.Address{Ledger: "a", Service: "app"}
 	for want, execute := range map[string]func(contract.Context, contract.Call) ([]byte, error){
-		"no_execute_handler":   nil,
-		"panic: runtime_error": func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload[:9], nil },
+		"no_execute_handler": nil,
+		"panic: runtime_error": func(_ contract.Context, call contract.Call) ([]byte, error) {
+			return call.Payload[:9], nil
+		},
 		"panic: writes_too_large": func(ctx contract.Context, _ contract.Call) ([]byte, error) {
 			ctx.Log(make([]byte, broker.MaxWrittenBytes))
 			return nil, nil
@@ -36,7 +38,8 @@ func TestR17ReceiptsHoldCodesAndNoSentences(t *testing.T) {
 	} {
 		t.Run(want, func(t *testing.T) {
 			services := map[string]contract.Contract{"app": {Execute: execute}}
-			ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services}, brokertest.Spec{Name: "b", Services: services})
+			ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+				brokertest.Spec{Name: "b", Services: services})
 			f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
 			f.a.Do(f.calls(0, "x")...)
 			f.roundTrip()

@@ -79,7 +79,8 @@ func (b *Block) deliver(tx *txn.Tx) error {
 			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R18)
 		}
 		b.freeze(r, tx.Raw, err)
-		b.freezes = append(b.freezes, route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
+		b.freezes = append(b.freezes,
+			route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
 		return nil
 	}
 
@@ -104,7 +105,9 @@ func (b *Block) deliver(tx *txn.Tx) error {
 
 // vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
-	b.intake = intake{number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls}
+	b.intake = intake{
+		number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls,
+	}
 	b.releases = emptied(b.releases)
 	if err := b.vetAck(r, ack); err != nil {
 		return err
@@ -182,13 +185,15 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 		default:
 			t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
 			in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
-			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls || in.window.bytes > terms.RouteBytes {
+			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls ||
+				in.window.bytes > terms.RouteBytes {
 				problem = "is beyond the window"
 				kind = errTerms
 			}
 		}
 		if problem != "" {
-			return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.Index, p.name.From, p.name.To, p.name.Lane, problem)
+			return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.Index, p.name.From, p.name.To,
+				p.name.Lane, problem)
 		}
 		b.arrivals = append(b.arrivals, arrival{pair: p, message: message})
 	}

@@ -22,7 +22,8 @@ func (f *fixture) announce(key byte, rotations ...[]byte) []byte {
 
 func (f *fixture) lastClaim(topic route.Topic) []byte {
 	block := f.a.Blocks[len(f.a.Blocks)-1]
-	return route.Commit(block.Statements).Prove(slices.IndexFunc(block.Statements, topic.Matches), block.Attestation).Append(nil)
+	return route.Commit(block.Statements).Prove(slices.IndexFunc(block.Statements, topic.Matches),
+		block.Attestation).Append(nil)
 }
 
 func (f *fixture) keyAtB(want byte) {
@@ -103,7 +104,8 @@ func TestR18APardonedContradictionNamesNoService(t *testing.T) {
 	lie := f.lie(route.Cursor{}, gap)
 	f.b.Step(lie)
 	f.admin(f.b, registry.Change{Thaw: &registry.Thaw{Peer: "a"}})
-	if err := f.b.Step(lie).Errors[0]; err == nil || strings.Contains(err.Error(), "app") || strings.Contains(err.Error(), "index") {
+	if err := f.b.Step(lie).Errors[0]; err == nil || strings.Contains(err.Error(), "app") ||
+		strings.Contains(err.Error(), "index") {
 		t.Errorf("the answer is %v", err)
 	}
 }

@@ -79,7 +79,8 @@ func (s *state) pardons(r *peerRoutes, ack route.Cursor, attestedMs int64) bool 
 	}
 	// The number alone shows nothing, since old evidence may ack segments that were still to come.
 	acksLater := ack.Segment > p.head &&
-		(ack == r.acked || ack.Segment > r.acked.Segment && ack.Segment <= r.head.Segment && ack == s.segmentRecord(r, ack.Segment).head)
+		(ack == r.acked || ack.Segment > r.acked.Segment && ack.Segment <= r.head.Segment &&
+			ack == s.segmentRecord(r, ack.Segment).head)
 	return !acksLater
 }
 

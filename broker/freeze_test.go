@@ -25,7 +25,9 @@ func (f *fixture) thaw(aheadMs uint64) {
 
 func (f *fixture) pool() *mempool.Pool {
 	target := txn.Target{Network: brokertest.Network, Ledger: "b"}
-	return mempool.New(mempool.Config{Target: target, Verifiers: brokertest.Verifiers(), BlockSteps: f.b.Env.Steps, BlockBytes: f.b.Env.Bytes}, f.b.View())
+	return mempool.New(mempool.Config{
+		Target: target, Verifiers: brokertest.Verifiers(), BlockSteps: f.b.Env.Steps, BlockBytes: f.b.Env.Bytes,
+	}, f.b.View())
 }
 
 // pardoned requires b's mempool and b's block both to turn the delivery down.
@@ -132,10 +134,13 @@ func TestR15PardonedNonsenseCannotHoldUpARoute(t *testing.T) {
 
 	pool, before := f.pool(), maps.Clone(f.b.State)
 	var admissions []mempool.Admission
-	for _, raw := range [][]byte{f.a.Delivery("b", 1, 1), second, f.a.Delivery("b", 2, 2), second, f.a.Delivery("b", 3, 3)} {
+	for _, raw := range [][]byte{
+		f.a.Delivery("b", 1, 1), second, f.a.Delivery("b", 2, 2), second, f.a.Delivery("b", 3, 3),
+	} {
 		admissions = append(admissions, pool.Admit(raw).Admission)
 	}
-	f.equal(admissions, []mempool.Admission{mempool.Accepted, mempool.Invalid, mempool.Accepted, mempool.Invalid, mempool.Accepted})
+	f.equal(admissions,
+		[]mempool.Admission{mempool.Accepted, mempool.Invalid, mempool.Accepted, mempool.Invalid, mempool.Accepted})
 	f.equal(f.b.State, before)
 }
 

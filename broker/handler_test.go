@@ -34,7 +34,8 @@ func TestAHandlerThatChangesItsBytesInPlaceChangesNoRecord(t *testing.T) {
 			return nil
 		},
 	}}
-	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services}, brokertest.Spec{Name: "b", Services: services})
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
 	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
 	f.a.Do(f.calls(0, "first")...)
 	f.b.Receive(f.a)

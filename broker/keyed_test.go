@@ -48,7 +48,8 @@ func TestR7AForgottenKeyNeverRunsAgainAndIsNeverCalledUnsaved(t *testing.T) {
 	// A longer window brings nothing back.
 	f.admin(f.a, registry.Change{SetKeyWindowS: registry.MaxKeyWindowS})
 	for _, op := range []txn.Op{sent, barred, unsent} {
-		f.codes(f.a.Do(op, withKind(txn.Withdraw, op), withKind(txn.Cancel, op)), event.Forgotten, event.Forgotten, event.Forgotten)
+		f.codes(f.a.Do(op, withKind(txn.Withdraw, op), withKind(txn.Cancel, op)), event.Forgotten, event.Forgotten,
+			event.Forgotten)
 		f.equal(f.a.View().LookupKey("app", op.Key).Stage, ferryv1.Stage_STAGE_FORGOTTEN)
 	}
 	f.equal(f.a.Lookup("app", sent.Key).String(), whole.String())
@@ -125,7 +126,8 @@ func TestEverySettledCallIsFoundByKeyAndByIndex(t *testing.T) {
 			byIndex, err := f.a.View().LookupIndex(&ferryv1.Pair{From: "a/app", To: "b/app"}, outcome.Index)
 			f.equal([]any{byIndex.SettledHeight, err}, []any{uint64(height + 1), nil})
 			status := f.a.Lookup("app", outcome.Key)
-			f.equal([]any{status.Index, status.Result, status.SavedHeight}, []any{outcome.Index, outcome.Result, outcome.SavedHeight})
+			f.equal([]any{status.Index, status.Result, status.SavedHeight},
+				[]any{outcome.Index, outcome.Result, outcome.SavedHeight})
 			f.equal(status.SettledUnixMs-status.SavedUnixMs, int64(status.SettledHeight-status.SavedHeight)*1000)
 			f.equal(status.DeadlineUnixMs-status.SavedUnixMs, txn.DefaultTimeout.Milliseconds())
 			found++
@@ -139,7 +141,9 @@ func TestASessionIsForgottenOnlyWhenUnusedAndThenRunsNothing(t *testing.T) {
 	key := brokertest.Key("gateway")
 	start := func() txn.Session { return txn.NewSession([32]byte(key[32:]), f.b.Env.Time) }
 	sign := func(session txn.Session, sequence uint64) []byte {
-		batch := txn.Batch{Session: session, Sequence: sequence, Ops: []txn.Op{{Kind: txn.Cancel, Service: "app", Key: "k"}}}
+		batch := txn.Batch{
+			Session: session, Sequence: sequence, Ops: []txn.Op{{Kind: txn.Cancel, Service: "app", Key: "k"}},
+		}
 		return batch.Sign(txn.Target{Network: brokertest.Network, Ledger: "b"}, key)
 	}
 	idle, busy := start(), start()

@@ -33,7 +33,8 @@ const (
 	tagUnsealed = 'w' // peer, position: a pair with an outbox
 	tagPeerKey  = 'x' // peer: the last encryption key that it announced
 
-	tagDatedKey   = 'D'             // date, hash of service and key: its call, or that it is barred, until it is forgotten
+	// date, hash of service and key: its call, or that it is barred, until it is forgotten
+	tagDatedKey   = 'D'
 	tagOwnKey     = kv.PermanentTag // hash of service and key: the same, for good
 	tagRecentLink = 'L'             // peer, slot: one of the last segments received, with its link
 	tagPairNumber = 'N'             // number: the source's pair that has it

@@ -23,7 +23,8 @@ const (
 
 	// A receipt is slow if it takes half as long again as is usual, and late if it takes twice as long.
 	// Ages come in whole blocks, and where two ledgers' blocks fall can add one for good. So a slow receipt is
-	// also over one block later than usual, and a late one is leastLateBlocks old. A block counts as leastBlockMs or more.
+	// also over one block later than usual, and a late one is leastLateBlocks old. A block counts as leastBlockMs or
+	// more.
 	leastLateBlocks = 4
 	leastBlockMs    = 1000
 	// The usual age falls by this part of the difference in one survey, and rises by this.
@@ -55,7 +56,9 @@ func (l *lag) append(out []byte) []byte {
 }
 
 func (l *lag) read(r *codec.Reader) {
-	*l = lag{r.Uint(), r.Uint(), r.Int(), lagSurvey{r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}}
+	*l = lag{
+		r.Uint(), r.Uint(), r.Int(), lagSurvey{r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()},
+	}
 }
 
 func (b *Block) lagBlockMs() uint64 { return max(leastBlockMs, uint64(b.env.Interval.Milliseconds())) }
@@ -133,5 +136,6 @@ func (b *Block) lagging(p *pair) string {
 	}
 	p.routes.lag.survey.refused++
 	p.routes.dirty = true
-	return fmt.Sprintf("%s is answering more slowly than it is called, so the pair is held to %d unsettled calls", p.routes.peer.Name, p.allowed)
+	return fmt.Sprintf("%s is answering more slowly than it is called, so the pair is held to %d unsettled calls",
+		p.routes.peer.Name, p.allowed)
 }

@@ -63,7 +63,8 @@ func TestR8APeerThatFallsBehindIsKeptBusyAndNoMore(t *testing.T) {
 			}
 			f.equal(decided, peerSteps)
 			refusal := results[slices.IndexFunc(results, func(r event.Result) bool { return r.Code != event.Saved })]
-			if refusal.Code != event.Full || refusal.RetryAfter <= 0 || !strings.Contains(refusal.Detail, "more slowly") {
+			if refusal.Code != event.Full || refusal.RetryAfter <= 0 ||
+				!strings.Contains(refusal.Detail, "more slowly") {
 				t.Fatalf("the refusal is %+v", refusal)
 			}
 			for _, outcome := range f.a.Outcomes()[before:] {

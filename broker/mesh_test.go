@@ -61,7 +61,9 @@ func recordMesh(b *testing.B) mesh {
 		return ops
 	}
 	m := mesh{verifiers: brokertest.Verifiers(), genesis: maps.Clone(hub.State)}
-	m.hub = broker.New(broker.Config{Network: brokertest.Network, Ledger: hub.Name, Contracts: services, Verifier: m.verifiers})
+	m.hub = broker.New(broker.Config{
+		Network: brokertest.Network, Ledger: hub.Name, Contracts: services, Verifier: m.verifiers,
+	})
 	for range meshBlocks {
 		var raws [][]byte
 		var ops []txn.Op

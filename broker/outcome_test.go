@@ -21,7 +21,8 @@ func TestR1CountersFollowACallThroughThreeBlocks(t *testing.T) {
 	f.a.Do(f.calls(0, "ok", "refuse", "ok")...)
 	f.roundTrip()
 	source, destination := f.pair(f.a, 0), f.pair(f.b, 0)
-	f.equal([]uint64{source.Outbound, source.Callback, source.Rollback, destination.Inbound, destination.Rollback}, []uint64{3, 3, 2, 3, 2})
+	f.equal([]uint64{source.Outbound, source.Callback, source.Rollback, destination.Inbound, destination.Rollback},
+		[]uint64{3, 3, 2, 3, 2})
 	f.runs(f.a, "lock1 lock2 lock3 pay1 refund2 pay3")
 	f.runs(f.b, "run1 run3")
 
@@ -40,7 +41,9 @@ func TestR2ADeclinedCallTakesNoIndexKeyOrSlot(t *testing.T) {
 
 func TestR3EveryFailureRollsBackWithNoTrace(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	f.admin(f.b, registry.Change{SetService: &registry.Service{Name: "other", Contract: "other", Callers: []string{"a/other", "c/*"}}})
+	f.admin(f.b, registry.Change{SetService: &registry.Service{
+		Name: "other", Contract: "other", Callers: []string{"a/other", "c/*"},
+	}})
 	ops := f.calls(0, "refuse+back", "panic+back", "huge+back", "late", "ok")
 	ops[3].Timeout = time.Millisecond
 	f.a.Do(ops...)
@@ -55,7 +58,8 @@ func TestR3EveryFailureRollsBackWithNoTrace(t *testing.T) {
 		f.a.Do(ops...)
 		f.roundTrip()
 	}
-	f.reasons(contract.Refused, contract.Failed, contract.Failed, contract.Expired, contract.Executed, contract.UnknownService, contract.NotAllowed)
+	f.reasons(contract.Refused, contract.Failed, contract.Failed, contract.Expired, contract.Executed,
+		contract.UnknownService, contract.NotAllowed)
 	f.runs(f.b, "run5")
 }
 
@@ -76,7 +80,8 @@ func TestR4ACancelMarksOnlyAnUndecidedCall(t *testing.T) {
 	f.a.Do(f.calls(0, "ok", "stall", "ok", "ok")...)
 	f.b.Receive(f.a)
 	cancel := func(key string) txn.Op { return txn.Op{Kind: txn.Cancel, Service: "app", Key: key} }
-	f.codes(f.a.Do(cancel("k1"), cancel("k3"), cancel("k3"), cancel("k9")), event.Done, event.Done, event.Done, event.NotFound)
+	f.codes(f.a.Do(cancel("k1"), cancel("k3"), cancel("k3"), cancel("k9")), event.Done, event.Done, event.Done,
+		event.NotFound)
 	f.roundTrip()
 	f.reasons(contract.Executed)
 	f.stalling = false
@@ -126,7 +131,8 @@ func TestR7Keys(t *testing.T) {
 	conflict.Key, behind.After, elsewhere.After, elsewhere.Lane = first.Key, barred.Key, first.Key, 1
 	withdraw := func(key string) txn.Op { return txn.Op{Kind: txn.Withdraw, Service: "app", Key: key} }
 	results := f.a.Do(first, first, conflict, withdraw(first.Key), withdraw(barred.Key), barred, behind, elsewhere)
-	f.codes(results, event.Saved, event.Known, event.Conflict, event.Known, event.Done, event.Barred, event.AfterMissing, event.AfterMissing)
+	f.codes(results, event.Saved, event.Known, event.Conflict, event.Known, event.Done, event.Barred,
+		event.AfterMissing, event.AfterMissing)
 	f.equal(results[3].Place, event.Place{Peer: "b", Pair: route.Pair{From: "app", To: "app"}, Index: 1})
 	f.roundTrip()
 	behind.After = first.Key
@@ -153,9 +159,13 @@ func TestAWorkersLaterVotesAreVoidAfterARollback(t *testing.T) {
 	f.a.Do(ops...)
 	f.b.Receive(f.a)
 	vote := func(index, round uint64, accept bool) txn.Op {
-		return txn.Op{Kind: txn.Vote, Service: "worker", Peer: contract.Address{Ledger: "a", Service: "app"}, Index: index, Round: round, Accept: accept}
+		return txn.Op{
+			Kind: txn.Vote, Service: "worker", Peer: contract.Address{Ledger: "a", Service: "app"}, Index: index,
+			Round: round, Accept: accept,
+		}
 	}
-	f.codes(f.b.Do(vote(3, 0, true), vote(2, 0, true), vote(2, 0, false), vote(4, 0, true)), event.Done, event.Done, event.TooLate, event.NotFound)
+	f.codes(f.b.Do(vote(3, 0, true), vote(2, 0, true), vote(2, 0, false), vote(4, 0, true)), event.Done, event.Done,
+		event.TooLate, event.NotFound)
 	f.a.Do(txn.Op{Kind: txn.Cancel, Service: "app", Key: "k2"})
 	f.b.Receive(f.a)
 	f.b.Do(vote(1, 0, false))
@@ -182,8 +192,11 @@ func TestAStoreFailureIsNeverAVerdict(t *testing.T) {
 		ctx.Get("balance")
 		return nil
 	}}
-	a := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: map[string]contract.Contract{"app": swallow}}, brokertest.Spec{Name: "b"})[0]
-	tx, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: "a"}, a.Sign("gateway", new(fixture).calls(0, "ok")...))
+	a := brokertest.New(t, brokertest.Terms(), brokertest.Spec{
+		Name: "a", Services: map[string]contract.Contract{"app": swallow},
+	}, brokertest.Spec{Name: "b"})[0]
+	tx, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: "a"},
+		a.Sign("gateway", new(fixture).calls(0, "ok")...))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,7 +46,8 @@ type pair struct {
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
-	out = codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)), p.holdDetail)
+	out = codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)),
+		p.holdDetail)
 	if !p.source {
 		return p.voting.append(out)
 	}
@@ -54,7 +55,8 @@ func (p *pair) append(out []byte) []byte {
 }
 
 func (p *pair) read(r *codec.Reader) {
-	p.outbound, p.received, p.done, p.rollback, p.round, p.marks = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.outbound, p.received, p.done, p.rollback, p.round, p.marks = r.Uint(), r.Uint(), r.Uint(), r.Uint(),
+		r.Uint(), r.Uint()
 	p.usage.read(r)
 	p.outbox.read(r)
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()

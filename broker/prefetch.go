@@ -68,7 +68,8 @@ func (b *Block) prefetchOps(ops []txn.Op, ids []keyID) {
 		if op.Key != "" {
 			b.wish(ids[i].bytes[:])
 		}
-		if op.Kind == txn.Send && (last == nil || op.Lane != last.Lane || op.Peer != last.Peer || op.Service != last.Service) {
+		if op.Kind == txn.Send &&
+			(last == nil || op.Lane != last.Lane || op.Peer != last.Peer || op.Service != last.Service) {
 			b.wishPair(true, op.Peer.Ledger, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
 			last = op
 		}

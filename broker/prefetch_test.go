@@ -49,7 +49,8 @@ func TestStoreIsToldOfExactlyTheRecordsThatStepsRead(t *testing.T) {
 		f.equal(store.wished, store.read)
 	}
 	for lane := range uint8(2) {
-		ops := slices.Concat(f.calls(lane, slices.Repeat([]string{"ok"}, 600)...), f.calls(lane+7, "refuse"), f.calls(lane, "ok"))
+		ops := slices.Concat(f.calls(lane, slices.Repeat([]string{"ok"}, 600)...), f.calls(lane+7, "refuse"),
+			f.calls(lane, "ok"))
 		step(f.a, f.a.Sign("gateway", ops...))
 		step(f.b, f.a.Pending(f.b)...)
 		step(f.a, f.b.Pending(f.a)...)

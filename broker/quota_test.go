@@ -17,7 +17,8 @@ func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
 		others[i].Peer.Service = "other"
 	}
 	f.stalling = true
-	f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"), f.calls(3, "ok", "ok"), others)...)
+	f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"),
+		f.calls(3, "ok", "ok"), others)...)
 	f.b.Env.Limits = broker.EncodeLimits([]uint64{2}) // app is the first service
 
 	// The two runs of this block end in holds.

@@ -40,7 +40,8 @@ func (c *credit) read(r *codec.Reader) {
 
 // crowded reports whether a window is within twice its reserve of a limit.
 func (u *usage) crowded(maxCalls, maxBytes uint64) bool {
-	return u.calls+u.outcomes > maxCalls-2*maxCalls/reserveParts || u.bytes+u.resultBytes > maxBytes-2*maxBytes/reserveParts
+	return u.calls+u.outcomes > maxCalls-2*maxCalls/reserveParts ||
+		u.bytes+u.resultBytes > maxBytes-2*maxBytes/reserveParts
 }
 
 // noteReceipt sets the credit of a pair's callee. It comes before the receipt frees its call's slots.
@@ -48,10 +49,13 @@ func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
 	terms, callee := &p.routes.peer.Send, p.callee
 	switch {
 	case reason == contract.Expired || reason == contract.Stalled,
-		!p.caller.crowded(terms.RouteCalls/2, terms.RouteBytes/2) && !p.routes.outbound.crowded(terms.RouteCalls, terms.RouteBytes):
+		!p.caller.crowded(terms.RouteCalls/2, terms.RouteBytes/2) &&
+			!p.routes.outbound.crowded(terms.RouteCalls, terms.RouteBytes):
 		callee.credit = credit{}
 	case reason == contract.Executed || reason == contract.Refused:
-		callee.credit = credit{max(callee.credit.calls, creditGrowth*callee.calls), max(callee.credit.bytes, creditGrowth*callee.bytes)}
+		callee.credit = credit{
+			max(callee.credit.calls, creditGrowth*callee.calls), max(callee.credit.bytes, creditGrowth*callee.bytes),
+		}
 	}
 }
 

@@ -46,7 +46,9 @@ func TestR8StuckCalleesLeaveAHealthyOneItsShare(t *testing.T) {
 		f := narrowRoute(t)
 		var flood []txn.Op
 		for i := range stuck {
-			dead := registry.Service{Name: fmt.Sprint("dead", i), Contract: broker.Worker, Callers: []string{"*"}, StallLimitMs: 3_600_000}
+			dead := registry.Service{
+				Name: fmt.Sprint("dead", i), Contract: broker.Worker, Callers: []string{"*"}, StallLimitMs: 3_600_000,
+			}
 			f.admin(f.b, registry.Change{SetService: &dead})
 			flood = append(flood, f.flood([]string{"app", "other"}[i%2], dead.Name, 2400/stuck)...)
 		}

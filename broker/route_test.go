@@ -82,10 +82,13 @@ func (f *fixture) lie(ack route.Cursor, messages ...route.Message) []byte {
 	}
 	receiver, _, _ := f.b.View().Receiver("a")
 	hash, _, _ := new(merkle.Builder).HashRecords(body)
-	seal := route.Seal{Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(hash), Ack: ack}
+	seal := route.Seal{
+		Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(hash), Ack: ack,
+	}
 	commitment := route.Commit([][]byte{seal.Statement()})
 	keys, root := brokertest.Validators("a")
-	attestation, err := quorum.Attest(root, keys, quorum.Header{Height: 99, TimeMs: f.a.Env.Time.UnixMilli(), Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(root, keys,
+		quorum.Header{Height: 99, TimeMs: f.a.Env.Time.UnixMilli(), Commitment: commitment.Root()})
 	f.equal(err, nil)
 	return route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
 }
@@ -102,15 +105,23 @@ func TestR15AttestedNonsenseFreezesThatPeerAlone(t *testing.T) {
 		messages []route.Message
 		kind     string
 	}{
-		"follows index 1":      {kind: "out of order", messages: []route.Message{first, message(route.Call, 3)}},
-		"was never sent":       {kind: "out of order", messages: []route.Message{first, message(route.Receipt, 1)}},
-		"cancelled before":     {kind: "out of order", messages: []route.Message{first, message(route.Cancel, 2)}},
-		"beyond the window":    {kind: "terms", messages: []route.Message{first, message(route.Call, 2), message(route.Call, 3)}},
-		"over the size":        {kind: "terms", messages: []route.Message{first, oversized}},
-		"malformed encoding":   {kind: "malformed", messages: []route.Message{first, message(9, 2)}},
-		"not the last message": {kind: "malformed", messages: []route.Message{{Kind: route.Rotation, Body: root.Encode()}, first}},
-		"one or more":          {kind: "malformed", messages: []route.Message{first, {Kind: route.Rotation, Body: route.TrustRoot{Kind: quorum.Kind}.Encode()}}},
-		"never made":           {kind: "never made", ack: route.Cursor{Segment: 1}, messages: []route.Message{first}},
+		"follows index 1":  {kind: "out of order", messages: []route.Message{first, message(route.Call, 3)}},
+		"was never sent":   {kind: "out of order", messages: []route.Message{first, message(route.Receipt, 1)}},
+		"cancelled before": {kind: "out of order", messages: []route.Message{first, message(route.Cancel, 2)}},
+		"beyond the window": {
+			kind: "terms", messages: []route.Message{first, message(route.Call, 2), message(route.Call, 3)},
+		},
+		"over the size":      {kind: "terms", messages: []route.Message{first, oversized}},
+		"malformed encoding": {kind: "malformed", messages: []route.Message{first, message(9, 2)}},
+		"not the last message": {
+			kind: "malformed", messages: []route.Message{{Kind: route.Rotation, Body: root.Encode()}, first},
+		},
+		"one or more": {
+			kind: "malformed", messages: []route.Message{
+				first, {Kind: route.Rotation, Body: route.TrustRoot{Kind: quorum.Kind}.Encode()},
+			},
+		},
+		"never made": {kind: "never made", ack: route.Cursor{Segment: 1}, messages: []route.Message{first}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, smallWindows())
@@ -143,7 +154,8 @@ func TestR15APeerThatAnswersCallsCannotWithholdItsAck(t *testing.T) {
 	toA := f.calls(0, "ok")[0]
 	toA.Peer.Ledger = "a"
 	f.b.Do(toA)
-	block := f.b.Step(f.lie(route.Cursor{}, route.Message{Kind: route.Receipt, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
+	block := f.b.Step(f.lie(route.Cursor{},
+		route.Message{Kind: route.Receipt, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
 	f.equal(strings.HasSuffix(frozenFor(block), "its segment is not acked"), true)
 	f.equal(f.b.View().Routes()[0].Frozen, "it sends a message out of order")
 	f.runs(f.b, "lock1")

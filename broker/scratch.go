@@ -63,7 +63,8 @@ func emptied[T any](items []T) []T {
 // release returns the block's events, and empties the scratch.
 func (s *scratch) release() (events event.Block) {
 	for _, section := range [...][2]*[]byte{
-		{&events.Results, &s.events.Results}, {&events.Outcomes, &s.events.Outcomes}, {&events.Verdicts, &s.events.Verdicts},
+		{&events.Results, &s.events.Results}, {&events.Outcomes, &s.events.Outcomes},
+		{&events.Verdicts, &s.events.Verdicts},
 		{&events.Offers, &s.events.Offers}, {&events.Logs, &s.events.Logs}, {&events.Notices, &s.events.Notices},
 	} {
 		if kept, used := section[0], section[1]; len(*used) > 0 {
@@ -102,7 +103,10 @@ type cache struct {
 }
 
 func newCache() cache {
-	return cache{routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}, shares: map[string]*share{}, workers: map[string]*workerRecord{}}
+	return cache{
+		routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}, shares: map[string]*share{},
+		workers: map[string]*workerRecord{},
+	}
 }
 
 // slab hands out zero values that do not move.

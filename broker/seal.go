@@ -46,11 +46,13 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	if b.rotation != nil {
-		messages = append(slices.Clip(messages), outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
+		messages = append(slices.Clip(messages),
+			outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
 	}
 	// The peer stops deciding a pair at PairBytes of unacked results, so the ack must not wait that long (R13).
 	// With its window filling, it must also be able to tell stuck callees from a silent ledger.
-	filling := r.owedMessages > 0 && (4*r.inbound.calls >= r.peer.Accept.RouteCalls || 4*r.inbound.bytes >= r.peer.Accept.RouteBytes)
+	filling := r.owedMessages > 0 &&
+		(4*r.inbound.calls >= r.peer.Accept.RouteCalls || 4*r.inbound.bytes >= r.peer.Accept.RouteBytes)
 	if len(messages) == 0 && (filling || 4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes) {
 		b.cut(r, nil, 0, out)
 	}
@@ -117,14 +119,17 @@ type segmentRecord struct {
 }
 
 func (s *segmentRecord) append(out []byte) []byte {
-	out = codec.AppendUints(append(s.head.Append(out), s.previous[:]...), s.height, s.position, s.sealedCalls, uint64(s.cutMs))
+	out = codec.AppendUints(append(s.head.Append(out), s.previous[:]...), s.height, s.position, s.sealedCalls,
+		uint64(s.cutMs))
 	return append(codec.AppendBool(out, s.rotation), s.tally...)
 }
 
 // segmentRecord returns the record of a segment from acked+1 to head.
 func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 	in := codec.NewReader(s.reader.Get(s.keys.numbered(tagSegment, r.id, number)))
-	record := segmentRecord{route.ReadCursor(&in), in.Hash(), in.Uint(), in.Uint(), in.Uint(), in.Int(), in.Bool(), in.Rest()}
+	record := segmentRecord{
+		route.ReadCursor(&in), in.Hash(), in.Uint(), in.Uint(), in.Uint(), in.Int(), in.Bool(), in.Rest(),
+	}
 	mustDecode("segment", in.Done())
 	return record
 }
@@ -145,8 +150,9 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 	r.head, r.owedMessages, r.owedBytes, r.dirty = r.head.Next(root), 0, 0, true
 
 	kept := segmentRecord{
-		head: r.head, previous: previous, height: b.env.Height, position: uint64(len(out.Statements)), sealedCalls: r.sealedCalls,
-		cutMs: b.nowMs, rotation: len(last) > 0 && route.Kind(last[0]) == route.Rotation,
+		head: r.head, previous: previous, height: b.env.Height, position: uint64(len(out.Statements)),
+		sealedCalls: r.sealedCalls,
+		cutMs:       b.nowMs, rotation: len(last) > 0 && route.Kind(last[0]) == route.Rotation,
 	}
 	record := kept.append(b.value[:0])
 	for i := range messages {
@@ -166,5 +172,7 @@ func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output
 
 func (b *Block) sealOf(r *peerRoutes, head route.Cursor) route.Seal {
 	config := &b.broker.config
-	return route.Seal{Network: config.Network, Source: config.Ledger, Destination: r.peer.Name, Head: head, Ack: r.cursor}
+	return route.Seal{
+		Network: config.Network, Source: config.Ledger, Destination: r.peer.Name, Head: head, Ack: r.cursor,
+	}
 }

@@ -43,7 +43,10 @@ func (b *Block) send(op *txn.Op, id *keyID) event.Result {
 		return b.unknownService(op.Service)
 	}
 	if service.handlers.Send != nil && b.allowance(Work{op.Service, true}) == Spent {
-		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: "the service's Send handler is slow, and has had its share of this block"}
+		return event.Result{
+			Code: event.Full, RetryAfter: b.retryAfter(),
+			Detail: "the service's Send handler is slow, and has had its share of this block",
+		}
 	}
 	h := b.open(op.Service, false)
 	call, refusal := h.reserve(op, id)
@@ -88,18 +91,22 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 	routes := b.routesWith(op.Peer.Ledger)
 	switch {
 	case routes == nil:
-		return contract.Call{}, refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
+		return contract.Call{},
+			refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	case size > routes.peer.Send.PayloadBytes:
-		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size, op.Peer.Ledger, routes.peer.Send.PayloadBytes)
+		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size,
+			op.Peer.Ledger, routes.peer.Send.PayloadBytes)
 	case b.settings.closed[op.Peer.Ledger] != "":
 		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
 	case routes.frozen != "":
-		return contract.Call{}, event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
+		return contract.Call{},
+			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
 	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
 	if op.After != "" {
 		if before := b.keyed(new(idOf(op.Service, op.After)), op.Service, op.After); before.forgotten {
-			return contract.Call{}, refuse(event.AfterMissing, "the after key is forgotten: look it up, and if it has a call, send this one with no after")
+			return contract.Call{}, refuse(event.AfterMissing,
+				"the after key is forgotten: look it up, and if it has a call, send this one with no after")
 		} else if !before.on(p) {
 			return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
 		}
@@ -108,7 +115,8 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
 	}
 	if b.env.Proposal.DiskLow && !h.queued {
-		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
+		return contract.Call{},
+			event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
 	}
 	p.outbound++
 	for _, window := range b.windows(p) {
@@ -121,7 +129,10 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 	deadlineMs := b.nowMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
 	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest, h.parent()})
-	return contract.Call{Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Deadline: time.UnixMilli(deadlineMs).UTC()}, event.Result{}
+	return contract.Call{
+		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
+		Deadline: time.UnixMilli(deadlineMs).UTC(),
+	}, event.Result{}
 }
 
 // parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.

@@ -21,7 +21,10 @@ func (b *Block) settle(p *pair) bool {
 	if handler != nil && !m.waived {
 		h := b.open(p.name.From, true)
 		h.settling = name
-		outcome := contract.Outcome{Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Result: h.lend(receipt.Body)}
+		outcome := contract.Outcome{
+			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
+			Result: h.lend(receipt.Body),
+		}
 		if failed := h.run(func() error { return handler(h, outcome) }); failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)
 			return false
@@ -32,7 +35,8 @@ func (b *Block) settle(p *pair) bool {
 	outcome := event.Outcome{
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
 		Reason: receipt.Reason, Waived: m.waived, Parent: record.parent, Result: receipt.Body,
-		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs), TimeoutMs: record.deadlineMs - record.savedMs,
+		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
+		TimeoutMs: record.deadlineMs - record.savedMs,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
 	b.settledChild = b.settledChild || record.parent != nil

@@ -79,7 +79,8 @@ func TestShippedADeadlineThatPassesInFlight(t *testing.T) {
 // R3, R4: the destination's block time decides to the millisecond, however late the source thinks it is.
 func TestShippedExpiryByAnotherClock(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	f.a.Do(slices.Concat(withTimeout(time.Minute-time.Millisecond, f.calls(0, "ok")), withTimeout(time.Minute, f.calls(0, "ok")))...)
+	f.a.Do(slices.Concat(withTimeout(time.Minute-time.Millisecond, f.calls(0, "ok")),
+		withTimeout(time.Minute, f.calls(0, "ok")))...)
 	f.a.Env.Time, f.b.Env.Time = f.a.Env.Time.Add(1000*time.Hour), f.b.Env.Time.Add(time.Minute)
 	f.a.Step()
 	f.roundTrip()
@@ -93,7 +94,8 @@ func TestShippedOneByteOverALimit(t *testing.T) {
 	terms.PayloadBytes = terms.SegmentBytes - route.MaxMessageOverhead
 	f := newFixture(t, terms)
 	largest := int(terms.PayloadBytes)
-	f.codes(f.a.Do(f.calls(0, strings.Repeat("x", largest+1), strings.Repeat("x", largest))...), event.TooLarge, event.Saved)
+	f.codes(f.a.Do(f.calls(0, strings.Repeat("x", largest+1), strings.Repeat("x", largest))...),
+		event.TooLarge, event.Saved)
 	// Beside the largest payload, these bring a segment to its limit and past it a byte at a time.
 	const sizes = 2 * route.MaxMessageOverhead
 	for size := range sizes {
@@ -112,14 +114,17 @@ func TestShippedTwoCarriersSharingANonce(t *testing.T) {
 	key := brokertest.Key("gateway")
 	var batches [][]byte
 	for id := range byte(2) {
-		batch := txn.Batch{Session: txn.Session{Signer: [32]byte(key[32:]), ID: [16]byte{id}}, Sequence: 1, Ops: f.calls(0, "ok")}
+		batch := txn.Batch{
+			Session: txn.Session{Signer: [32]byte(key[32:]), ID: [16]byte{id}}, Sequence: 1, Ops: f.calls(0, "ok"),
+		}
 		batches = append(batches, batch.Sign(txn.Target{Network: brokertest.Network, Ledger: "a"}, key))
 	}
 	f.codes(f.a.Step(batches[1]).Results, event.Saved)
 	f.codes(f.a.Step(batches[0]).Results, event.Saved)
 
 	f.c.Do(f.calls(0, "ok")...)
-	block := f.b.Step(f.a.Delivery("b", 1, 1), f.a.Delivery("b", 1, 1), f.c.Delivery("b", 1, 1), f.a.Delivery("b", 1, 2))
+	block := f.b.Step(f.a.Delivery("b", 1, 1), f.a.Delivery("b", 1, 1), f.c.Delivery("b", 1, 1),
+		f.a.Delivery("b", 1, 2))
 	f.equal(block.Errors, []error{nil, route.ErrReplay, nil, nil})
 	f.equal(block.Stats.Decided, 3)
 }
@@ -146,14 +151,17 @@ func TestShippedRegisteringAgainResetsCounters(t *testing.T) {
 	old := f.a.Delivery("b", 1, 1)
 	f.roundTrip()
 	for _, l := range []*brokertest.Ledger{f.a, f.b} {
-		f.admin(l, registry.Change{SetService: &registry.Service{Name: "app", Contract: "app", Callers: []string{"a/*"}}})
+		f.admin(l, registry.Change{SetService: &registry.Service{
+			Name: "app", Contract: "app", Callers: []string{"a/*"},
+		}})
 		f.admin(l, registry.Change{SetPeer: &l.View().Registry().Peers[0]})
 	}
 	f.unchanged(f.b, old, route.ErrReplay)
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
 	source, destination := f.pair(f.a, 0), f.pair(f.b, 0)
-	f.equal([]uint64{source.Outbound, source.Callback, source.Rollback, destination.Inbound, destination.Rollback}, []uint64{3, 3, 2, 3, 2})
+	f.equal([]uint64{source.Outbound, source.Callback, source.Rollback, destination.Inbound, destination.Rollback},
+		[]uint64{3, 3, 2, 3, 2})
 }
 
 // R14.
@@ -202,7 +210,8 @@ func TestShippedAHandlerThatReentersTheBroker(t *testing.T) {
 		Query: func(state contract.Reader, _ []byte) ([]byte, error) { return state.Get("runs"), nil },
 	}
 	services := map[string]contract.Contract{"app": service}
-	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services}, brokertest.Spec{Name: "b", Services: services})
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
 	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
 	f.a.Do(f.calls(0, "", "")...)
 	for range 4 {

@@ -125,13 +125,17 @@ func TestHeldFindsAServicesPairBehindAnyNumberOfOthers(t *testing.T) {
 		var messages []route.Message
 		for i := range 25 * lanes {
 			pair := route.Pair{From: strconv.Itoa(first + i/lanes), To: "app", Lane: uint8(i)}
-			messages = append(messages, route.Message{Kind: route.Call, Pair: pair, Index: 1, DeadlineMs: 1 << 60, Body: []byte("stall")})
+			messages = append(messages,
+				route.Message{Kind: route.Call, Pair: pair, Index: 1, DeadlineMs: 1 << 60, Body: []byte("stall")})
 		}
 		f.b.Env.Time, f.b.Env.Steps = f.a.Env.Time.Add(time.Hour), 0
 		f.equal(f.b.Step(f.lie(route.Cursor{}, messages...)).Errors[0], nil)
 	}
 	f.b.Env.Steps = 1 << 20
-	last := route.Message{Kind: route.Call, Pair: route.Pair{From: "app", To: "other"}, Index: 1, DeadlineMs: 1 << 60, Body: []byte("stall")}
+	last := route.Message{
+		Kind: route.Call, Pair: route.Pair{From: "app", To: "other"}, Index: 1, DeadlineMs: 1 << 60,
+		Body: []byte("stall"),
+	}
 	f.b.Step(f.lie(route.Cursor{}, last))
 	held, total := f.b.View().Held("other", 10)
 	f.equal([]int{len(held), int(total)}, []int{1, callers*lanes + 1})

@@ -55,7 +55,8 @@ type peerRoutes struct {
 func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
-		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls, uint64(r.receivedMs))
+		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
+		uint64(r.receivedMs))
 	return r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
 }
 
@@ -88,7 +89,8 @@ func (s *state) routesWith(peer string) *peerRoutes {
 	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+route.MaxNameBytes), peer)), s.decoded.routeSlab.take()
 	*r = peerRoutes{
 		id: id, peer: registered,
-		ready: queue{tag: tagReady, owner: id}, held: queue{tag: tagHeld, owner: id}, unsealed: queue{tag: tagUnsealed, owner: id},
+		ready: queue{tag: tagReady, owner: id}, held: queue{tag: tagHeld, owner: id},
+		unsealed: queue{tag: tagUnsealed, owner: id},
 	}
 	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {
 		in := codec.NewReader(stored)
@@ -104,7 +106,9 @@ func (s *state) receiver(r *peerRoutes) route.Receiver {
 	root := route.ReadTrustRoot(&stored)
 	mustDecode("trust root", stored.Done())
 	config := &s.broker.config
-	return route.Receiver{Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root}
+	return route.Receiver{
+		Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root,
+	}
 }
 
 // agenda is the work that waits for the end of a block. Its size does not depend on idle pairs or routes (R9).

@@ -20,7 +20,8 @@ func (v *View) find(named *ferryv1.Pair) (*pair, error) {
 	fromLedger, from, _ := strings.Cut(named.GetFrom(), "/")
 	toLedger, to, _ := strings.Cut(named.GetTo(), "/")
 	if !route.ValidName(from) || !route.ValidName(to) || named.GetLane() > math.MaxUint8 {
-		return nil, fmt.Errorf("%.140q to %.140q, lane %d, is not a pair of ledger/service names on a lane up to 255", named.GetFrom(), named.GetTo(), named.GetLane())
+		return nil, fmt.Errorf("%.140q to %.140q, lane %d, is not a pair of ledger/service names on a lane up to 255",
+			named.GetFrom(), named.GetTo(), named.GetLane())
 	}
 	source, peer := fromLedger == own, fromLedger
 	if source {
@@ -28,7 +29,8 @@ func (v *View) find(named *ferryv1.Pair) (*pair, error) {
 	}
 	r := v.routesWith(peer)
 	if r == nil || !source && toLedger != own {
-		return nil, fmt.Errorf("%.80q to %.80q is not a route between %s and one of its peers", fromLedger, toLedger, own)
+		return nil, fmt.Errorf("%.80q to %.80q is not a route between %s and one of its peers", fromLedger,
+			toLedger, own)
 	}
 	return v.pair(r, source, route.Pair{From: from, To: to, Lane: uint8(named.GetLane())}), nil
 }
@@ -62,7 +64,8 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 	case err != nil:
 		return nil, err
 	case !p.source:
-		return nil, fmt.Errorf("calls are looked up on their source, and %s is this pair's destination", v.broker.config.Ledger)
+		return nil, fmt.Errorf("calls are looked up on their source, and %s is this pair's destination",
+			v.broker.config.Ledger)
 	case index == 0 || index > p.outbound:
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Pair: named, Index: index}, nil
 	}
@@ -72,13 +75,18 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 	stored := v.reader.Get(v.keys.numbered(tagCall, p.id, index))
 	if stored == nil && index <= p.done {
-		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index, SettledHeight: v.settledHeight(p, index)}
+		return &ferryv1.CallStatus{
+			Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index,
+			SettledHeight: v.settledHeight(p, index),
+		}
 	}
 	record := decodeCall(stored)
 	status := &ferryv1.CallStatus{
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
-		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs, CancelSent: record.cancelSent,
-		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived, Result: record.result,
+		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs,
+		CancelSent:    record.cancelSent,
+		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
+		Result:        record.result,
 		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
 	}
 	switch {
@@ -117,7 +125,8 @@ func (u *usage) window(source bool, maxCalls, maxBytes uint64) *ferryv1.Window {
 func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	status := &ferryv1.PairStatus{
 		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
-		Unsealed: p.outbox.len(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs, HoldDetail: p.holdDetail, Round: p.round,
+		Unsealed: p.outbox.len(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs, HoldDetail: p.holdDetail,
+		Round: p.round,
 	}
 	terms := &p.routes.peer.Send
 	if p.source {
@@ -148,19 +157,24 @@ func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, tot
 
 // Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.
 // It shows none from a caller that the service does not allow, and none that is sure to be rolled back.
-func (v *View) Inbox(named *ferryv1.Pair, after uint64, limit int) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
+func (v *View) Inbox(
+	named *ferryv1.Pair, after uint64, limit int,
+) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
 	p, err := v.find(named)
 	if err != nil {
 		return nil, nil, err
 	}
 	if p.source {
-		return nil, nil, fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
+		return nil, nil,
+			fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
 	}
 	var calls []*ferryv1.WaitingCall
 	if service := v.settings.services[p.name.To]; service != nil && service.admits(p) {
-		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit && size < maxInboxBytes; index++ {
+		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
+			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
-				calls = append(calls, &ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
+				calls = append(calls,
+					&ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
 				size += len(call.Body)
 			}
 		}
@@ -178,7 +192,8 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			HeadLink: r.head.Link[:], CursorLink: r.cursor.Link[:],
 			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
 			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
-			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages, Undecided: r.undecided,
+			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages,
+			Undecided:      r.undecided,
 			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
 		}
 		if r.acked != r.head {

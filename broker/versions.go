@@ -51,7 +51,8 @@ func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
 		needed = needed.With(r.Upgrade.Versions)
 	}
 	if lacking := b.build.Lacks(needed); !lacking.Empty() {
-		return fmt.Errorf("block %d of %s needs %v, which this program lacks: install a build whose `ferry version` lists that, and start it on the same data",
+		return fmt.Errorf("block %d of %s needs %v, which this program lacks: install a build whose `ferry version` "+
+			"lists that, and start it on the same data",
 			height, b.config.Ledger, lacking)
 	}
 	return nil
@@ -102,7 +103,8 @@ func (b *Block) adoptVersions() {
 	b.notice(event.Upgraded, "", upgrade.String())
 }
 
-// handlers returns a contract as it is under these versions. It has none if this program lacks it, and then runs no block.
+// handlers returns a contract as it is under these versions. It has none if this program lacks it, and then runs no
+// block.
 func (b *Broker) handlers(name string, versions registry.Versions) contract.Contract {
 	if name == Echo {
 		return contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {

@@ -15,7 +15,9 @@ import (
 )
 
 func answering(version uint32, answer string) contract.Contract {
-	return contract.Contract{Version: version, Execute: func(contract.Context, contract.Call) ([]byte, error) { return []byte(answer), nil }}
+	return contract.Contract{Version: version, Execute: func(contract.Context, contract.Call) ([]byte, error) {
+		return []byte(answer), nil
+	}}
 }
 
 // builds returns two ledgers on an old build, and a new build of the second.
@@ -23,16 +25,22 @@ func builds(t *testing.T) (*fixture, *broker.Broker) {
 	first, second := answering(1, "first"), answering(2, "second")
 	second.Previous = &first
 	old := map[string]contract.Contract{"app": first}
-	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: old}, brokertest.Spec{Name: "b", Services: old})
-	return &fixture{T: t, a: ledgers[0], b: ledgers[1]}, buildOfB(map[string]contract.Contract{"app": second, "fresh": first})
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: old},
+		brokertest.Spec{Name: "b", Services: old})
+	return &fixture{T: t, a: ledgers[0], b: ledgers[1]},
+		buildOfB(map[string]contract.Contract{"app": second, "fresh": first})
 }
 
 func buildOfB(contracts map[string]contract.Contract) *broker.Broker {
-	return broker.New(broker.Config{Network: brokertest.Network, Ledger: "b", Contracts: contracts, Verifier: brokertest.Verifiers()})
+	return broker.New(broker.Config{
+		Network: brokertest.Network, Ledger: "b", Contracts: contracts, Verifier: brokertest.Verifiers(),
+	})
 }
 
 func upgrade(height uint64, name string, version uint32) registry.Change {
-	return registry.Change{Upgrade: &registry.Upgrade{Height: height, Versions: registry.Versions{Contracts: map[string]uint32{name: version}}}}
+	return registry.Change{Upgrade: &registry.Upgrade{
+		Height: height, Versions: registry.Versions{Contracts: map[string]uint32{name: version}},
+	}}
 }
 
 func TestR17AChangeHasOneResultOnEveryBuild(t *testing.T) {
@@ -42,12 +50,24 @@ func TestR17AChangeHasOneResultOnEveryBuild(t *testing.T) {
 		want    []event.Code
 	}{
 		"a service of a contract that is not in force": {[]registry.Change{addFresh}, []event.Code{event.Rejected}},
-		"a service in the block of its upgrade":        {[]registry.Change{upgrade(0, "fresh", 1), addFresh}, []event.Code{event.Done, event.Rejected}},
-		"a version that no build has":                  {[]registry.Change{upgrade(0, "app", 9)}, []event.Code{event.Done}},
-		"a second plan":                                {[]registry.Change{upgrade(9, "app", 2), upgrade(0, "fresh", 1)}, []event.Code{event.Done, event.Rejected}},
-		"this very block":                              {[]registry.Change{upgrade(1, "app", 2)}, []event.Code{event.Rejected}},
-		"a built-in contract":                          {[]registry.Change{upgrade(0, "echo", 2)}, []event.Code{event.Rejected}},
-		"version zero":                                 {[]registry.Change{upgrade(0, "fresh", 0)}, []event.Code{event.Rejected}},
+		"a service in the block of its upgrade": {
+			[]registry.Change{upgrade(0, "fresh", 1), addFresh}, []event.Code{event.Done, event.Rejected},
+		},
+		"a version that no build has": {
+			[]registry.Change{upgrade(0, "app", 9)}, []event.Code{event.Done},
+		},
+		"a second plan": {
+			[]registry.Change{upgrade(9, "app", 2), upgrade(0, "fresh", 1)}, []event.Code{event.Done, event.Rejected},
+		},
+		"this very block": {
+			[]registry.Change{upgrade(1, "app", 2)}, []event.Code{event.Rejected},
+		},
+		"a built-in contract": {
+			[]registry.Change{upgrade(0, "echo", 2)}, []event.Code{event.Rejected},
+		},
+		"version zero": {
+			[]registry.Change{upgrade(0, "fresh", 0)}, []event.Code{event.Rejected},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, newer := builds(t)
@@ -89,11 +109,15 @@ func TestR17AnUpgradeTakesEffectAtItsHeight(t *testing.T) {
 func TestR17ABuildThatLacksAVersionMakesNoBlock(t *testing.T) {
 	for name, lack := range map[string]func(*fixture){
 		"of the rules": func(f *fixture) {
-			f.admin(f.b, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules + 1}}})
+			f.admin(f.b, registry.Change{
+				Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules + 1}},
+			})
 		},
 		"that is too new": func(f *fixture) { f.admin(f.b, upgrade(0, "app", 2)) },
-		"that is too old": func(f *fixture) { f.b.Broker = buildOfB(map[string]contract.Contract{"app": answering(2, "")}) },
-		"at all":          func(f *fixture) { f.b.Broker = buildOfB(nil) },
+		"that is too old": func(f *fixture) {
+			f.b.Broker = buildOfB(map[string]contract.Contract{"app": answering(2, "")})
+		},
+		"at all": func(f *fixture) { f.b.Broker = buildOfB(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := builds(t)

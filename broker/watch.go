@@ -21,7 +21,8 @@ type Run struct {
 func (r Run) Work() Work { return Work{r.Service, r.Handler == "Send"} }
 
 func (r Run) String() string {
-	return fmt.Sprintf("%s of service %s, for index %d of %v -> %v lane %d, in block %d", r.Handler, r.Service, r.Index, r.Pair.From, r.Pair.To, r.Pair.Lane, r.Height)
+	return fmt.Sprintf("%s of service %s, for index %d of %v -> %v lane %d, in block %d", r.Handler, r.Service, r.Index,
+		r.Pair.From, r.Pair.To, r.Pair.Lane, r.Height)
 }
 
 // Watcher is told of each run, on the goroutine that makes the block. It cannot change a block's result.

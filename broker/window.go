@@ -68,13 +68,16 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 			calls, bytes = calls+window.outcomes, bytes+window.resultBytes
 		}
 		if calls > maxCalls[i] {
-			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i], p.routes.peer.Name, maxCalls[i])
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i],
+				p.routes.peer.Name, maxCalls[i])
 		}
 		if bytes > maxBytes[i] {
-			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i], p.routes.peer.Name, maxBytes[i])
+			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i],
+				p.routes.peer.Name, maxBytes[i])
 		}
 		if window == &p.caller.usage || window == &p.routes.outbound {
-			if why := b.barredFromReserve(p, size, usage{calls: calls, bytes: bytes}, usage{calls: maxCalls[i], bytes: maxBytes[i]}); why != "" {
+			if why := b.barredFromReserve(p, size, usage{calls: calls, bytes: bytes},
+				usage{calls: maxCalls[i], bytes: maxBytes[i]}); why != "" {
 				return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
 			}
 		}

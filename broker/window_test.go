@@ -85,7 +85,8 @@ func TestR9ABacklogSharesTheBlockWithLiveTraffic(t *testing.T) {
 	f.a.Do(f.calls(1, "ok", "ok")...)
 	f.c.Do(f.calls(0, many("ok", 4)...)...)
 	f.equal(f.b.Receive(f.a, f.c).Stats.Steps, 10)
-	f.equal([]uint64{f.pair(f.b, 0).Inbound, f.pair(f.b, 1).Inbound, f.b.View().Routes()[1].Decided}, []uint64{14, 2, 4})
+	f.equal([]uint64{f.pair(f.b, 0).Inbound, f.pair(f.b, 1).Inbound, f.b.View().Routes()[1].Decided},
+		[]uint64{14, 2, 4})
 	for f.b.View().Due() {
 		f.b.Step()
 	}

@@ -23,7 +23,8 @@ func (f *fixture) jobs(lane uint8, count int, timeout time.Duration) []txn.Op {
 
 // yeses accepts every call that b offers on a lane after an index.
 func (f *fixture) yeses(shift txn.Shift, lane uint8, after uint64) (votes []txn.Op) {
-	status, calls, err := f.b.View().Inbox(&ferryv1.Pair{From: "a/app", To: "b/worker", Lane: uint32(lane)}, after, txn.MaxBatchOps)
+	status, calls, err := f.b.View().Inbox(&ferryv1.Pair{From: "a/app", To: "b/worker", Lane: uint32(lane)}, after,
+		txn.MaxBatchOps)
 	f.equal(err, nil)
 	for _, call := range calls {
 		votes = append(votes, txn.Op{

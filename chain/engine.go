@@ -72,5 +72,7 @@ type Spec struct {
 
 // NewBroker returns the ledger's broker.
 func (s *Spec) NewBroker() *broker.Broker {
-	return broker.New(broker.Config{Network: s.Network, Ledger: s.Ledger, Contracts: s.Contracts, Verifier: s.Verifiers})
+	return broker.New(broker.Config{
+		Network: s.Network, Ledger: s.Ledger, Contracts: s.Contracts, Verifier: s.Verifiers,
+	})
 }

@@ -64,7 +64,10 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 	}
 	status, err := c.Await(ctx, call.From, saved)
 	if err != nil {
-		return nil, &CallError{Key: saved.Key, Err: fmt.Errorf("saved as index %d, but not seen to settle: %w", saved.Index, err), unknown: true}
+		return nil, &CallError{
+			Key: saved.Key, Err: fmt.Errorf("saved as index %d, but not seen to settle: %w", saved.Index, err),
+			unknown: true,
+		}
 	}
 	return status, nil
 }
@@ -152,7 +155,8 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	var problem string
 	switch {
 	case len(call.Key) > txn.MaxKeyBytes || txn.ReservedKey(call.Key) || !utf8.ValidString(call.Key):
-		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and starts with %q only if it is dated", txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
+		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and starts with %q only if it is dated",
+			txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
 	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size()+len(call.After) > maxRequestBytes:
@@ -162,7 +166,9 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	default:
 		return p, nil
 	}
-	return p, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown}
+	return p, &CallError{
+		Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: problem}, unknown: unknown,
+	}
 }
 
 func (p *Pending) pair() pairName { return pairName{p.call.From, p.call.To, p.call.Lane} }

@@ -149,7 +149,8 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		delete(c.flights, a.Position)
 		c.answer(f, a)
 		progress = progress || a.Height > 0
-		if cause := a.Failure.GetCause(); a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
+		if cause := a.Failure.GetCause(); a.Fate == ferryv1.Fate_FATE_UNKNOWN &&
+			cause != ferryv1.Cause_CAUSE_FORGOTTEN || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
 			err = errors.New(a.Failure.GetMessage())
 		}
 	}

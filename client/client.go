@@ -181,7 +181,8 @@ type responses[Response any] interface {
 // follow opens a stream, and passes its responses to handle until either fails. An error from handle
 // also ends the retries.
 func follow[Request, Response any, Stream responses[Response]](ctx context.Context, a *attempt, req Request,
-	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error), handle func(Response) error,
+	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error),
+	handle func(Response) error,
 ) error {
 	stream, err := method(a, ctx, req)
 	if err != nil {

@@ -52,7 +52,8 @@ func echo(payload string) client.Call {
 
 func wantRefusal(t *testing.T, err error, cause ferryv1.Cause) {
 	t.Helper()
-	if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Cause != cause || errors.Is(err, client.ErrUnknown) {
+	if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Cause != cause ||
+		errors.Is(err, client.ErrUnknown) {
 		t.Errorf("got %v, want a refusal for %v", err, cause)
 	}
 }
@@ -63,7 +64,8 @@ func TestConcurrentCallsEachGetTheirOwnOutcome(t *testing.T) {
 	for i := range 200 {
 		calls.Go(func() {
 			status, err := port.Call(n.Ctx, echo(strconv.Itoa(i)))
-			if err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || string(status.Result) != strconv.Itoa(i) {
+			if err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
+				string(status.Result) != strconv.Itoa(i) {
 				t.Errorf("call %d: %v, %v", i, status, err)
 			}
 		})
@@ -243,7 +245,8 @@ func TestGivingUpWithAnAttemptOutIsUnknown(t *testing.T) {
 	if _, err := p.Wait(n.Ctx); !errors.Is(err, client.ErrUnknown) || !errors.Is(err, client.ErrClosed) {
 		t.Errorf("closing gave %v", err)
 	}
-	if _, err := port.Send(n.Ctx, echo("never sent")); errors.Is(err, client.ErrUnknown) || !errors.Is(err, client.ErrClosed) {
+	if _, err := port.Send(n.Ctx, echo("never sent")); errors.Is(err, client.ErrUnknown) ||
+		!errors.Is(err, client.ErrClosed) {
 		t.Errorf("a closed client gave %v", err)
 	}
 
@@ -268,12 +271,15 @@ func TestWrongTokenOrKeySavesNothing(t *testing.T) {
 		wantRefusal(t, err, ferryv1.Cause_CAUSE_BAD_TOKEN)
 	}
 
-	misled, err := client.New(client.Config{Gateways: []client.Gateway{{Address: gateways[0].Address, Key: gateways[1].Key}}, Token: n.Token("port")})
+	misled, err := client.New(client.Config{
+		Gateways: []client.Gateway{{Address: gateways[0].Address, Key: gateways[1].Key}}, Token: n.Token("port"),
+	})
 	n.Check(err)
 	defer misled.Close()
 	ctx, cancel := context.WithTimeout(n.Ctx, 300*time.Millisecond)
 	defer cancel()
-	if _, err := misled.Send(ctx, echo("a")); !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrUnknown) {
+	if _, err := misled.Send(ctx, echo("a")); !errors.Is(err, context.DeadlineExceeded) ||
+		errors.Is(err, client.ErrUnknown) {
 		t.Errorf("a gateway with another key gave %v", err)
 	}
 }
@@ -292,7 +298,9 @@ func TestLocalRefusalOfAResentCallIsSettledByItsKeyR7(t *testing.T) {
 	}
 
 	call.Timeout, call.Payload = 0, make([]byte, 2<<20)
-	for key, cause := range map[string]ferryv1.Cause{"earlier": ferryv1.Cause_CAUSE_CONFLICT, "unused": ferryv1.Cause_CAUSE_INVALID} {
+	for key, cause := range map[string]ferryv1.Cause{
+		"earlier": ferryv1.Cause_CAUSE_CONFLICT, "unused": ferryv1.Cause_CAUSE_INVALID,
+	} {
 		call.Key = key
 		_, err = port.NewSender().Send(n.Ctx, call)
 		wantRefusal(t, err, cause)

@@ -34,12 +34,15 @@ func TestAForgottenKeyRunsNothingAndItsCallIsStillFoundR7(t *testing.T) {
 
 	skew(n, 5*time.Minute)
 	link := n.Link("port", n.Token("port"))
-	resend := &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{{From: call.From, To: call.To, Key: call.Key, Payload: call.Payload}}}
+	resend := &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{{
+		From: call.From, To: call.To, Key: call.Key, Payload: call.Payload,
+	}}}
 	n.Until("the key is forgotten", func() bool {
 		response, err := link.CallBatch(n.Ctx, resend)
 		n.Check(err)
 		answer := response.Answers[0]
-		if !answer.Duplicate && (answer.Fate != ferryv1.Fate_FATE_UNKNOWN || answer.Failure.Cause != ferryv1.Cause_CAUSE_FORGOTTEN) {
+		if !answer.Duplicate &&
+			(answer.Fate != ferryv1.Fate_FATE_UNKNOWN || answer.Failure.Cause != ferryv1.Cause_CAUSE_FORGOTTEN) {
 			t.Fatalf("a resend got %v", answer)
 		}
 		return !answer.Duplicate

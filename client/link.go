@@ -28,7 +28,8 @@ type Link struct {
 // Dial returns a link, which connects when first used.
 func Dial(gateway Gateway, token string) (*Link, error) {
 	if len(gateway.Key) != ed25519.PublicKeySize {
-		return nil, fmt.Errorf("client: the key of gateway %s has %d bytes, not %d", gateway.Address, len(gateway.Key), ed25519.PublicKeySize)
+		return nil, fmt.Errorf("client: the key of gateway %s has %d bytes, not %d", gateway.Address, len(gateway.Key),
+			ed25519.PublicKeySize)
 	}
 	token = strings.TrimSpace(token)
 	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {

@@ -85,7 +85,10 @@ type pipeline struct {
 }
 
 func newPipeline(c *Client) *pipeline {
-	return &pipeline{client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), chains: map[*chain]struct{}{}}
+	return &pipeline{
+		client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1),
+		chains: map[*chain]struct{}{},
+	}
 }
 
 func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
@@ -113,7 +116,8 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 		l.giveUp(p, ErrClosed)
 	}
 	l.enqueue(p.chain)
-	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls || l.addedBytes >= pace.FullBytes {
+	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls ||
+		l.addedBytes >= pace.FullBytes {
 		signal(l.full)
 	}
 	return p, nil
@@ -240,7 +244,11 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
 	case cause == ferryv1.Cause_CAUSE_FORGOTTEN && p.open == 0:
 		// The client made the key, and has heard every attempt under it fail.
-		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: "it waited for longer than the ledger's key window"}})
+		l.finish(p, Saved{}, &CallError{
+			Key: p.Key(), Err: &Refusal{
+				Cause: ferryv1.Cause_CAUSE_INVALID, Message: "it waited for longer than the ledger's key window",
+			},
+		})
 	case cause == ferryv1.Cause_CAUSE_CONFLICT || cause == ferryv1.Cause_CAUSE_WITHDRAWN || p.open == 0:
 		// A used or barred key refuses every other attempt as well.
 		l.finish(p, Saved{}, &CallError{Key: p.Key(), Err: refusal(a.Failure)})
@@ -287,11 +295,15 @@ func (c *Client) settle(ctx context.Context, call *ferryv1.Call, refused error) 
 	status, err := c.Withdraw(ctx, call.From, call.Key)
 	switch {
 	case err != nil:
-		return Saved{}, &CallError{Key: call.Key, Err: fmt.Errorf("%w; withdrawing the key: %w", refused, err), unknown: true}
+		return Saved{},
+			&CallError{Key: call.Key, Err: fmt.Errorf("%w; withdrawing the key: %w", refused, err), unknown: true}
 	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
 		return Saved{}, &CallError{Key: call.Key, Err: refused}
 	case !sameContent(call, status):
-		conflict := &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY, Message: "the key belongs to a call with other content"}
+		conflict := &ferryv1.Failure{
+			Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY,
+			Message: "the key belongs to a call with other content",
+		}
 		return Saved{}, &CallError{Key: call.Key, Err: refusal(conflict)}
 	}
 	return Saved{Key: call.Key, Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil

@@ -8,7 +8,9 @@ import (
 
 // A call that named a saved one would be out of order for ever, once the ledger had forgotten that one's key.
 func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
-	refused := &ferryv1.Answer{Fate: ferryv1.Fate_FATE_REFUSED, Failure: &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_WITHDRAWN}}
+	refused := &ferryv1.Answer{
+		Fate: ferryv1.Fate_FATE_REFUSED, Failure: &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_WITHDRAWN},
+	}
 	for answer, want := range map[*ferryv1.Answer]string{{Fate: ferryv1.Fate_FATE_SAVED}: "", refused: "first"} {
 		l := newPipeline(nil)
 		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
@@ -21,7 +23,8 @@ func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
 		l.answer(flights[0], answer)
 		l.rewind(nil)
 		flights, _ = l.take()
-		if second, third := flights[0].message(), flights[1].message(); second.After != want || third.After != "second" {
+		if second, third := flights[0].message(), flights[1].message(); second.After != want ||
+			third.After != "second" {
 			t.Errorf("after %v, the client resends %v and %v", answer, second, third)
 		}
 	}

@@ -32,7 +32,8 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 func (c *Client) Await(ctx context.Context, from string, call Saved) (status *ferryv1.CallStatus, err error) {
 	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
 		a.answered() // The outcome may rightly take days.
-		res, err := a.Lookup(ctx, &ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: call.Height})
+		res, err := a.Lookup(ctx,
+			&ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: call.Height})
 		status = res.GetCall()
 		return err
 	})
@@ -92,11 +93,15 @@ func (c *Client) Pairs(ctx context.Context, pairs ...*ferryv1.Pair) ([]*ferryv1.
 // Outcomes yields the outcomes that req asks for, block by block, each once and with no gap, across
 // failovers. The first response holds only the starting cursor. The sequence ends with an error, when
 // ctx ends or the gateway refuses for good.
-func (c *Client) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest) iter.Seq2[*ferryv1.OutcomesResponse, error] {
+func (c *Client) Outcomes(
+	ctx context.Context, req *ferryv1.OutcomesRequest,
+) iter.Seq2[*ferryv1.OutcomesResponse, error] {
 	return func(yield func(*ferryv1.OutcomesResponse, error) bool) {
 		cursor, live, broke := req.GetCursor(), req.GetLive(), false
 		err := c.retry(ctx, func(ctx context.Context, a *attempt) error {
-			rest := &ferryv1.OutcomesRequest{Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live}
+			rest := &ferryv1.OutcomesRequest{
+				Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live,
+			}
 			return follow(ctx, a, rest, service.Outcomes, func(res *ferryv1.OutcomesResponse) error {
 				cursor, live = res.Cursor, false
 				if broke = !yield(res, nil); broke {

@@ -79,7 +79,8 @@ func TestADeadLedgerBlocksOnlyItsOwnPairsP5(t *testing.T) {
 		}
 	}
 	for i := range 3 {
-		status, err := port.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint(i), Payload: payload})
+		status, err := port.Call(n.Ctx,
+			client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint(i), Payload: payload})
 		if err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 			t.Fatalf("a call to a healthy ledger: %v, %v", status.GetVerdict(), err)
 		}

@@ -40,7 +40,9 @@ func TestASecondCopyStandsByAndTakesOverW2(t *testing.T) {
 	for range waves {
 		last = servedBy()
 	}
-	n.Until("both have every decision", func() bool { return committed[0].Load() == waves*wave && committed[1].Load() == waves*wave })
+	n.Until("both have every decision", func() bool {
+		return committed[0].Load() == waves*wave && committed[1].Load() == waves*wave
+	})
 	if stops[last](); servedBy() == last {
 		t.Errorf("copy %d has stopped, and its vote decided a later call", last)
 	}

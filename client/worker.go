@@ -172,7 +172,8 @@ func (w *work) answer(res *ferryv1.OffersResponse) error {
 			}
 			// One byte over the limit says as much as the whole, and fits a request.
 			result := v.Result[:min(len(v.Result), txn.MaxPayloadBytes+1)]
-			ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
+			ballot.Votes = append(ballot.Votes,
+				&ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
 			size += len(result) + callOverheadBytes
 		}
 	}

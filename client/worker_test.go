@@ -44,7 +44,8 @@ func TestWorkerResumesWithNothingLostOrRepeated(t *testing.T) {
 		}
 		for _, d := range decisions {
 			committed[d.Pair.Lane]++
-			if d.Index != committed[d.Pair.Lane] || string(d.Result) != fmt.Sprint(d.Index) || (d.Reason == ferryv1.Reason_REASON_REFUSED) != (d.Index%10 == 0) {
+			if d.Index != committed[d.Pair.Lane] || string(d.Result) != fmt.Sprint(d.Index) ||
+				(d.Reason == ferryv1.Reason_REASON_REFUSED) != (d.Index%10 == 0) {
 				return fmt.Errorf("decision %v in place of index %d", d, committed[d.Pair.Lane])
 			}
 		}
@@ -67,7 +68,9 @@ func TestWorkerResumesWithNothingLostOrRepeated(t *testing.T) {
 		var last *client.Pending
 		for i := w * wave; i < (w+1)*wave; i++ {
 			var err error
-			last, err = sender.Send(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Lane: uint8(i % lanes), Payload: fmt.Append(nil, i/lanes+1)})
+			last, err = sender.Send(n.Ctx, client.Call{
+				From: "desk", To: "bank/clerk", Lane: uint8(i % lanes), Payload: fmt.Append(nil, i/lanes+1),
+			})
 			n.Check(err)
 		}
 		_, err := last.Wait(n.Ctx)

@@ -44,7 +44,8 @@ func (c Contract) Versions() iter.Seq2[uint32, Contract] {
 			c = *c.Previous
 			earlier := max(c.Version, 1)
 			if earlier >= version {
-				panic(fmt.Sprintf("contract: version %d has version %d as its Previous, which must be lower", version, earlier))
+				panic(fmt.Sprintf("contract: version %d has version %d as its Previous, which must be lower",
+					version, earlier))
 			}
 			version = earlier
 		}
@@ -136,7 +137,9 @@ const (
 )
 
 func (r Reason) String() string {
-	names := [...]string{"executed", "refused", "expired", "cancelled", "stalled", "unknown service", "not allowed", "failed"}
+	names := [...]string{
+		"executed", "refused", "expired", "cancelled", "stalled", "unknown service", "not allowed", "failed",
+	}
 	if int(r) >= len(names) {
 		return "invalid"
 	}

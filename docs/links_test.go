@@ -13,7 +13,9 @@ var notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
 
 func TestRelativeLinksResolve(t *testing.T) {
 	var pages []string
-	for _, pattern := range []string{"*.md", "../*.md", "../deploy/*.md", "../examples/*/*.md", "../experiments/*/*.md", "../journal/*.md"} {
+	for _, pattern := range []string{
+		"*.md", "../*.md", "../deploy/*.md", "../examples/*/*.md", "../experiments/*/*.md", "../journal/*.md",
+	} {
 		matches, err := filepath.Glob(pattern)
 		must(t, err)
 		pages = append(pages, matches...)
@@ -28,9 +30,11 @@ func TestRelativeLinksResolve(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", page, link)
-			} else if anchor != "" && !slices.ContainsFunc(found(`(?m)^#+ (.+)$`, prose(target)), func(heading string) bool {
-				return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(heading), ""), " ", "-") == anchor
-			}) {
+			} else if anchor != "" &&
+				!slices.ContainsFunc(found(`(?m)^#+ (.+)$`, prose(target)), func(heading string) bool {
+					return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(heading), ""), " ",
+						"-") == anchor
+				}) {
 				t.Errorf("%s links to %s, which has no such heading", page, link)
 			}
 		}

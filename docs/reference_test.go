@@ -40,7 +40,8 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 	o := clitest.New(t)
 	o.OK("member", "init", "bank", "--engine", "comet", "--validators", "2", "--block-ms", "200", "--relays", "1")
 	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, clitest.Quick...)...)
-	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"), filepath.Join(o.Layout.Dir, "port.member.toml"))
+	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"),
+		filepath.Join(o.Layout.Dir, "port.member.toml"))
 	becomes := func(process string, want int) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
@@ -64,7 +65,8 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 		scraped += text
 	}
 	const name = `\b(ferry_[a-z_]+)`
-	exported, page, alerts := found("# TYPE "+name, scraped), read(t, "metrics.md"), read(t, "../deploy/prometheus/alerts.yml")
+	exported, page, alerts := found("# TYPE "+name, scraped), read(t, "metrics.md"),
+		read(t, "../deploy/prometheus/alerts.yml")
 	for _, metric := range found(name, page+alerts+read(t, "runbook.md")) {
 		if !slices.Contains(exported, metric) {
 			t.Errorf("no process exports %s", metric)
@@ -109,10 +111,12 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	visit(nil)
 
 	const flag = `(--[a-z][a-z-]+)`
-	known := append(found(flag, help), "--pinnedpubkey", "--cacert", "--system", "--home-dir", "--now") // other programs'
+	// other programs'
+	known := append(found(flag, help), "--pinnedpubkey", "--cacert", "--system", "--home-dir", "--now")
 	units, err := filepath.Glob("../deploy/systemd/*.service")
 	must(t, err)
-	for _, file := range append(units, "cli.md", "network-file.md", "deployment.md", "runbook.md", "metrics.md", "console.md") {
+	for _, file := range append(units,
+		"cli.md", "network-file.md", "deployment.md", "runbook.md", "metrics.md", "console.md") {
 		for _, named := range found(flag, read(t, file)) {
 			if !slices.Contains(known, named) {
 				t.Errorf("%s names %s, which no command takes", file, named)
@@ -124,7 +128,8 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	t.Parallel()
 	page := read(t, "network-file.md")
-	source := read(t, "../internal/network/netfile/netfile.go") + read(t, "../internal/network/netfile/edition.go") + read(t, "../internal/wire/registry/terms.go")
+	source := read(t, "../internal/network/netfile/netfile.go") + read(t, "../internal/network/netfile/edition.go") +
+		read(t, "../internal/wire/registry/terms.go")
 	for _, field := range found(`toml:"(\w+)`, source) {
 		if !strings.Contains(page, "`"+field+"`") {
 			t.Errorf("network-file.md lacks the field %s", field)
@@ -132,6 +137,7 @@ func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	}
 	// The example is valid once its keys are filled out.
 	file := filepath.Join(t.TempDir(), "network.toml")
-	must(t, os.WriteFile(file, []byte(strings.ReplaceAll(fence.FindStringSubmatch(page)[3], "…", strings.Repeat("0", 58))), 0o600))
+	must(t, os.WriteFile(file,
+		[]byte(strings.ReplaceAll(fence.FindStringSubmatch(page)[3], "…", strings.Repeat("0", 58))), 0o600))
 	clitest.New(t).Expect("validate "+file, 0, "The network harbour is valid")
 }

@@ -76,7 +76,10 @@ func generate(o *clitest.Operator, engine string) {
 	echo := []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 	root := &netfile.TrustRoot{Kind: notary.Kind, Data: []byte("to be the node's key")}
 	network, err := netfile.Generate(o.Layout, netfile.Plan{Name: "test", Relays: 2, Ledgers: []netfile.LedgerPlan{
-		{Ledger: netfile.Ledger{Name: "port", Engine: engine, BlockMS: 10, TrustRoot: root, Services: echo}, ValidatorCount: 1},
+		{
+			Ledger:         netfile.Ledger{Name: "port", Engine: engine, BlockMS: 10, TrustRoot: root, Services: echo},
+			ValidatorCount: 1,
+		},
 		{Ledger: netfile.Ledger{Name: "customs", BlockMS: 50, FinalityMS: 10, Services: echo}},
 	}})
 	o.Must(err)
@@ -108,8 +111,10 @@ func TestCallsCrossAnAttachedLedgerOnceWhileItsNodeFails(t *testing.T) {
 			sending.Go(func() {
 				for i := range callsEach {
 					key := fmt.Sprintf("%s-%d-%d", from, sender, i)
-					status, err := app.Call(ctx, client.Call{From: "echo", To: to + "/echo", Key: key, Payload: []byte(key)})
-					if err != nil || status.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED || string(status.GetResult()) != key {
+					status, err := app.Call(ctx,
+						client.Call{From: "echo", To: to + "/echo", Key: key, Payload: []byte(key)})
+					if err != nil || status.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED ||
+						string(status.GetResult()) != key {
 						t.Errorf("call %s ended as %v, with error %v", key, status, err)
 						return
 					}

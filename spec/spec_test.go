@@ -28,7 +28,8 @@ func TestModelsHoldAndMutantsFail(t *testing.T) {
 		}
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()
-			if report := search(t, text, "AS_SPECIFIED"); !strings.Contains(report, "errors: 0") || strings.Contains(report, "not completed") {
+			if report := search(t, text, "AS_SPECIFIED"); !strings.Contains(report, "errors: 0") ||
+				strings.Contains(report, "not completed") {
 				t.Error(report)
 			}
 		})

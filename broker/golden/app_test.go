@@ -29,7 +29,8 @@ var app = contract.Contract{
 }
 
 func ofCall(c contract.Call) string {
-	return fmt.Sprintln(c.From, c.To, c.Lane, c.Index, c.Key, len(c.Payload), c.Deadline.UnixMilli(), c.Waited.Milliseconds())
+	return fmt.Sprintln(c.From, c.To, c.Lane, c.Index, c.Key, len(c.Payload), c.Deadline.UnixMilli(),
+		c.Waited.Milliseconds())
 }
 
 func ofOutcome(o contract.Outcome) string {

@@ -42,7 +42,8 @@ func TestR17EachVersionOfTheRulesKeepsItsResults(t *testing.T) {
 				t.Errorf("%s has no digest for %q: run this test with -record", path, name)
 			case got != want:
 				t.Errorf("under rules %d, %q has other state, events or statements than before. "+
-					"Validators on two builds would disagree: apply the change under a new version only, as docs/upgrades.md describes", rules, name)
+					"Validators on two builds would disagree: apply the change under a new version only, as "+
+					"docs/upgrades.md describes", rules, name)
 			}
 		}
 	}
@@ -64,7 +65,8 @@ func play(t *testing.T, rules uint32, s story) string {
 	second := app
 	second.Version, second.Previous, second.Callback = 2, &app, nil
 	services := map[string]contract.Contract{"app": second, "mute": {}}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services}, brokertest.Spec{Name: "b", Services: services})
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
 	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New()}
 	for _, l := range ledgers {
 		w.change(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}})

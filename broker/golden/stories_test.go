@@ -76,8 +76,12 @@ func verdicts(w *world) {
 func keys(w *world) {
 	ops := w.calls("app", 0, "first", "other", "", "", "", "", "")
 	first, conflict, barred, behind, orphan, foreign, stranger := ops[0], ops[1], ops[2], ops[3], ops[4], ops[5], ops[6]
-	conflict.Key, behind.After, orphan.After, foreign.Service, stranger.Peer.Ledger = first.Key, first.Key, barred.Key, "absent", "nowhere"
-	all := []txn.Op{first, first, conflict, about(txn.Withdraw, first), about(txn.Withdraw, barred), barred, behind, orphan, foreign, stranger}
+	conflict.Key, behind.After, orphan.After, foreign.Service, stranger.Peer.Ledger = first.Key, first.Key, barred.Key,
+		"absent", "nowhere"
+	all := []txn.Op{
+		first, first, conflict, about(txn.Withdraw, first), about(txn.Withdraw, barred), barred, behind, orphan,
+		foreign, stranger,
+	}
 	w.do(w.a, append(all, about(txn.Cancel, barred), about(txn.Cancel, behind), about(txn.Cancel, behind))...)
 	w.carry(2)
 	w.do(w.a, append(all, about(txn.Cancel, first))...)
@@ -94,7 +98,9 @@ func forgetting(w *world) {
 	key := brokertest.Key("gateway")
 	session := txn.Session{Signer: [32]byte(key[ed25519.SeedSize:])}
 	binary.BigEndian.PutUint64(session.ID[8:], uint64(w.a.Env.Time.UnixMilli()))
-	batch := txn.Batch{Session: session, Sequence: 1, Ops: []txn.Op{ops[0], about(txn.Withdraw, ops[1]), ops[3], ops[4]}}
+	batch := txn.Batch{
+		Session: session, Sequence: 1, Ops: []txn.Op{ops[0], about(txn.Withdraw, ops[1]), ops[3], ops[4]},
+	}
 	dated := batch.Sign(txn.Target{Network: brokertest.Network, Ledger: "a"}, key)
 	w.step(w.a, dated)
 	for _, pause := range []time.Duration{0, 59 * time.Minute, 2 * time.Minute, 22 * time.Hour, 2 * time.Hour} {
@@ -107,7 +113,8 @@ func forgetting(w *world) {
 }
 
 func holds(w *world) {
-	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait", "behind"), w.calls("app", 1, "callback refuse", "behind"))...)
+	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait", "behind"),
+		w.calls("app", 1, "callback refuse", "behind"))...)
 	w.carry(2)
 	w.pass(27 * time.Second)
 	w.carry(4)
@@ -134,7 +141,8 @@ func workers(w *world) {
 	first, rival := w.b.View().Floor("worker").Begin(2), w.b.View().Floor("worker").Begin(4)
 	oversized := vote(first, 3, true, "")
 	oversized.Oversized = true
-	w.do(w.b, vote(first, 2, false, "no"), vote(first, 2, true, "yes"), vote(rival, 1, true, "mine"), vote(first, 99, true, ""))
+	w.do(w.b, vote(first, 2, false, "no"), vote(first, 2, true, "yes"), vote(rival, 1, true, "mine"),
+		vote(first, 99, true, ""))
 	w.do(w.b, vote(first, 1, true, "yes"), oversized, vote(first, 4, true, "void"))
 	w.do(w.a, about(txn.Cancel, jobs[4]))
 	w.carry(1)
@@ -159,7 +167,8 @@ func fullBlocks(w *world) {
 
 func fullWindows(w *world) {
 	for lane := range uint8(3) {
-		w.do(w.a, w.calls("app", lane, "execute spam", strings.Repeat("x", 1001), strings.Repeat("x", 900), strings.Repeat("x", 900), "", "", "")...)
+		w.do(w.a, w.calls("app", lane, "execute spam", strings.Repeat("x", 1001), strings.Repeat("x", 900),
+			strings.Repeat("x", 900), "", "", "")...)
 		w.do(w.a, w.calls("echo", lane, "", "")...)
 	}
 	w.carry(3)
@@ -183,16 +192,22 @@ func changes(w *world) {
 	third.Name = "c"
 	w.change(w.a,
 		registry.Change{SetPeer: &raised}, registry.Change{SetPeer: &lowered}, registry.Change{SetPeer: &third},
-		registry.Change{SetService: &registry.Service{Name: "s", Contract: "app", Callers: []string{"b/*"}, StallLimitMs: 5}},
+		registry.Change{SetService: &registry.Service{
+			Name: "s", Contract: "app", Callers: []string{"b/*"}, StallLimitMs: 5,
+		}},
 		registry.Change{SetService: &registry.Service{Name: "s", Contract: "echo"}},
 		registry.Change{SetService: &registry.Service{Name: "t", Contract: "absent"}},
-		registry.Change{SetRelay: node}, registry.Change{SetGateway: node}, registry.Change{SetKeyWindowS: 7200}, registry.Change{SetKeyWindowS: 1},
+		registry.Change{SetRelay: node}, registry.Change{SetGateway: node}, registry.Change{SetKeyWindowS: 7200},
+		registry.Change{SetKeyWindowS: 1},
 		registry.Change{SetToken: &registry.Token{Name: "n", Hash: registry.Key{2}, Services: []string{"s"}}})
-	w.change(w.a, registry.Change{RemoveRelay: "n"}, registry.Change{RemoveGateway: "n"}, registry.Change{RemoveToken: "n"}, registry.Change{RemoveToken: "n"})
+	w.change(w.a, registry.Change{RemoveRelay: "n"}, registry.Change{RemoveGateway: "n"},
+		registry.Change{RemoveToken: "n"}, registry.Change{RemoveToken: "n"})
 	w.step(w.a, w.a.Sign("admin", txn.Op{Kind: txn.Admin, Body: []byte(`{"unheard_of":1}`)}))
 	w.do(w.a, txn.Op{Kind: txn.Admin, Body: registry.Change{SetRelay: node}.Encode()})
 
-	upgrade := registry.Change{Upgrade: &registry.Upgrade{Height: w.a.Env.Height + 4, Versions: registry.Versions{Contracts: map[string]uint32{"app": 2}}}}
+	upgrade := registry.Change{Upgrade: &registry.Upgrade{
+		Height: w.a.Env.Height + 4, Versions: registry.Versions{Contracts: map[string]uint32{"app": 2}},
+	}}
 	w.change(w.a, upgrade, upgrade, registry.Change{Upgrade: &registry.Upgrade{}}, upgrade)
 	for range 2 {
 		w.do(w.a, w.calls("app", 0, "")...)
@@ -254,9 +269,12 @@ func (w *world) lie(ack route.Cursor, message route.Message) []byte {
 	body := message.AppendTo(nil)
 	receiver, _, _ := w.b.View().Receiver("a")
 	tree, _, _ := new(merkle.Builder).HashRecords(body)
-	seal := route.Seal{Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(tree), Ack: ack}
+	seal := route.Seal{
+		Network: brokertest.Network, Source: "a", Destination: "b", Head: receiver.Cursor.Next(tree), Ack: ack,
+	}
 	commitment := route.Commit([][]byte{seal.Statement()})
-	attestation, err := quorum.Attest(receiver.Root, w.a.Keys, quorum.Header{Height: 99, TimeMs: w.b.Env.Time.UnixMilli(), Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(receiver.Root, w.a.Keys,
+		quorum.Header{Height: 99, TimeMs: w.b.Env.Time.UnixMilli(), Commitment: commitment.Root()})
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -267,14 +285,16 @@ func proposals(w *world) {
 	w.a.Env.Proposal.Key = sha256.Sum256([]byte("a's key"))
 	w.step(w.a)
 	block := w.a.Blocks[len(w.a.Blocks)-1]
-	announcement := route.EncodeAnnouncement(nil, route.Commit(block.Statements).Prove(len(block.Statements)-1, block.Attestation).Append(nil))
+	announcement := route.EncodeAnnouncement(nil,
+		route.Commit(block.Statements).Prove(len(block.Statements)-1, block.Attestation).Append(nil))
 	w.step(w.b, announcement, announcement)
 	w.change(w.a, registry.Change{RetireKey: true})
 
 	w.a.Env.Proposal.DiskLow = true
 	w.do(w.a, w.calls("app", 0, "")...)
 	w.a.Env.Proposal.DiskLow = false
-	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait"), w.calls("app", 1, many("", 4)...), w.calls("echo", 0, many("", 4)...))...)
+	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait"), w.calls("app", 1, many("", 4)...),
+		w.calls("echo", 0, many("", 4)...))...)
 	w.b.Env.Limits = broker.EncodeLimits([]uint64{2})
 	w.carry(4)
 }

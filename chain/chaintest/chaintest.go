@@ -43,18 +43,19 @@ type Ledger struct {
 
 // Run starts one ledger of the engine, and checks it.
 func Run(t *testing.T, engine Engine) {
-	ledgertest.RunWith(t, chain.NewVerifiers(engine.Verifiers), func(t *testing.T, wanted ledgertest.Spec) ledgertest.Ledger {
-		spec := adaptertest.SpecOf(wanted)
-		running := engine.Start(t, spec)
-		adapters := adaptertest.Start(t, spec, running.Nodes...)
-		return ledgertest.Ledger{
-			Nodes: adapters.Nodes, NextRoot: running.NextRoot, Rotate: running.Rotate,
-			VaryingAttestations: running.VaryingAttestations,
-			Restart: func() {
-				adapters.Stop()
-				running.Restart()
-				adapters.Start()
-			},
-		}
-	})
+	ledgertest.RunWith(t, chain.NewVerifiers(engine.Verifiers),
+		func(t *testing.T, wanted ledgertest.Spec) ledgertest.Ledger {
+			spec := adaptertest.SpecOf(wanted)
+			running := engine.Start(t, spec)
+			adapters := adaptertest.Start(t, spec, running.Nodes...)
+			return ledgertest.Ledger{
+				Nodes: adapters.Nodes, NextRoot: running.NextRoot, Rotate: running.Rotate,
+				VaryingAttestations: running.VaryingAttestations,
+				Restart: func() {
+					adapters.Stop()
+					running.Restart()
+					adapters.Start()
+				},
+			}
+		})
 }

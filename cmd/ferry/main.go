@@ -17,5 +17,7 @@ import (
 func main() {
 	contracts := trade.Contracts()
 	contracts[app.Name] = app.Contract()
-	node.Run(node.Options{Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()}})
+	node.Run(node.Options{
+		Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()},
+	})
 }

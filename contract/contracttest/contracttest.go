@@ -83,7 +83,8 @@ func (n *Network) Send(call Call) (key string, err error) {
 		call.Key = "contracttest-" + strconv.Itoa(n.keys)
 	}
 	return call.Key, n.do(call.From, txn.Op{
-		Kind: txn.Send, Key: call.Key, Peer: parse(n.t, call.To), Lane: call.Lane, Timeout: call.Timeout, Body: call.Payload,
+		Kind: txn.Send, Key: call.Key, Peer: parse(n.t, call.To), Lane: call.Lane, Timeout: call.Timeout,
+		Body: call.Payload,
 	})
 }
 
@@ -135,7 +136,8 @@ func (n *Network) Settle() {
 	for _, ledger := range n.ledgers {
 		held, _ := ledger.View().Held("", 10)
 		for _, p := range held {
-			n.t.Errorf("%s to %s is held on %s: %s", p.GetPair().GetFrom(), p.GetPair().GetTo(), ledger.Name, p.GetHoldDetail())
+			n.t.Errorf("%s to %s is held on %s: %s", p.GetPair().GetFrom(), p.GetPair().GetTo(), ledger.Name,
+				p.GetHoldDetail())
 		}
 	}
 	n.t.Fatalf("the network has not settled after %d blocks", maxSettleBlocks)
@@ -160,7 +162,9 @@ func outcome(ledger string, applied event.Outcome) contract.Outcome {
 		To:   contract.Address{Ledger: applied.Peer, Service: applied.Pair.To},
 		Lane: applied.Pair.Lane,
 	}
-	return contract.Outcome{Pair: pair, Index: applied.Index, Key: applied.Key, Reason: applied.Reason, Result: applied.Result}
+	return contract.Outcome{
+		Pair: pair, Index: applied.Index, Key: applied.Key, Reason: applied.Reason, Result: applied.Result,
+	}
 }
 
 // Call sends a call, settles the network and returns the outcome. A refusal fails the test.

@@ -28,7 +28,9 @@ func TestEscrowFollowsTheOutcome(t *testing.T) {
 			Callback: mark("paid"), Rollback: mark("refunded"),
 			Query: func(state contract.Reader, key []byte) ([]byte, error) { return state.Get(string(key)), nil },
 		},
-		"port/gate": {Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil }},
+		"port/gate": {Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
+			return call.Payload, nil
+		}},
 	})
 	expect := func(key, want string) {
 		t.Helper()
@@ -53,10 +55,12 @@ func TestEscrowFollowsTheOutcome(t *testing.T) {
 	expect(late, "locked")
 	network.Settle()
 	expect(late, "refunded")
-	if outcomes := network.Outcomes("bank/pay"); outcomes[1].Reason != contract.Expired || outcomes[2].Reason != contract.Cancelled {
+	if outcomes := network.Outcomes("bank/pay"); outcomes[1].Reason != contract.Expired ||
+		outcomes[2].Reason != contract.Cancelled {
 		t.Errorf("outcomes are %+v", outcomes)
 	}
-	if _, err := network.Send(contracttest.Call{From: "bank/pay", To: "port/gate"}); err == nil || err.Error() != "name the cargo" {
+	if _, err := network.Send(contracttest.Call{From: "bank/pay", To: "port/gate"}); err == nil ||
+		err.Error() != "name the cargo" {
 		t.Errorf("an empty call gave %v", err)
 	}
 }

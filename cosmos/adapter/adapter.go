@@ -27,7 +27,8 @@ import (
 const (
 	// Name is the engine's name in the network file.
 	Name = "cosmos"
-	// MaxTransactionBytes fits, in base64 and with the SDK's wrapping, the 1,000,000 bytes that a node's RPC takes by default.
+	// MaxTransactionBytes fits, in base64 and with the SDK's wrapping, the 1,000,000 bytes that a node's RPC takes by
+	// default.
 	MaxTransactionBytes = 720 << 10
 
 	recentAnchors = 64
@@ -80,7 +81,8 @@ func Open(ctx context.Context, config chain.Config) (*Chain, error) {
 	settings := config.Nodes[config.Index].Settings
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		if name != SettingRPC && name != SettingGRPC && name != SettingGasPrice {
-			return nil, fmt.Errorf("chain.%s is not a setting: want %s, %s or %s", name, SettingRPC, SettingGRPC, SettingGasPrice)
+			return nil, fmt.Errorf("chain.%s is not a setting: want %s, %s or %s", name, SettingRPC, SettingGRPC,
+				SettingGasPrice)
 		}
 	}
 	gasPrice, err := sdk.ParseDecCoins(settings[SettingGasPrice])
@@ -109,7 +111,8 @@ func Open(ctx context.Context, config chain.Config) (*Chain, error) {
 func checkTerms(spec chain.Spec) error {
 	for _, peer := range spec.Genesis.Peers {
 		if size := peer.Accept.DeliveryBytes; size > MaxTransactionBytes {
-			return fmt.Errorf("the terms of %s allow deliveries of %d bytes, and a chain's node takes %d: set terms.delivery_bytes",
+			return fmt.Errorf("the terms of %s allow deliveries of %d bytes, and a chain's node takes %d: set "+
+				"terms.delivery_bytes",
 				spec.Ledger, size, MaxTransactionBytes)
 		}
 	}

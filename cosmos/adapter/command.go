@@ -30,10 +30,12 @@ func Command() *cobra.Command {
 			Use: "accounts LEDGER", Short: "List the accounts that pay the adapters' fees", Args: cli.Arguments(1, 1),
 		}, printAccounts),
 		OnLedger(&cobra.Command{
-			Use: "join LEDGER AUTHORITY", Short: "Print the message with which the chain's authority joins the network", Args: cli.Arguments(2, 2),
+			Use: "join LEDGER AUTHORITY", Short: "Print the message with which the chain's authority joins the network",
+			Args: cli.Arguments(2, 2),
 		}, printJoin),
 		OnLedger(&cobra.Command{
-			Use: "root LEDGER", Short: "Print the present trust root, for a peer's admin to trust by hand", Args: cli.Arguments(1, 1),
+			Use: "root LEDGER", Short: "Print the present trust root, for a peer's admin to trust by hand",
+			Args: cli.Arguments(1, 1),
 		}, printRoot),
 	)
 	return command

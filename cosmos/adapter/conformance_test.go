@@ -64,7 +64,10 @@ func TestConformance(t *testing.T) {
 			must(t, err)
 			must(t, stake.Back(t.Context(), account, 1000*local.Power, second.Nodes[1].Key))
 		}
-		return chaintest.Ledger{Nodes: []chain.Chain{opened}, Restart: func() { stop(); start() }, Rotate: rotate, VaryingAttestations: true}
+		return chaintest.Ledger{
+			Nodes: []chain.Chain{opened}, Restart: func() { stop(); start() }, Rotate: rotate,
+			VaryingAttestations: true,
+		}
 	}})
 }
 

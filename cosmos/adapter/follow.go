@@ -58,7 +58,8 @@ func (c *Chain) poll(ctx context.Context) (chain.Progress, error) {
 		return chain.Progress{}, err
 	}
 	if params := executed.Params; params.Network != c.network || params.Ledger != c.ledger {
-		return chain.Progress{}, fmt.Errorf("the node's chain is ledger %q of network %q", params.Ledger, params.Network)
+		return chain.Progress{},
+			fmt.Errorf("the node's chain is ledger %q of network %q", params.Ledger, params.Network)
 	}
 	committed, signedAt, err := c.committed(ctx)
 	if err != nil {
@@ -171,7 +172,8 @@ func (s state) lastChainHeight() int64 {
 func (s state) Get(ctx context.Context, key []byte) ([]byte, error) {
 	response, err := s.chain.node.Module.Value(link.At(ctx, s.lastChainHeight()), &modulev1.ValueRequest{Key: key})
 	if err == nil && response.Height != s.height {
-		return nil, fmt.Errorf("asked for the state after block %d, the node gave that after block %d", s.height, response.Height)
+		return nil, fmt.Errorf("asked for the state after block %d, the node gave that after block %d", s.height,
+			response.Height)
 	}
 	return response.GetValue(), err
 }

@@ -43,6 +43,8 @@ func Plan(draft chain.Draft) (broker.TrustRoot, error) {
 		return broker.TrustRoot{}, err
 	}
 	expires := status.SyncInfo.LatestBlockTime.Add(ferry.TrustingPeriod(staking.Params.UnbondingTime))
-	root := attestation.Root{ChainID: status.NodeInfo.Network, ExpiresMs: expires.UnixMilli(), Validators: validators}.TrustRoot()
+	root := attestation.Root{
+		ChainID: status.NodeInfo.Network, ExpiresMs: expires.UnixMilli(), Validators: validators,
+	}.TrustRoot()
 	return root, attestation.Verifier{}.CheckRoot(root.Data)
 }

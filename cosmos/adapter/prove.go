@@ -47,7 +47,9 @@ func (c *Chain) Block(ctx context.Context, height uint64) (*chain.Block, error) 
 //
 // The latest header serves for every block since the last rotation. An earlier block needs the header that
 // ended its root: from the module if someone has brought it there, and otherwise from the node.
-func (c *Chain) anchorFor(ctx context.Context, height uint64, kept *modulev1.RecordResponse, provable int64) (link.Anchor, error) {
+func (c *Chain) anchorFor(
+	ctx context.Context, height uint64, kept *modulev1.RecordResponse, provable int64,
+) (link.Anchor, error) {
 	handover := kept.Handover
 	if handover == nil || handover.Anchor == nil && handover.ChainHeight >= provable {
 		return c.anchor(ctx, provable)

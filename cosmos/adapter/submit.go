@@ -27,7 +27,8 @@ func (c *Chain) Submit(ctx context.Context, txs []*broker.Tx) (failed error) {
 		if _, waiting := c.accepted[tx]; waiting {
 			continue
 		}
-		_, err := account.Send(ctx, ferry.Gas(status.Params, tx), &modulev1.MsgSubmit{Sender: account.Address, Transaction: tx.Raw})
+		_, err := account.Send(ctx, ferry.Gas(status.Params, tx),
+			&modulev1.MsgSubmit{Sender: account.Address, Transaction: tx.Raw})
 		switch {
 		case err == nil || errors.Is(err, ferry.ErrDuplicate):
 			c.accepted[tx] = status.ChainHeight
@@ -46,7 +47,9 @@ func (c *Chain) Propose(ctx context.Context, proposal broker.Proposal, replaces 
 	if err != nil {
 		return err
 	}
-	msg := &modulev1.MsgProposeKey{Sender: account.Address, Key: proposal.Key[:], Seed: proposal.Seed[:], Replaces: replaces}
+	msg := &modulev1.MsgProposeKey{
+		Sender: account.Address, Key: proposal.Key[:], Seed: proposal.Seed[:], Replaces: replaces,
+	}
 	if _, err := account.Send(ctx, ferry.BytesGas(len(msg.Key)), msg); !errors.Is(err, ferry.ErrDuplicate) {
 		return err
 	}

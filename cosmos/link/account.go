@@ -129,14 +129,20 @@ func (a *Account) sign(gas uint64, msgs []sdk.Msg) ([]byte, error) {
 	for _, price := range a.gasPrice {
 		fee = fee.Add(sdk.NewCoin(price.Denom, price.Amount.MulInt(math.NewIntFromUint64(gas)).Ceil().RoundInt()))
 	}
-	direct := &tx.ModeInfo{Sum: &tx.ModeInfo_Single_{Single: &tx.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}}}
+	direct := &tx.ModeInfo{
+		Sum: &tx.ModeInfo_Single_{Single: &tx.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}},
+	}
 	body, errBody := content.Marshal()
 	auth, errAuth := (&tx.AuthInfo{
 		SignerInfos: []*tx.SignerInfo{{PublicKey: public, ModeInfo: direct}}, Fee: &tx.Fee{Amount: fee, GasLimit: gas},
 	}).Marshal()
-	document, errDocument := (&tx.SignDoc{BodyBytes: body, AuthInfoBytes: auth, ChainId: a.chainID, AccountNumber: a.number}).Marshal()
+	document, errDocument := (&tx.SignDoc{
+		BodyBytes: body, AuthInfoBytes: auth, ChainId: a.chainID, AccountNumber: a.number,
+	}).Marshal()
 	if err := errors.Join(errBody, errAuth, errDocument); err != nil {
 		return nil, err
 	}
-	return (&tx.TxRaw{BodyBytes: body, AuthInfoBytes: auth, Signatures: [][]byte{ed25519.Sign(a.key, document)}}).Marshal()
+	return (&tx.TxRaw{
+		BodyBytes: body, AuthInfoBytes: auth, Signatures: [][]byte{ed25519.Sign(a.key, document)},
+	}).Marshal()
 }

@@ -23,7 +23,8 @@ type Anchor struct {
 func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
 	// The RPC's own query would wait for any block that is running. This one does not.
 	proven, err := cmtservice.NewServiceClient(n.GRPC).ABCIQuery(ctx, &cmtservice.ABCIQueryRequest{
-		Path: "/store/" + attestation.StoreName + "/key", Data: []byte(attestation.HeadKey), Height: chainHeight, Prove: true,
+		Path: "/store/" + attestation.StoreName + "/key", Data: []byte(attestation.HeadKey),
+		Height: chainHeight, Prove: true,
 	})
 	if err != nil {
 		return Anchor{}, err
@@ -49,7 +50,9 @@ func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
 	if err != nil {
 		return Anchor{}, err
 	}
-	anchor := attestation.Anchor{Signed: commit.SignedHeader, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist()}
+	anchor := attestation.Anchor{
+		Signed: commit.SignedHeader, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist(),
+	}
 	encoded, err := anchor.Encode()
 	return Anchor{encoded, head.Blocks}, err
 }
@@ -64,7 +67,8 @@ func (n *Node) Validators(ctx context.Context, chainHeight int64) ([]attestation
 			return nil, err
 		}
 		if result.Total > attestation.MaxValidators {
-			return nil, fmt.Errorf("the chain has %d validators, and a proof holds %d", result.Total, attestation.MaxValidators)
+			return nil, fmt.Errorf("the chain has %d validators, and a proof holds %d", result.Total,
+				attestation.MaxValidators)
 		}
 		all = append(all, result.Validators...)
 		if len(all) >= result.Total || len(result.Validators) == 0 {

@@ -16,7 +16,8 @@ func TestScript(t *testing.T) {
 		t.Skip("curl is not installed")
 	}
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("bank"))
-	output, err := exec.CommandContext(n.Ctx, "sh", "call.sh", n.Layout.Dir, n.Gateways("port")[0].Address, "order-1").Output()
+	output, err := exec.CommandContext(n.Ctx, "sh", "call.sh", n.Layout.Dir, n.Gateways("port")[0].Address,
+		"order-1").Output()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
@@ -56,7 +57,8 @@ func TestScript(t *testing.T) {
 	if found.JSON != sent {
 		t.Errorf("look-up: %+v", found)
 	}
-	if conflict.Code != "already_exists" || len(conflict.Details) != 1 || conflict.Details[0].Debug.Retry != "RETRY_NEW_KEY" || conflict.Details[0].Debug.Key != "order-1" {
+	if conflict.Code != "already_exists" || len(conflict.Details) != 1 ||
+		conflict.Details[0].Debug.Retry != "RETRY_NEW_KEY" || conflict.Details[0].Debug.Key != "order-1" {
 		t.Errorf("R7: conflict: %+v", conflict)
 	}
 }

@@ -24,7 +24,9 @@ func cleared(t *testing.T, laneOf func(shipment string) uint8) (steps []string) 
 	})
 	for _, step := range []string{"declare", "release"} {
 		for _, shipment := range []string{"S1", "S2", "S3"} {
-			call := contracttest.Call{From: "port/desk", To: "customs/desk", Lane: laneOf(shipment), Payload: []byte(shipment + " " + step)}
+			call := contracttest.Call{
+				From: "port/desk", To: "customs/desk", Lane: laneOf(shipment), Payload: []byte(shipment + " " + step),
+			}
 			if _, err := network.Send(call); err != nil {
 				t.Fatal(err)
 			}

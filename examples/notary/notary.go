@@ -43,7 +43,9 @@ type block struct {
 
 // Start makes blocks until ctx ends. The spec's genesis gets the root of the key.
 func Start(ctx context.Context, spec chain.Spec, key ed25519.PrivateKey) (*Ledger, error) {
-	l := &Ledger{spec: spec, broker: spec.NewBroker(), keys: map[string]ed25519.PrivateKey{}, grown: make(chan struct{})}
+	l := &Ledger{
+		spec: spec, broker: spec.NewBroker(), keys: map[string]ed25519.PrivateKey{}, grown: make(chan struct{}),
+	}
 	spec.Genesis.Root = l.AddKey(key)
 	l.blocks = []block{{state: broker.MemoryStore{}}}
 	if err := l.broker.Genesis(l.blocks[0].state, spec.Genesis); err != nil {

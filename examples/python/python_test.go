@@ -42,14 +42,17 @@ func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
 		cmd.Dir, cmd.SysProcAttr = dir, attributes
 		return cmd
 	}
-	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8").CombinedOutput(); err != nil {
+	if output, err := command("initdb",
+		"--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
 	server := command("postgres", "-k", dir, "-c", "listen_addresses=")
 	n.Check(server.Start())
 	t.Cleanup(func() { _, _ = server.Process.Signal(syscall.SIGINT), server.Wait() })
 	database := fmt.Sprintf("host=%s user=ferry dbname=postgres", dir)
-	n.Until("PostgreSQL serves", func() bool { return exec.Command(filepath.Join(programs, "pg_isready"), "-d", database).Run() == nil })
+	n.Until("PostgreSQL serves", func() bool {
+		return exec.Command(filepath.Join(programs, "pg_isready"), "-d", database).Run() == nil
+	})
 	return database
 }
 
@@ -61,7 +64,8 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	database := startPostgres(t, n, installed[0])
 	psql := func(args ...string) string {
-		output, err := exec.Command(filepath.Join(installed[0], "psql"), append(args, "-XAt", "-v", "ON_ERROR_STOP=1", database)...).CombinedOutput()
+		output, err := exec.Command(filepath.Join(installed[0], "psql"),
+			append(args, "-XAt", "-v", "ON_ERROR_STOP=1", database)...).CombinedOutput()
 		if err != nil {
 			t.Fatalf("psql %q: %v\n%s", args, err, output)
 		}
@@ -69,7 +73,8 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 	}
 	psql("-f", "schema.sql")
 	start := func(script, ledger string) (kill func()) {
-		cmd := exec.Command(python, "-B", script, n.Gateways(ledger)[0].Address, n.Layout.Certificate(ledger+".gateway0"), n.Layout.Token(ledger, netfile.AppToken), database)
+		cmd := exec.Command(python, "-B", script, n.Gateways(ledger)[0].Address,
+			n.Layout.Certificate(ledger+".gateway0"), n.Layout.Token(ledger, netfile.AppToken), database)
 		cmd.Stderr = t.Output()
 		n.Check(cmd.Start())
 		kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
@@ -89,8 +94,11 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 	}
 	for i, fault := range faults {
 		// A fifth of the shipments are too heavy.
-		psql("-c", fmt.Sprintf("INSERT INTO declarations SELECT 's-' || i, i %% 50 + 1 FROM generate_series(%d, %d) i", i*wave+1, (i+1)*wave))
-		n.Until("the wave is being cleared", func() bool { return psql("-c", fmt.Sprintf("SELECT count(*) > %d FROM cleared", i*wave*4/5)) == "t" })
+		psql("-c", fmt.Sprintf("INSERT INTO declarations SELECT 's-' || i, i %% 50 + 1 FROM generate_series(%d, %d) i",
+			i*wave+1, (i+1)*wave))
+		n.Until("the wave is being cleared", func() bool {
+			return psql("-c", fmt.Sprintf("SELECT count(*) > %d FROM cleared", i*wave*4/5)) == "t"
+		})
 		fault()
 	}
 	total := len(faults) * wave

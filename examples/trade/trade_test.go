@@ -29,7 +29,8 @@ func declare(goods string) contracttest.Call {
 }
 
 func pay(amount int64) contracttest.Call {
-	return call(trade.Bank, trade.Carrier, trade.Payment{Shipment: "S1", Buyer: "buyer", Seller: "seller", Amount: amount})
+	return call(trade.Bank, trade.Carrier,
+		trade.Payment{Shipment: "S1", Buyer: "buyer", Seller: "seller", Amount: amount})
 }
 
 func expectAccounts(t *testing.T, network *contracttest.Network, buyer, seller trade.Account) {

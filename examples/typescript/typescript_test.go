@@ -26,7 +26,8 @@ func TestCallerAndWorker(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	node := func(script, ledger string, args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(n.Ctx, "node", append([]string{
-			script, n.Gateways(ledger)[0].Address, n.Layout.Certificate(ledger + ".gateway0"), n.Layout.Token(ledger, netfile.AppToken),
+			script, n.Gateways(ledger)[0].Address, n.Layout.Certificate(ledger + ".gateway0"),
+			n.Layout.Token(ledger, netfile.AppToken),
 		}, args...)...)
 		cmd.Stderr = os.Stderr
 		return cmd
@@ -46,7 +47,8 @@ func TestCallerAndWorker(t *testing.T) {
 			JSON           struct{ Cleared string }
 		}
 		n.Check(json.Unmarshal(output, &outcome))
-		if outcome.Index != index || outcome.Verdict != verdict || (outcome.JSON.Cleared == shipment) != (verdict == "VERDICT_EXECUTED") {
+		if outcome.Index != index || outcome.Verdict != verdict ||
+			(outcome.JSON.Cleared == shipment) != (verdict == "VERDICT_EXECUTED") {
 			t.Errorf("shipment %s: %s", shipment, output)
 		}
 	}
@@ -76,7 +78,9 @@ func TestCallerAndWorker(t *testing.T) {
 	var calling errgroup.Group
 	for lane := range uint8(40) {
 		calling.Go(func() error {
-			status, err := port.Call(n.Ctx, client.Call{From: "echo", To: "customs/clearance", Lane: lane, Payload: []byte(`{"shipment": "s", "tonnes": 30}`)})
+			status, err := port.Call(n.Ctx, client.Call{
+				From: "echo", To: "customs/clearance", Lane: lane, Payload: []byte(`{"shipment": "s", "tonnes": 30}`),
+			})
 			if status.GetVerdict() == ferryv1.Verdict_VERDICT_EXECUTED {
 				executed.Add(1)
 			}

@@ -25,7 +25,8 @@ func TestMain(m *testing.M) {
 }
 
 func startWorker(n *testnet.Net, path string) (kill func()) {
-	worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File, "-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
+	worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File,
+		"-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
 	worker.Env, worker.Stderr = append(os.Environ(), asWorker+"=1"), os.Stderr
 	n.Check(worker.Start())
 	return func() { _, _ = worker.Process.Kill(), worker.Wait() }
@@ -50,7 +51,9 @@ func TestTwoCopiesAndTheirRestartsOversellNothing(t *testing.T) {
 	for wave := range waves {
 		sender := bank.NewSender()
 		for lane := range uint8(lanes) {
-			pending, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "port/warehouse", Lane: lane, Payload: []byte(`{"shipment": "s", "pallets": 1}`)})
+			pending, err := sender.Send(n.Ctx, client.Call{
+				From: "echo", To: "port/warehouse", Lane: lane, Payload: []byte(`{"shipment": "s", "pallets": 1}`),
+			})
 			n.Check(err)
 			orders = append(orders, pending)
 		}

@@ -28,15 +28,19 @@ type warehouse struct {
 }
 
 const schema = `
-CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, stock INTEGER NOT NULL, height INTEGER NOT NULL, position INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS state (
+	id INTEGER PRIMARY KEY, stock INTEGER NOT NULL, height INTEGER NOT NULL, position INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS history (id INTEGER PRIMARY KEY, mark TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS shipped (caller TEXT NOT NULL, lane INTEGER NOT NULL, call INTEGER NOT NULL, shipment TEXT NOT NULL, pallets INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS shipped (
+	caller TEXT NOT NULL, lane INTEGER NOT NULL, call INTEGER NOT NULL,
+	shipment TEXT NOT NULL, pallets INTEGER NOT NULL);
 INSERT OR IGNORE INTO history VALUES (1, '');`
 
 const readState = `SELECT stock, height, position, mark FROM state, history`
 
 func openDatabase(path string) (*sql.DB, error) {
-	return sql.Open("sqlite", "file:"+url.PathEscape(path)+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(wal)&_txlock=immediate")
+	return sql.Open("sqlite",
+		"file:"+url.PathEscape(path)+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(wal)&_txlock=immediate")
 }
 
 func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *ferryv1.Cursor, error) {
@@ -99,7 +103,8 @@ func (w *warehouse) commit(ctx context.Context, decisions []*ferryv1.Decision, n
 
 	// A second copy of the worker may have stored some of these, and more.
 	stock, stored := int64(0), &ferryv1.Cursor{}
-	if err := tx.QueryRowContext(ctx, readState).Scan(&stock, &stored.Height, &stored.Position, &stored.Mark); err != nil {
+	if err := tx.QueryRowContext(ctx, readState).Scan(&stock, &stored.Height, &stored.Position,
+		&stored.Mark); err != nil {
 		return err
 	}
 	decisions, next = client.Unapplied(decisions, next, stored)
@@ -116,7 +121,8 @@ func (w *warehouse) commit(ctx context.Context, decisions []*ferryv1.Decision, n
 			stock -= o.Pallets
 		}
 	}
-	if _, err := tx.ExecContext(ctx, `UPDATE state SET stock = ?, height = ?, position = ?`, stock, next.Height, next.Position); err != nil {
+	if _, err := tx.ExecContext(ctx, `UPDATE state SET stock = ?, height = ?, position = ?`, stock, next.Height,
+		next.Position); err != nil {
 		return err
 	}
 	if _, err := tx.ExecContext(ctx, `UPDATE history SET mark = ?`, next.Mark); err != nil {

@@ -34,20 +34,25 @@ var seals = design{
 				body = messages[i].AppendTo(body)
 			}
 			hash, _, _ := builder.HashRecords(body)
-			seal := route.Seal{Network: "tidewater", Source: "bank", Destination: name(peer), Head: route.Cursor{}.Next(hash)}
+			seal := route.Seal{
+				Network: "tidewater", Source: "bank", Destination: name(peer), Head: route.Cursor{}.Next(hash),
+			}
 			bodies, statements = append(bodies, body), append(statements, seal.Statement())
 		}
 		commitment := route.Commit(statements)
 		attestation := attest(commitment)
 		for peer := range routes {
-			sent = append(sent, route.EncodeDelivery(route.Hash{}, bodies[peer:peer+1], commitment.Prove(peer, attestation)))
+			sent = append(sent,
+				route.EncodeDelivery(route.Hash{}, bodies[peer:peer+1], commitment.Prove(peer, attestation)))
 		}
 		return sent
 	},
 	check: func(verifiers *route.Verifiers, root route.TrustRoot, peer int, sent []byte) error {
 		delivery, err := route.DecodeDelivery(sent)
 		if err == nil {
-			_, err = route.Receiver{Network: "tidewater", Source: "bank", Destination: name(peer), Root: root}.Check(verifiers, delivery)
+			_, err = route.Receiver{
+				Network: "tidewater", Source: "bank", Destination: name(peer), Root: root,
+			}.Check(verifiers, delivery)
 		}
 		return err
 	},
@@ -59,9 +64,12 @@ var paths = design{
 	prove: func(routes [][]route.Message, attest func(route.Commitment) []byte) (sent [][]byte) {
 		var statements [][]byte
 		for peer, messages := range routes {
-			address := route.Claim{Topic: "ferry/message/v1", Network: "tidewater", Ledger: "bank", Value: []byte(name(peer))}.Statement()
+			address := route.Claim{
+				Topic: "ferry/message/v1", Network: "tidewater", Ledger: "bank", Value: []byte(name(peer)),
+			}.Statement()
 			for i := range messages {
-				statements = append(statements, messages[i].AppendTo(append(make([]byte, 0, len(address)+len(messages[i].Body)+32), address...)))
+				statements = append(statements,
+					messages[i].AppendTo(append(make([]byte, 0, len(address)+len(messages[i].Body)+32), address...)))
 			}
 		}
 		commitment, position := route.Commit(statements), 0
@@ -106,7 +114,9 @@ func BenchmarkMessage(b *testing.B) {
 			for index := range uint64(shape.messages) {
 				payload := make([]byte, payloadBytes)
 				_, _ = rand.Read(payload)
-				routes[peer] = append(routes[peer], route.Message{Kind: route.Call, Pair: route.Pair{From: "pay", To: "gate"}, Index: index + 1, Body: payload})
+				routes[peer] = append(routes[peer], route.Message{
+					Kind: route.Call, Pair: route.Pair{From: "pay", To: "gate"}, Index: index + 1, Body: payload,
+				})
 			}
 		}
 		for _, d := range []design{seals, paths} {

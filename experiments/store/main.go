@@ -118,9 +118,12 @@ func measure(open func(string, vfs.FS) (design, error), callsPerBlock int) error
 
 	calls := float64(callsPerBlock * len(commits))
 	slices.Sort(commits)
-	fmt.Printf("%.0f calls: %.1f µs user + %.1f µs system and %.0f bytes written a call; commit p50 %v, max %v; peak %d MiB; restart %v\n",
-		calls, float64(usage.Utime.Nano())/1e3/calls, float64(usage.Stime.Nano())/1e3/calls, float64(usage.Oublock)*512/calls,
-		commits[len(commits)/2].Round(100*time.Microsecond), commits[len(commits)-1].Round(time.Millisecond), usage.Maxrss>>10, restart.Round(time.Millisecond))
+	fmt.Printf("%.0f calls: %.1f µs user + %.1f µs system and %.0f bytes written a call; commit p50 %v, max %v; "+
+		"peak %d MiB; restart %v\n",
+		calls, float64(usage.Utime.Nano())/1e3/calls, float64(usage.Stime.Nano())/1e3/calls,
+		float64(usage.Oublock)*512/calls,
+		commits[len(commits)/2].Round(100*time.Microsecond), commits[len(commits)-1].Round(time.Millisecond),
+		usage.Maxrss>>10, restart.Round(time.Millisecond))
 	return d.close()
 }
 

@@ -27,7 +27,10 @@ type eachBlock struct {
 }
 
 func openEachBlock(dir string, disk vfs.FS) (design, error) {
-	options := &pebble.Options{FS: disk, Logger: quiet{pebble.DefaultLogger}, CacheSize: 64 << 20, MemTableSize: 16 << 20, L0CompactionThreshold: 16, L0StopWritesThreshold: 64}
+	options := &pebble.Options{
+		FS: disk, Logger: quiet{pebble.DefaultLogger}, CacheSize: 64 << 20, MemTableSize: 16 << 20,
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
+	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
 		options.TargetFileSizes[level], options.Levels[level].BlockSize = 4<<20, 8<<10

@@ -80,11 +80,19 @@ const (
 // hub sends and executes the same number of calls, so it does the whole work of that many.
 func record(w io.Writer, shape shape) error {
 	verifiers := route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}})
-	answer := contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload[:36], nil }}
+	answer := contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
+		return call.Payload[:36], nil
+	}}
 	members := map[string]*member{}
 	add := func(name string) *member {
-		config := broker.Config{Network: "trace", Ledger: name, Verifier: verifiers, Contracts: map[string]contract.Contract{"answer": answer}}
-		members[name] = &member{name: name, key: identity.NewKey(), broker: broker.New(config), state: &recorder{Memory: kv.Memory{}}, arriving: map[uint64][][]byte{}}
+		config := broker.Config{
+			Network: "trace", Ledger: name, Verifier: verifiers,
+			Contracts: map[string]contract.Contract{"answer": answer},
+		}
+		members[name] = &member{
+			name: name, key: identity.NewKey(), broker: broker.New(config), state: &recorder{Memory: kv.Memory{}},
+			arriving: map[uint64][][]byte{},
+		}
 		return members[name]
 	}
 	hub := add("hub")
@@ -115,7 +123,8 @@ func record(w io.Writer, shape shape) error {
 			service := fmt.Sprint("app-", rank/shape.peers/256)
 			ops[from] = append(ops[from], txn.Op{
 				Kind: txn.Send, Service: service, Key: fmt.Sprintf("%016x", random.Uint64()),
-				Peer: contract.Address{Ledger: to.name, Service: service}, Lane: uint8(rank / shape.peers), Body: payload,
+				Peer: contract.Address{Ledger: to.name, Service: service}, Lane: uint8(rank / shape.peers),
+				Body: payload,
 			})
 		}
 		for _, m := range all {
@@ -138,10 +147,12 @@ func (m *member) genesis(services int) error {
 	terms := registry.DefaultTerms(blockSteps, blockBytes, time.Second)
 	terms.PairCalls, terms.PairBytes, terms.RouteCalls, terms.RouteBytes = 1<<22, 1<<32, 1<<23, 1<<33
 	for _, peer := range m.peers {
-		genesis.Peers = append(genesis.Peers, registry.Peer{Name: peer.name, Root: peer.root(), Send: terms, Accept: terms})
+		genesis.Peers = append(genesis.Peers,
+			registry.Peer{Name: peer.name, Root: peer.root(), Send: terms, Accept: terms})
 	}
 	for i := range services {
-		genesis.Services = append(genesis.Services, registry.Service{Name: fmt.Sprint("app-", i), Contract: "answer", Callers: []string{"*"}})
+		genesis.Services = append(genesis.Services,
+			registry.Service{Name: fmt.Sprint("app-", i), Contract: "answer", Callers: []string{"*"}})
 	}
 	return m.broker.Genesis(m.state, genesis)
 }
@@ -156,7 +167,10 @@ func (m *member) makeBlock(height uint64, ops []txn.Op, members map[string]*memb
 		batch := txn.Batch{Session: txn.Session{Signer: identity.Public(m.key)}, Sequence: m.sequence, Ops: ops[:n]}
 		txs, ops = append(txs, batch.Sign(target, m.key)), ops[n:]
 	}
-	block := m.broker.Begin(m.state, broker.Env{Height: height, Time: time.Unix(1_800_000_000+int64(height), 0), Interval: time.Second, Steps: blockSteps, Bytes: blockBytes})
+	block := m.broker.Begin(m.state, broker.Env{
+		Height: height, Time: time.Unix(1_800_000_000+int64(height), 0), Interval: time.Second, Steps: blockSteps,
+		Bytes: blockBytes,
+	})
 	for _, raw := range txs {
 		tx, err := txn.Parse(target, raw)
 		if err != nil {
@@ -167,15 +181,18 @@ func (m *member) makeBlock(height uint64, ops []txn.Op, members map[string]*memb
 		}
 	}
 	output := block.End()
-	for _, section := range append([][]byte{output.Events.Results, output.Events.Outcomes, output.Events.Verdicts}, output.Statements...) {
+	for _, section := range append([][]byte{output.Events.Results, output.Events.Outcomes, output.Events.Verdicts},
+		output.Statements...) {
 		m.state.note(opEvents, section)
 	}
 
 	commitment := route.Commit(output.Statements)
-	attestation, err := quorum.Attest(m.root(), []ed25519.PrivateKey{m.key}, quorum.Header{Height: height, Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(m.root(), []ed25519.PrivateKey{m.key},
+		quorum.Header{Height: height, Commitment: commitment.Root()})
 	for i, segment := range output.Segments {
 		arriving := members[segment.Seal.Destination].arriving
-		arriving[height+hopBlocks] = append(arriving[height+hopBlocks], route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
+		arriving[height+hopBlocks] = append(arriving[height+hopBlocks],
+			route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
 	}
 	return err
 }

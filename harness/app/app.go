@@ -38,7 +38,9 @@ func send(ctx contract.Context, call contract.Call) error {
 
 func lock(ctx contract.Context, id ID, call contract.Call, payloadSum uint32) {
 	timeout := call.Deadline.UnixMilli() - ctx.Now().UnixMilli()
-	note(ctx, Entry{Kind: Sent, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: uint32(timeout)})
+	note(ctx, Entry{
+		Kind: Sent, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: uint32(timeout),
+	})
 }
 
 func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
@@ -49,7 +51,9 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	Spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
 	payloadSum := Sum(call.Payload)
 	result := AppendResult(nil, id, payloadSum, spec.ResultBytes)
-	note(ctx, Entry{Kind: Executed, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: Sum(result)})
+	note(ctx, Entry{
+		Kind: Executed, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: Sum(result),
+	})
 	if spec.Behaviour&FollowOn != 0 {
 		if err := followOn(ctx, id.FollowOn(), call.Pair); err != nil {
 			return nil, err
@@ -107,7 +111,10 @@ func finish(ctx contract.Context, kind Kind, outcome contract.Outcome) error {
 			ctx.Delete(followOnPrefix + outcome.Key)
 		}
 	}
-	note(ctx, Entry{Kind: kind, Tag: TagOf(outcome.Pair), Index: outcome.Index, ID: id, Sum: Sum(outcome.Result), Detail: uint32(outcome.Reason)})
+	note(ctx, Entry{
+		Kind: kind, Tag: TagOf(outcome.Pair), Index: outcome.Index, ID: id, Sum: Sum(outcome.Result),
+		Detail: uint32(outcome.Reason),
+	})
 	if behaviour&CallbackFails != 0 {
 		return errCallback
 	}

@@ -17,9 +17,11 @@ func TestPayloadAndKeyRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		id := app.ID(rapid.Uint64().Draw(t, "id"))
 		spec := app.Spec{
-			PayloadBytes: rapid.Uint32Range(0, 600).Draw(t, "payload"), ResultBytes: rapid.Uint32Range(0, app.MaxBytes).Draw(t, "result"),
-			StallMs: rapid.Uint32().Draw(t, "stall"), Behaviour: app.Behaviour(rapid.IntRange(0, 15).Draw(t, "behaviour")),
-			ExecuteUs: rapid.Uint32Range(0, app.MaxExecuteUs).Draw(t, "execute"),
+			PayloadBytes: rapid.Uint32Range(0, 600).Draw(t, "payload"),
+			ResultBytes:  rapid.Uint32Range(0, app.MaxBytes).Draw(t, "result"),
+			StallMs:      rapid.Uint32().Draw(t, "stall"),
+			Behaviour:    app.Behaviour(rapid.IntRange(0, 15).Draw(t, "behaviour")),
+			ExecuteUs:    rapid.Uint32Range(0, app.MaxExecuteUs).Draw(t, "execute"),
 		}
 		payload := app.AppendPayload([]byte("before"), id, spec)[len("before"):]
 		if size := uint32(len(payload)); size < spec.PayloadBytes || size > max(spec.PayloadBytes, 23) {
@@ -29,7 +31,8 @@ func TestPayloadAndKeyRoundTrip(t *testing.T) {
 		if gotID, got, err := app.ParsePayload(payload); err != nil || gotID != id || got != spec {
 			t.Fatalf("got %x, %+v, %v", gotID, got, err)
 		}
-		if gotID, behaviour, ok := app.ParseKey("stem" + app.Key(id, spec)); !ok || gotID != id || behaviour != spec.Behaviour {
+		if gotID, behaviour, ok := app.ParseKey("stem" + app.Key(id, spec)); !ok || gotID != id ||
+			behaviour != spec.Behaviour {
 			t.Fatalf("key gave %x, %v, %t", gotID, behaviour, ok)
 		}
 	})
@@ -83,11 +86,15 @@ func (s *state) Set(key string, value []byte) { s.values[key] = bytes.Clone(valu
 func (s *state) Log([]byte)                   { s.logs++ }
 func (s *state) Now() time.Time               { return time.Time{} }
 
-var pair = contract.Pair{From: contract.Address{Ledger: "port-0", Service: "app"}, To: contract.Address{Ledger: "bank-13", Service: "app"}}
+var pair = contract.Pair{
+	From: contract.Address{Ledger: "port-0", Service: "app"}, To: contract.Address{Ledger: "bank-13", Service: "app"},
+}
 
 func call(number uint32, spec app.Spec) contract.Call {
 	id := app.NewID(1, number)
-	return contract.Call{Pair: pair, Index: uint64(number), Key: app.Key(id, spec), Payload: app.AppendPayload(nil, id, spec)}
+	return contract.Call{
+		Pair: pair, Index: uint64(number), Key: app.Key(id, spec), Payload: app.AppendPayload(nil, id, spec),
+	}
 }
 
 func TestAppWitnessesDisorderAndRepeats(t *testing.T) {
@@ -110,7 +117,9 @@ func TestAppWitnessesDisorderAndRepeats(t *testing.T) {
 
 func TestStallEndsOnTime(t *testing.T) {
 	stalled := call(1, app.Spec{StallMs: 500})
-	for waited, want := range map[time.Duration]error{499 * time.Millisecond: contract.ErrNotReady, 500 * time.Millisecond: nil} {
+	for waited, want := range map[time.Duration]error{
+		499 * time.Millisecond: contract.ErrNotReady, 500 * time.Millisecond: nil,
+	} {
 		stalled.Waited = waited
 		if _, err := app.Contract().Execute(&state{values: map[string][]byte{}}, stalled); !errors.Is(err, want) {
 			t.Errorf("after %v: %v", waited, err)
@@ -120,12 +129,14 @@ func TestStallEndsOnTime(t *testing.T) {
 
 // One iteration is a call's three handlers.
 func BenchmarkCall(b *testing.B) {
-	ctx, handlers, one := &state{values: map[string][]byte{}}, app.Contract(), call(1, app.Spec{PayloadBytes: 300, ResultBytes: 32})
+	ctx, handlers, one := &state{values: map[string][]byte{}}, app.Contract(),
+		call(1, app.Spec{PayloadBytes: 300, ResultBytes: 32})
 	b.ReportAllocs()
 	for b.Loop() {
 		sendErr := handlers.Send(ctx, one)
 		result, err := handlers.Execute(ctx, one)
-		if err := errors.Join(sendErr, err, handlers.Callback(ctx, contract.Outcome{Pair: pair, Index: 1, Key: one.Key, Result: result})); err != nil {
+		if err := errors.Join(sendErr, err,
+			handlers.Callback(ctx, contract.Outcome{Pair: pair, Index: 1, Key: one.Key, Result: result})); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -50,7 +50,8 @@ var errEntry = errors.New("the log entry is not one of the harness app's")
 func ParseEntry(data []byte) (Entry, error) {
 	const fixedBytes = 21
 	var index, detail uint64
-	if len(data) < fixedBytes || Kind(data[0]) < Sent || Kind(data[0]) > RolledBack || !uvarints(data[fixedBytes:], &index, &detail) {
+	if len(data) < fixedBytes || Kind(data[0]) < Sent || Kind(data[0]) > RolledBack ||
+		!uvarints(data[fixedBytes:], &index, &detail) {
 		return Entry{}, errEntry
 	}
 	return Entry{

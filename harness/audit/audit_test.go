@@ -115,7 +115,9 @@ func TestTheAuditImportsOnlyPublicPackages(t *testing.T) {
 		pkg, err := build.ImportDir(dir, 0)
 		for _, path := range slices.Concat(pkg.Imports, pkg.TestImports, pkg.XTestImports) {
 			rest, own := strings.CutPrefix(path, "tidewater.example/ferry/")
-			if own && !slices.ContainsFunc(allowed, func(root string) bool { return strings.HasPrefix(rest+"/", root+"/") }) {
+			if own && !slices.ContainsFunc(allowed, func(root string) bool {
+				return strings.HasPrefix(rest+"/", root+"/")
+			}) {
 				t.Errorf("%s imports %s", dir, path)
 			}
 		}
@@ -138,7 +140,8 @@ type machine struct {
 func newMachine(t *testing.T) *machine {
 	local := []string{"127.0.0.1"}
 	n, err := network.Create(t.Context(), t.TempDir(), network.Plan{Sims: 2, Comets: 1, Relays: 3,
-		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Archive: "archive", Rotations: 1, Port: freePorts(t)})
+		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Archive: "archive", Rotations: 1,
+		Port: freePorts(t)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -30,7 +30,9 @@ import (
 	"tidewater.example/ferry/node"
 )
 
-var commands = map[string]func(context.Context, *flag.FlagSet, []string) error{"plan": plan, "run": run, "judge": rejudge}
+var commands = map[string]func(context.Context, *flag.FlagSet, []string) error{
+	"plan": plan, "run": run, "judge": rejudge,
+}
 
 func main() {
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
@@ -57,12 +59,14 @@ func plan(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	gateways := flags.String("gateway-hosts", "127.0.0.1", "hosts for gateways, two to a ledger")
 	relays := flags.String("relay-hosts", "127.0.0.1", "hosts for relays")
 	flags.StringVar(&p.OwnHost, "own-host", "127.0.0.1", "the host that the audit will run on")
-	flags.StringVar(&p.Archive, "archive", "", "a bucket, or a directory that all nodes share, for the CometBFT ledgers' old blocks")
+	flags.StringVar(&p.Archive,
+		"archive", "", "a bucket, or a directory that all nodes share, for the CometBFT ledgers' old blocks")
 	flags.IntVar(&p.Rotations, "rotations", 10, "sets of validators to make for each ledger, beside its first")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	p.NodeHosts, p.GatewayHosts, p.RelayHosts = strings.Split(*nodes, ","), strings.Split(*gateways, ","), strings.Split(*relays, ",")
+	p.NodeHosts, p.GatewayHosts, p.RelayHosts = strings.Split(*nodes, ","), strings.Split(*gateways, ","),
+		strings.Split(*relays, ",")
 	p.Port = func() int { *port++; return *port - 1 }
 	_, err := network.Create(ctx, *dir, p)
 	return err
@@ -71,7 +75,8 @@ func plan(ctx context.Context, flags *flag.FlagSet, args []string) error {
 func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	load := drive.Load{Progress: os.Stdout}
 	dir := flags.String("dir", "ferry-net", "the network, with its tokens and admin keys")
-	length := flags.Duration("for", time.Minute, "how long to start calls, unless SIGUSR1 comes first; every fault must be over by then")
+	length := flags.Duration("for", time.Minute,
+		"how long to start calls, unless SIGUSR1 comes first; every fault must be over by then")
 	keep := flags.String("keep", "", "save the history in this `file`")
 	flags.IntVar(&load.Stories, "stories", 50, "callers that begin on each ledger in a second")
 	peaks := flags.String("peaks", "", "`ledgers` to take to their peak, one after another from the start")
@@ -79,7 +84,8 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.IntVar(&load.HotRate, "hot", 5000, "calls a second on one pair at a peak")
 	flags.IntVar(&load.SpreadRate, "spread", 1000, "calls a second on other pairs at a peak")
 	flags.DurationVar(&load.RotateEvery, "rotate-every", 40*time.Second, "the mean time between a ledger's rotations")
-	flags.DurationVar(&load.MaxSilence, "max-silence", 0, "fail if a ledger makes no block for this long: the longest fault, and time to recover")
+	flags.DurationVar(&load.MaxSilence, "max-silence", 0,
+		"fail if a ledger makes no block for this long: the longest fault, and time to recover")
 	flags.DurationVar(&load.Settle, "settle", 2*time.Minute, "how long to wait for the last outcome")
 	if err := flags.Parse(args); err != nil {
 		return err

@@ -34,7 +34,10 @@ const asFerry = "FERRY_TEST_COMMAND"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asFerry) != "" {
-		cli.Main(cli.Options{Contracts: map[string]contract.Contract{app.Name: app.Contract()}, Commands: []*cobra.Command{Command(), check.Command()}})
+		cli.Main(cli.Options{
+			Contracts: map[string]contract.Contract{app.Name: app.Contract()},
+			Commands:  []*cobra.Command{Command(), check.Command()},
+		})
 	}
 	os.Exit(m.Run())
 }
@@ -94,7 +97,8 @@ func (m machine) report(args ...string) (r report.Report) {
 	if err := json.Unmarshal(m.output(append(args, "--json")...), &r); err != nil {
 		m.Fatal(err)
 	}
-	if r.Offered == 0 || r.Saved+r.Refused != r.Offered || r.Executed+r.RolledBack != r.Saved || r.Violations+r.Unresolved != 0 {
+	if r.Offered == 0 || r.Saved+r.Refused != r.Offered || r.Executed+r.RolledBack != r.Saved ||
+		r.Violations+r.Unresolved != 0 {
 		m.Fatalf("counts %+v, %d violations", r.Counts, r.Violations)
 	}
 	return r
@@ -121,7 +125,8 @@ func shipped(name string) string { return filepath.Join("..", "..", "scenarios",
 func TestSmoke(t *testing.T) {
 	m, keep := newMachine(t), filepath.Join(t.TempDir(), "kept")
 	r := m.report("bench", shipped("smoke"), "--keep", keep, "--profile", "relay-0,load")
-	if r.RolledBack == r.Expired || r.Expired == 0 || r.Clear == 0 || r.StepsPerCall < 3 || r.CPU.Relay == 0 && runtime.GOOS == "linux" {
+	if r.RolledBack == r.Expired || r.Expired == 0 || r.Clear == 0 || r.StepsPerCall < 3 ||
+		r.CPU.Relay == 0 && runtime.GOOS == "linux" {
 		t.Errorf("figures are missing from %+v", r.Section)
 	}
 	var again check.Report
@@ -145,9 +150,12 @@ func TestShortStorm(t *testing.T) {
 			t.Errorf("fault %s did not happen", fault.Name)
 		}
 	}
-	refusedDisk := slices.ContainsFunc(r.Faults, func(f report.Fault) bool { return f.Name == "rewind" && len(f.Notes) == 1 })
+	refusedDisk := slices.ContainsFunc(r.Faults, func(f report.Fault) bool {
+		return f.Name == "rewind" && len(f.Notes) == 1
+	})
 	if !refusedDisk || r.Check.Waived == 0 || r.Check.FollowOns == 0 || r.Load.Resent == 0 {
-		t.Errorf("old disk refused: %v; %d waived, %d follow-on calls, %d resent", refusedDisk, r.Check.Waived, r.Check.FollowOns, r.Load.Resent)
+		t.Errorf("old disk refused: %v; %d waived, %d follow-on calls, %d resent", refusedDisk, r.Check.Waived,
+			r.Check.FollowOns, r.Load.Resent)
 	}
 }
 
@@ -162,8 +170,10 @@ func TestWorkerStorm(t *testing.T) {
 // R8.
 func TestFullWindowsRefuseAndClear(t *testing.T) {
 	r := newMachine(t).report("bench", shipped("backpressure"))
-	if pair, route := r.Windows[0], r.Windows[1]; pair.Refused == 0 || route.Refused == 0 || uint64(r.Refusals["backpressure"].Attempts) != r.Refused {
-		t.Errorf("%d refused at the pair's window and %d at the route's; refusals %+v", pair.Refused, route.Refused, r.Refusals)
+	if pair, route := r.Windows[0], r.Windows[1]; pair.Refused == 0 || route.Refused == 0 ||
+		uint64(r.Refusals["backpressure"].Attempts) != r.Refused {
+		t.Errorf("%d refused at the pair's window and %d at the route's; refusals %+v", pair.Refused,
+			route.Refused, r.Refusals)
 	}
 }
 
@@ -219,7 +229,8 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 	m := newMachine(t)
 	subnet := "127.77." + strconv.Itoa(rand.IntN(256))
 	hosts, apart := []string{subnet + ".1", subnet + ".2"}, subnet+".3"
-	file := m.tiny("drain_s = 120\n" + `faults = [ { name = "cut", kind = "partition", a = "ledger:port/1", b = "relays:all", at_s = 0.5, for_s = 1 } ]`)
+	file := m.tiny("drain_s = 120\n" +
+		`faults = [ { name = "cut", kind = "partition", a = "ledger:port/1", b = "relays:all", at_s = 0.5, for_s = 1 } ]`)
 	s, err := scenario.Read(file)
 	if err != nil {
 		t.Fatal(err)

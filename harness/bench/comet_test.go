@@ -17,7 +17,8 @@ func TestLedgerWithoutQuorumStallsAlone(t *testing.T) {
 	r := newMachine(t).report("bench", shipped("quorum-loss"))
 	// Calls expire only on the routes that stalled, and two of the six routes keep moving.
 	if halted := r.Windows[0]; halted.Expired == 0 || halted.OutcomesPerS == 0 {
-		t.Errorf("during the halt %d calls were left to expire, and %v outcomes were heard a second", halted.Expired, halted.OutcomesPerS)
+		t.Errorf("during the halt %d calls were left to expire, and %v outcomes were heard a second", halted.Expired,
+			halted.OutcomesPerS)
 	}
 }
 

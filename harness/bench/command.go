@@ -28,7 +28,8 @@ func Command(engines ...chain.Engine) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench FILE",
 		Short: "Run a scenario on real processes, check every call, and report",
-		Long: "Bench starts the network that a scenario file describes, sends its load through the gateways, injects\n" +
+		Long: "Bench starts the network that a scenario file describes, sends its load through the " +
+			"gateways, injects\n" +
 			"its faults, drains, checks every call against the promises, and reports. It exits non-zero on a\n" +
 			"violation or an unresolved call, and leaves no process or data behind.",
 		Example: "  ferry bench scenarios/smoke.toml\n  ferry bench scenarios/storm.toml --seed 5 --keep run5 --json",
@@ -56,13 +57,17 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 			if err := Prepare(s, layoutOf(command), hosts, leader, basePort, c.Engines...); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.ErrOrStderr(), "copy %s to each host, keeping its file modes, and run `ferry bench join` on all of them\n", layoutOf(command).Dir)
+			fmt.Fprintf(command.ErrOrStderr(),
+				"copy %s to each host, keeping its file modes, and run `ferry bench join` on all of them\n",
+				layoutOf(command).Dir)
 			return nil
 		}),
 	}
 	command.Flags().Int64Var(&c.seed, "seed", 0, "use this seed, not the file's")
-	command.Flags().StringSliceVar(&hosts, "hosts", nil, "the names or addresses of the machines that run the network, each with @SITE if they are far apart")
-	command.Flags().StringVar(&leader, "leader", "", "the `host` that gathers the record, checks and reports; it may be one apart (default the first of --hosts)")
+	command.Flags().StringSliceVar(&hosts, "hosts", nil,
+		"the names or addresses of the machines that run the network, each with @SITE if they are far apart")
+	command.Flags().StringVar(&leader, "leader", "",
+		"the `host` that gathers the record, checks and reports; it may be one apart (default the first of --hosts)")
 	command.Flags().IntVar(&basePort, "base-port", 7000, "the first port used on each host")
 	return command
 }
@@ -73,10 +78,12 @@ func (c *commandLine) joinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "join FILE --host NAME",
 		Short: "Run one machine's part of a scenario on the prepared network in --dir",
-		Long: "Join is run on every prepared host within three minutes. Each drives the ledgers whose gateway it has.\n" +
+		Long: "Join is run on every prepared host within three minutes. Each drives the ledgers whose " +
+			"gateway it has.\n" +
 			"The leader gathers the records, checks them and prints the report.",
-		Example: "  ferry up --dir net --host 10.0.0.2 &\n  ferry bench join scenarios/peak.toml --dir net --host 10.0.0.2",
-		Args:    cli.Arguments(1, 1),
+		Example: "  ferry up --dir net --host 10.0.0.2 &\n  ferry bench join scenarios/peak.toml --dir net " +
+			"--host 10.0.0.2",
+		Args: cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
 			result, err := Join(command.Context(), s, layoutOf(command), host, up, c.Options)
 			return errors.Join(err, show(command, result))
@@ -92,13 +99,19 @@ func (c *commandLine) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Int64Var(&c.seed, "seed", 0, "use this seed, not the file's")
 	flags.StringVar(&c.Keep, "keep", "", "keep the record, the report and the logs in this new `directory`")
-	flags.StringSliceVar(&c.Profile, "profile", nil, "save CPU and heap profiles of the processes that match these `patterns`, such as 'port-0.*,relay-1?,load'")
-	flags.StringVar(&c.ProfileDir, "profile-dir", "", "the `directory` for profiles (default profiles, under --keep if that is given)")
-	flags.StringVar(&c.ProfileWindow, "profile-window", "", "the `name` of the window to profile (default the first, or else the whole load)")
-	flags.DurationVar(&c.Tick, "tick", DefaultTick, "how often the load sends the calls that are due, when it does not hold them")
+	flags.StringSliceVar(&c.Profile, "profile", nil,
+		"save CPU and heap profiles of the processes that match these `patterns`, such as 'port-0.*,relay-1?,load'")
+	flags.StringVar(&c.ProfileDir,
+		"profile-dir", "", "the `directory` for profiles (default profiles, under --keep if that is given)")
+	flags.StringVar(&c.ProfileWindow,
+		"profile-window", "", "the `name` of the window to profile (default the first, or else the whole load)")
+	flags.DurationVar(&c.Tick, "tick", DefaultTick,
+		"how often the load sends the calls that are due, when it does not hold them")
 }
 
-func (c *commandLine) withScenario(run func(*cobra.Command, *scenario.Scenario) error) func(*cobra.Command, []string) error {
+func (c *commandLine) withScenario(
+	run func(*cobra.Command, *scenario.Scenario) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		if c.Tick < 100*time.Microsecond || c.Tick > time.Second {
 			return command.FlagErrorFunc()(command, fmt.Errorf("--tick is %v: want 100µs to 1s", c.Tick))

@@ -55,7 +55,8 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
 			// Each host asks the ledgers for the present carriers, and one may ask just after a takeover.
 			if !slices.Equal(event.Targets, run.Events[i].Targets) {
-				run.Events[i].Notes = append(run.Events[i].Notes, fmt.Sprintf("host %s took the targets to be %v", other.Machine.Name, event.Targets))
+				run.Events[i].Notes = append(run.Events[i].Notes,
+					fmt.Sprintf("host %s took the targets to be %v", other.Machine.Name, event.Targets))
 			}
 		}
 	}
@@ -84,7 +85,8 @@ func (p *part) collect(ctx context.Context) error {
 	// A ledger that was dead until now may still be finding its feet.
 	for deadline := time.Now().Add(startPatience / 6); ; {
 		err := p.record.Collect(ctx, sources)
-		if err == nil || ledger.Refusal(err) || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
+		if err == nil || ledger.Refusal(err) || time.Now().After(deadline) ||
+			sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
 			return err
 		}
 	}
@@ -96,7 +98,8 @@ func (p *part) keep(result *report.Report) error {
 	}
 	text, err := json.MarshalIndent(result, "", "  ")
 	if err == nil {
-		err = errors.Join(os.WriteFile(filepath.Join(p.Keep, "report.json"), append(text, '\n'), 0o600), p.record.Save(p.Keep))
+		err = errors.Join(os.WriteFile(filepath.Join(p.Keep, "report.json"), append(text, '\n'), 0o600),
+			p.record.Save(p.Keep))
 	}
 	if err != nil {
 		return fmt.Errorf("keep the record in %s: %w", p.Keep, err)

@@ -37,7 +37,9 @@ func preparedPaths(layout netfile.Layout) (description, key string) {
 // Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
 // Each place is HOST or HOST@SITE. The leader need not be one of them, and is the first if it is empty.
 // It listens on basePort, and nodes take the ports after that.
-func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int, engines ...chain.Engine) error {
+func Prepare(
+	s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int, engines ...chain.Engine,
+) error {
 	var hosts []string
 	sites := map[string]string{}
 	for _, place := range places {
@@ -60,7 +62,9 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leade
 	}
 	leader = cmp.Or(leader, hosts[0])
 	followers := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == leader })
-	description, err := json.Marshal(prepared{append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort))})
+	description, err := json.Marshal(prepared{
+		append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort)),
+	})
 	if err != nil {
 		return err
 	}
@@ -69,13 +73,16 @@ func Prepare(s *scenario.Scenario, layout netfile.Layout, places []string, leade
 
 // Join runs one host's part of a scenario on a prepared network. With up it starts the host's
 // processes, and otherwise expects `ferry up` to have. The leader alone gets a report.
-func Join(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string, up bool, options Options) (*report.Report, error) {
+func Join(
+	ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string, up bool, options Options,
+) (*report.Report, error) {
 	if !up && len(s.Sites) > 0 {
 		return nil, errors.New("sites need processes that the harness started: stop `ferry up` and add --up")
 	}
 	for _, f := range s.Faults {
 		if !up && fault.NeedsOwnership(f.Kind) {
-			return nil, fmt.Errorf("fault %s: a %s needs processes that the harness started: stop `ferry up` and add --up", f.Name, f.Kind)
+			return nil, fmt.Errorf("fault %s: a %s needs processes that the harness started: stop `ferry up` "+
+				"and add --up", f.Name, f.Kind)
 		}
 	}
 	if err := options.makeKeep(); err != nil {

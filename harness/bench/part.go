@@ -134,7 +134,8 @@ func (p *part) drawLoad() error {
 		}
 		config := load.Config{Plan: p.plan, Ledger: number, Calls: calls, Admin: p.bed.Admins[number], Tick: p.Tick}
 		for _, gateway := range l.Gateways {
-			config.Gateways = append(config.Gateways, client.Gateway{Address: gateway.Address, Key: ed25519.PublicKey(gateway.Key[:])})
+			config.Gateways = append(config.Gateways,
+				client.Gateway{Address: gateway.Address, Key: ed25519.PublicKey(gateway.Key[:])})
 		}
 		drawing.Go(func() (err error) {
 			if config.Token, err = identity.LoadToken(p.layout.Token(l.Name, netfile.AppToken)); err == nil {
@@ -188,7 +189,8 @@ func (p *part) adopt(ctx context.Context) error {
 			return err
 		}
 		if sleepUntil(ctx, time.Now().Add(5*pollEvery)) != nil {
-			return fmt.Errorf("%s do not run here: start them with `ferry up --dir %s --host %s`, or add --up", fault.Some(missing), p.layout.Dir, p.host)
+			return fmt.Errorf("%s do not run here: start them with `ferry up --dir %s --host %s`, or add --up",
+				fault.Some(missing), p.layout.Dir, p.host)
 		}
 	}
 }

@@ -41,7 +41,8 @@ func (p *part) checkProfiles() error {
 	for _, pattern := range p.Profile {
 		if len(p.profiled(pattern)) == 0 && p.host == "" {
 			l := &p.bed.Network.Ledgers[0]
-			return fmt.Errorf("--profile %q matches no process: they are named like %s, %s, relay-0 and %s", pattern, l.Nodes[0].Name, l.Gateways[0].Name, loadName)
+			return fmt.Errorf("--profile %q matches no process: they are named like %s, %s, relay-0 and %s", pattern,
+				l.Nodes[0].Name, l.Gateways[0].Name, loadName)
 		}
 	}
 	if len(p.Profile) == 0 {

@@ -70,7 +70,8 @@ func (p *part) showProgress(before shownProgress, sample testbed.Sample) shownPr
 	}
 	if seconds := progressEvery.Seconds(); sample.At > 0 {
 		p.logf("sent %.0f/s, heard %.0f/s, %d open; %.1f cores, %d MiB",
-			float64(now.sent-before.sent)/seconds, float64(now.heard-before.heard)/seconds, open, (now.cpu-before.cpu)/seconds, sample.Resident()>>20)
+			float64(now.sent-before.sent)/seconds, float64(now.heard-before.heard)/seconds, open,
+			(now.cpu-before.cpu)/seconds, sample.Resident()>>20)
 	}
 	return now
 }

@@ -67,7 +67,9 @@ func (p *peer) blame(err error) error {
 }
 
 // lead waits for the other hosts. Both ends of a connection must hold the run's key.
-func lead(ctx context.Context, address string, key ed25519.PrivateKey, digest string, waiting []string) (_ *team, err error) {
+func lead(
+	ctx context.Context, address string, key ed25519.PrivateKey, digest string, waiting []string,
+) (_ *team, err error) {
 	config, err := identity.ServerTLS(key, "", true)
 	if err != nil {
 		return nil, err
@@ -185,7 +187,8 @@ func (t *team) handIn(own *findings, drivers []*load.Driver) error {
 	for _, driver := range drivers {
 		next := batch{Ledger: driver.Ledger, Origin: driver.Calls.Origin}
 		for id, call := range driver.Calls.All() {
-			if next.Calls = append(next.Calls, *call); len(next.Calls) == callsPerMessage || id.Number() == driver.Calls.Len()-1 {
+			if next.Calls = append(next.Calls, *call); len(next.Calls) == callsPerMessage ||
+				id.Number() == driver.Calls.Len()-1 {
 				if err := t.leader.send(next); err != nil {
 					return err
 				}

@@ -67,7 +67,8 @@ func (p *part) readStores(ctx context.Context) (stores []record.Store, err error
 		store := record.Store{Ledger: w.Ledger.Name, Service: w.Service, Due: height}
 		for err == nil {
 			store.Entries, err = worker.Read(p.layout.NodeData(w.Name))
-			if len(store.Entries) >= decided || time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(pollEvery)) != nil {
+			if len(store.Entries) >= decided || time.Now().After(deadline) ||
+				sleepUntil(ctx, time.Now().Add(pollEvery)) != nil {
 				break
 			}
 		}
@@ -84,7 +85,8 @@ func (p *part) decided(ctx context.Context, w testbed.Worker) (count int, height
 	var pairs []*ferryv1.Pair
 	for number := range p.plan.Pairs {
 		if pair := p.record.Pair(uint32(number)); pair.To.Ledger == w.Ledger.Name && pair.To.Service == w.Service {
-			pairs = append(pairs, &ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)})
+			pairs = append(pairs,
+				&ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)})
 		}
 	}
 	height = ^uint32(0)

@@ -55,7 +55,8 @@ func (j *pairJudge) judgeSend(index uint32, s *slot) origin {
 		return origin{}
 	}
 	sent := client.Call(id.Number())
-	known, pair, timeoutMs, fact := origin{spec: &sent.Spec, call: sent}, j.Pairs[sent.Pair], sent.TimeoutMs, uint32(factSaved)
+	known, pair, timeoutMs, fact := origin{spec: &sent.Spec, call: sent}, j.Pairs[sent.Pair], sent.TimeoutMs,
+		uint32(factSaved)
 	if id.IsFollowOn() {
 		known, timeoutMs, fact = origin{spec: &app.FollowOnSpec}, 0, factFollowOnSaved
 		pair.From, pair.To = pair.To, pair.From
@@ -109,12 +110,14 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin, witnessed
 		return
 	}
 	if s.execution != nil && (s.execution.ID != s.send.ID || s.execution.Sum != s.send.Sum) {
-		j.violate(Altered, index, "the payload that executed (call %x) is not the one saved (call %x)", s.execution.ID, s.send.ID)
+		j.violate(Altered, index, "the payload that executed (call %x) is not the one saved (call %x)",
+			s.execution.ID, s.send.ID)
 	}
 	deadlineMs := j.source.Blocks[s.send.Height-1].TimeMs + int64(s.send.Detail)
 	lateMs := j.destination.Blocks[s.verdict.Height-1].TimeMs - deadlineMs
 	if expired := s.verdict.Reason == contract.Expired; expired != (lateMs > 0) {
-		j.violate(WrongExpiry, index, "%s with the destination's block time at the deadline %+d ms", s.verdict.Reason, lateMs)
+		j.violate(WrongExpiry, index, "%s with the destination's block time at the deadline %+d ms",
+			s.verdict.Reason, lateMs)
 	}
 	if known.spec == nil {
 		return
@@ -186,7 +189,8 @@ func (j *pairJudge) judgeSettlement(index uint32, s *slot, known origin) {
 	case s.handler == nil:
 		j.violate(Split, index, "settled with no run of its handler and no waiver")
 	case s.handler.Kind != kind || s.handler.Detail != uint32(s.outcome.Reason) || s.handler.Height != s.outcome.Height:
-		j.violate(Split, index, "%s at height %d, and the app was %s at height %d", s.outcome.Reason, s.outcome.Height, s.handler.Kind, s.handler.Height)
+		j.violate(Split, index, "%s at height %d, and the app was %s at height %d", s.outcome.Reason, s.outcome.Height,
+			s.handler.Kind, s.handler.Height)
 	case s.handler.ID != s.id() || s.handler.Sum != s.outcome.ResultSum:
 		j.violate(Altered, index, "the handler got another call's key or result")
 	case known.spec != nil && known.spec.Behaviour&app.CallbackFails != 0:

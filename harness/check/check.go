@@ -1,8 +1,8 @@
 // Package check judges a record against Ferry's promises.
 //
 // It shares no logic with the broker. It has four witnesses to each call: the client, the app's
-// handlers or its worker's store, the brokers' announcements and the final state. It works out from the promises what each
-// should say, and reports where they differ. A call that is merely unfinished is unresolved, which is
+// handlers or its worker's store, the brokers' announcements and the final state. It works out from the promises what
+// each should say, and reports where they differ. A call that is merely unfinished is unresolved, which is
 // not a violation.
 package check
 

@@ -16,7 +16,9 @@ func swap[T any](a, b *T) { *a, *b = *b, *a }
 
 func TestSoundRecord(t *testing.T) {
 	got := check.Check(newSample().Record)
-	want := &check.Report{Offered: 8, Saved: 7, Refused: 1, Executed: 5, RolledBack: 2, Expired: 1, Waived: 1, FollowOns: 1}
+	want := &check.Report{
+		Offered: 8, Saved: 7, Refused: 1, Executed: 5, RolledBack: 2, Expired: 1, Waived: 1, FollowOns: 1,
+	}
 	if !reflect.DeepEqual(got, want) || got.Err() != nil {
 		t.Fatalf("got %+v\nwant %+v", got, want)
 	}
@@ -28,27 +30,42 @@ func TestBrokenRecords(t *testing.T) {
 		want   check.Kind
 		damage func(*sample)
 	}{
-		{"double execution", check.Repeated, func(s *sample) { s.bank.Runs = append(s.bank.Runs, *s.run(s.bank, app.Executed, last)) }},
-		{"double verdict", check.Repeated, func(s *sample) { s.bank.Verdicts = append(s.bank.Verdicts, s.bank.Verdicts[0]) }},
-		{"double callback", check.Repeated, func(s *sample) { s.port.Runs = append(s.port.Runs, *s.run(s.port, app.CalledBack, plain)) }},
+		{"double execution", check.Repeated, func(s *sample) {
+			s.bank.Runs = append(s.bank.Runs, *s.run(s.bank, app.Executed, last))
+		}},
+		{"double verdict", check.Repeated, func(s *sample) {
+			s.bank.Verdicts = append(s.bank.Verdicts, s.bank.Verdicts[0])
+		}},
+		{"double callback", check.Repeated, func(s *sample) {
+			s.port.Runs = append(s.port.Runs, *s.run(s.port, app.CalledBack, plain))
+		}},
 		{"index given twice", check.Repeated, func(s *sample) { s.run(s.port, app.Sent, second).Index = plain }},
 		{"gap in verdicts", check.Gap, func(s *sample) { erase(s.bank, second) }},
 		{"gap in outcomes", check.Gap, func(s *sample) { s.port.Outcomes = slices.Delete(s.port.Outcomes, 1, 2) }},
 		{"wild index", check.Gap, func(s *sample) { s.bank.Verdicts[0].Index = 1 << 31 }},
-		{"swapped executions", check.Swapped, func(s *sample) { swap(s.run(s.bank, app.Executed, plain), s.run(s.bank, app.Executed, second)) }},
-		{"swapped callbacks", check.Swapped, func(s *sample) { swap(s.run(s.port, app.CalledBack, plain), s.run(s.port, app.CalledBack, second)) }},
+		{"swapped executions", check.Swapped, func(s *sample) {
+			swap(s.run(s.bank, app.Executed, plain), s.run(s.bank, app.Executed, second))
+		}},
+		{"swapped callbacks", check.Swapped, func(s *sample) {
+			swap(s.run(s.port, app.CalledBack, plain), s.run(s.port, app.CalledBack, second))
+		}},
 		{"swapped outcomes", check.Swapped, func(s *sample) { swap(&s.port.Outcomes[0], &s.port.Outcomes[1]) }},
 		{"refunded and executed", check.Split, func(s *sample) {
 			handler := s.run(s.port, app.CalledBack, plain)
-			s.port.Outcomes[0].Reason, handler.Kind, handler.Detail = contract.Expired, app.RolledBack, uint32(contract.Expired)
+			s.port.Outcomes[0].Reason, handler.Kind, handler.Detail = contract.Expired, app.RolledBack,
+				uint32(contract.Expired)
 		}},
 		{"wrong handler", check.Split, func(s *sample) { s.run(s.port, app.CalledBack, plain).Kind = app.RolledBack }},
 		{"settled and never decided", check.Split, func(s *sample) { erase(s.bank, last) }},
 		{"dropped callback", check.Split, func(s *sample) { erase(s.port, plain, app.CalledBack) }},
 		{"dropped execution", check.Split, func(s *sample) { erase(s.bank, plain, app.Executed) }},
 		{"waived handler ran", check.Split, func(s *sample) { s.port.Outcomes[0].Waived = true }},
-		{"writes of a refusal kept", check.Split, func(s *sample) { s.run(s.bank, app.Executed, second).Index = refused }},
-		{"writes of a failed callback kept", check.Split, func(s *sample) { s.call(plain).Spec.Behaviour = app.CallbackFails }},
+		{"writes of a refusal kept", check.Split, func(s *sample) {
+			s.run(s.bank, app.Executed, second).Index = refused
+		}},
+		{"writes of a failed callback kept", check.Split, func(s *sample) {
+			s.call(plain).Spec.Behaviour = app.CallbackFails
+		}},
 		{"client told two outcomes", check.Split, func(s *sample) {
 			s.client.Heard(s.id(plain), record.Outcome{Index: plain, Reason: contract.Expired, HeardUs: 2})
 		}},
@@ -67,8 +84,12 @@ func TestBrokenRecords(t *testing.T) {
 		{"executed past its deadline", check.WrongExpiry, func(s *sample) {
 			s.call(plain).TimeoutMs, s.run(s.port, app.Sent, plain).Detail = 999, 999
 		}},
-		{"cancelled unasked", check.WrongVerdict, func(s *sample) { s.bank.Verdicts[refused-1].Reason = contract.Cancelled }},
-		{"stalled without a stall", check.WrongVerdict, func(s *sample) { s.bank.Verdicts[refused-1].Reason = contract.Stalled }},
+		{"cancelled unasked", check.WrongVerdict, func(s *sample) {
+			s.bank.Verdicts[refused-1].Reason = contract.Cancelled
+		}},
+		{"stalled without a stall", check.WrongVerdict, func(s *sample) {
+			s.bank.Verdicts[refused-1].Reason = contract.Stalled
+		}},
 		{"payload altered before the source", check.Altered, func(s *sample) { s.call(plain).Spec.PayloadBytes++ }},
 		{"payload altered on the route", check.Altered, func(s *sample) { s.run(s.bank, app.Executed, plain).Sum++ }},
 		{"result altered on the route", check.Altered, func(s *sample) {
@@ -77,12 +98,24 @@ func TestBrokenRecords(t *testing.T) {
 		{"timeout altered", check.Altered, func(s *sample) { s.call(plain).TimeoutMs++ }},
 		{"saved on another pair", check.Altered, func(s *sample) { s.call(plain).Pair = 1 }},
 		{"call that nobody sent", check.Altered, func(s *sample) { s.run(s.port, app.Sent, plain).ID = s.id(99) }},
-		{"run on an unknown pair", check.Altered, func(s *sample) { s.run(s.bank, app.Executed, plain).Pair = record.NoPair }},
-		{"receipt applied to another call", check.Altered, func(s *sample) { s.run(s.port, app.CalledBack, plain).ID = s.id(second) }},
-		{"executed on the source", check.Altered, func(s *sample) { s.port.Runs = append(s.port.Runs, *s.run(s.bank, app.Executed, plain)) }},
-		{"follow-on call lost", check.NotAtomic, func(s *sample) { s.bank.Runs = slices.Delete(s.bank.Runs, s.followOnRun, s.followOnRun+1) }},
-		{"follow-on call of a refused call", check.NotAtomic, func(s *sample) { s.bank.Runs[s.followOnRun].ID = s.id(refused).FollowOn() }},
-		{"escrow locked twice", check.WrongAccount, func(s *sample) { s.port.Ends[0].Account.Locked += s.id(plain).Amount() }},
+		{"run on an unknown pair", check.Altered, func(s *sample) {
+			s.run(s.bank, app.Executed, plain).Pair = record.NoPair
+		}},
+		{"receipt applied to another call", check.Altered, func(s *sample) {
+			s.run(s.port, app.CalledBack, plain).ID = s.id(second)
+		}},
+		{"executed on the source", check.Altered, func(s *sample) {
+			s.port.Runs = append(s.port.Runs, *s.run(s.bank, app.Executed, plain))
+		}},
+		{"follow-on call lost", check.NotAtomic, func(s *sample) {
+			s.bank.Runs = slices.Delete(s.bank.Runs, s.followOnRun, s.followOnRun+1)
+		}},
+		{"follow-on call of a refused call", check.NotAtomic, func(s *sample) {
+			s.bank.Runs[s.followOnRun].ID = s.id(refused).FollowOn()
+		}},
+		{"escrow locked twice", check.WrongAccount, func(s *sample) {
+			s.port.Ends[0].Account.Locked += s.id(plain).Amount()
+		}},
 		{"escrow not refunded", check.WrongAccount, func(s *sample) { s.port.Ends[0].Account.Refunded-- }},
 		{"destination digest", check.WrongAccount, func(s *sample) { s.bank.Ends[0].Account.Digest++ }},
 		{"outbound reset", check.WrongCounters, func(s *sample) { s.port.Ends[0].Outbound = 0 }},
@@ -123,7 +156,8 @@ func TestUnfinishedCallsAreUnresolvedAndNoViolation(t *testing.T) {
 	} {
 		s := newSample()
 		change(s)
-		if report := check.Check(s.Record); report.Violations != 0 || report.Unresolved != 1 || !strings.Contains(report.Err().Error(), name) {
+		if report := check.Check(s.Record); report.Violations != 0 || report.Unresolved != 1 ||
+			!strings.Contains(report.Err().Error(), name) {
 			t.Errorf("%s: got %+v", name, report)
 		}
 	}

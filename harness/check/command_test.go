@@ -42,11 +42,13 @@ func TestCommand(t *testing.T) {
 		t.Errorf("sound record: %v\n%s", err, out)
 	}
 	var report check.Report
-	if out, err := runCommand(t, dir, "--json"); err != nil || json.Unmarshal([]byte(out), &report) != nil || report.Saved != 7 {
+	if out, err := runCommand(t, dir, "--json"); err != nil || json.Unmarshal([]byte(out), &report) != nil ||
+		report.Saved != 7 {
 		t.Errorf("--json: %v\n%s", err, out)
 	}
 	erase(s.bank, second)
-	if out, err := runCommand(t, saved(t, s.Record)); err == nil || !strings.Contains(out, "port/gate -> bank/pay lane 0 index 2: never decided") {
+	if out, err := runCommand(t, saved(t, s.Record)); err == nil ||
+		!strings.Contains(out, "port/gate -> bank/pay lane 0 index 2: never decided") {
 		t.Errorf("broken record: %v\n%s", err, out)
 	}
 	if _, err := runCommand(t, t.TempDir()); err == nil || !strings.Contains(err.Error(), "--keep") {
@@ -70,11 +72,15 @@ func TestExport(t *testing.T) {
 		}
 		counts[object.Type]++
 		if object.Type == "call" && object.Index == expired &&
-			(object.From != "port/gate" || object.Answer != "saved" || object.Verdict != "rolled_back" || object.Reason != "expired") {
+			(object.From != "port/gate" || object.Answer != "saved" || object.Verdict != "rolled_back" ||
+				object.Reason != "expired") {
 			t.Errorf("the expired call is %s", line)
 		}
 	}
-	want := map[string]int{"call": 8, "block": 10, "sent": 8, "executed": 6, "called_back": 5, "rolled_back": 2, "verdict": 8, "outcome": 8, "source": 2, "destination": 2}
+	want := map[string]int{
+		"call": 8, "block": 10, "sent": 8, "executed": 6, "called_back": 5, "rolled_back": 2, "verdict": 8,
+		"outcome": 8, "source": 2, "destination": 2,
+	}
 	if !reflect.DeepEqual(counts, want) {
 		t.Errorf("got %v, want %v", counts, want)
 	}

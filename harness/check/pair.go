@@ -45,7 +45,8 @@ func (j *pairJudge) violate(kind Kind, index uint32, format string, args ...any)
 
 func (j *pairJudge) judge(pair uint32) {
 	history := &j.histories[pair]
-	entries := len(history.sends) + len(history.executions) + len(history.verdicts) + len(history.outcomes) + len(history.handlers) + len(history.commits)
+	entries := len(history.sends) + len(history.executions) + len(history.verdicts) + len(history.outcomes) +
+		len(history.handlers) + len(history.commits)
 	if entries == 0 {
 		return
 	}
@@ -60,13 +61,29 @@ func (j *pairJudge) judge(pair uint32) {
 	verdictIndex := func(verdict *record.Verdict) uint32 { return verdict.Index }
 	// An index can pass the number of entries only beside a gap, so this bounds the slots.
 	limit := uint32(entries)
-	deal(j, limit, column[record.Run]{"saved", j.source.Runs, history.sends, runIndex, func(s *slot) **record.Run { return &s.send }, true})
-	deal(j, limit, column[record.Verdict]{"decided", j.destination.Verdicts, history.verdicts, verdictIndex, func(s *slot) **record.Verdict { return &s.verdict }, true})
-	deal(j, limit, column[record.Run]{"executed", j.destination.Runs, history.executions, runIndex, func(s *slot) **record.Run { return &s.execution }, false})
-	deal(j, limit, column[record.Verdict]{"settled", j.source.Outcomes, history.outcomes, verdictIndex, func(s *slot) **record.Verdict { return &s.outcome }, true})
-	deal(j, limit, column[record.Run]{"handled", j.source.Runs, history.handlers, runIndex, func(s *slot) **record.Run { return &s.handler }, false})
+	deal(j, limit, column[record.Run]{
+		"saved", j.source.Runs, history.sends, runIndex, func(s *slot) **record.Run { return &s.send }, true,
+	})
+	deal(j, limit, column[record.Verdict]{
+		"decided", j.destination.Verdicts, history.verdicts, verdictIndex,
+		func(s *slot) **record.Verdict { return &s.verdict }, true,
+	})
+	deal(j, limit, column[record.Run]{
+		"executed", j.destination.Runs, history.executions, runIndex,
+		func(s *slot) **record.Run { return &s.execution }, false,
+	})
+	deal(j, limit, column[record.Verdict]{
+		"settled", j.source.Outcomes, history.outcomes, verdictIndex,
+		func(s *slot) **record.Verdict { return &s.outcome }, true,
+	})
+	deal(j, limit, column[record.Run]{
+		"handled", j.source.Runs, history.handlers, runIndex, func(s *slot) **record.Run { return &s.handler }, false,
+	})
 	commitIndex := func(commit *record.Commit) uint32 { return commit.Index }
-	deal(j, limit, column[record.Commit]{"committed", j.destination.Commits, history.commits, commitIndex, func(s *slot) **record.Commit { return &s.commit }, true})
+	deal(j, limit, column[record.Commit]{
+		"committed", j.destination.Commits, history.commits, commitIndex,
+		func(s *slot) **record.Commit { return &s.commit }, true,
+	})
 	for i := range j.slots {
 		j.judgeSlot(uint32(i+1), &j.slots[i])
 	}

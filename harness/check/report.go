@@ -73,7 +73,8 @@ const maxExamples = 5
 func (r *Report) Err() error {
 	switch {
 	case r.Violations > 0:
-		return fmt.Errorf("%d violations and %d unresolved calls; for one, %s", r.Violations, r.Unresolved, r.Examples[0])
+		return fmt.Errorf("%d violations and %d unresolved calls; for one, %s", r.Violations, r.Unresolved,
+			r.Examples[0])
 	case r.Unresolved > 0:
 		return fmt.Errorf("%d unresolved calls; for one, %s", r.Unresolved, r.Open[0])
 	}
@@ -84,7 +85,8 @@ func (r *Report) Err() error {
 func (r *Report) WriteText(out io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "offered %d, refused %d, saved %d\n", r.Offered, r.Refused, r.Saved)
-	fmt.Fprintf(&text, "executed %d, rolled back %d (expired %d), waived %d, follow-on calls %d\n", r.Executed, r.RolledBack, r.Expired, r.Waived, r.FollowOns)
+	fmt.Fprintf(&text, "executed %d, rolled back %d (expired %d), waived %d, follow-on calls %d\n", r.Executed,
+		r.RolledBack, r.Expired, r.Waived, r.FollowOns)
 	fmt.Fprintf(&text, "unresolved %d\n", r.Unresolved)
 	for _, open := range r.Open {
 		fmt.Fprintf(&text, "  %s\n", open)
@@ -108,7 +110,8 @@ func (r *Report) violate(kind Kind, where fmt.Stringer, format string, args ...a
 	}
 	r.Violations++
 	if r.ByKind[kind]++; r.ByKind[kind] <= maxExamples {
-		r.Examples = append(r.Examples, Violation{Kind: kind, Where: where.String(), Detail: fmt.Sprintf(format, args...)})
+		r.Examples = append(r.Examples,
+			Violation{Kind: kind, Where: where.String(), Detail: fmt.Sprintf(format, args...)})
 	}
 }
 

@@ -66,7 +66,8 @@ func (p passage) write(source, destination *record.Ledger, from, to *record.End)
 	from.Outbound, from.Callback, to.Inbound = index, index, index
 	result, handler, leaves := []byte("no"), app.RolledBack, &from.Account.Refunded
 	if p.reason == contract.Executed {
-		result, handler, leaves = app.AppendResult(nil, p.id, sum, p.spec.ResultBytes), app.CalledBack, &from.Account.Paid
+		result, handler, leaves = app.AppendResult(nil, p.id, sum, p.spec.ResultBytes), app.CalledBack,
+			&from.Account.Paid
 		logRun(destination, app.Executed, p.saved+1, sum, app.Sum(result))
 		to.Account.Paid += amount
 		to.Account.Digest = app.Fold(to.Account.Digest, index, p.id)
@@ -74,7 +75,8 @@ func (p passage) write(source, destination *record.Ledger, from, to *record.End)
 		from.Rollback, to.Rollback = index, index
 	}
 	waived := p.spec.Behaviour&app.CallbackFails != 0
-	destination.Verdicts = append(destination.Verdicts, record.Verdict{Pair: p.pair, Index: p.index, Height: p.saved + 1, Reason: p.reason})
+	destination.Verdicts = append(destination.Verdicts,
+		record.Verdict{Pair: p.pair, Index: p.index, Height: p.saved + 1, Reason: p.reason})
 	source.Outcomes = append(source.Outcomes, record.Verdict{
 		Pair: p.pair, Index: p.index, Height: p.saved + 2, Reason: p.reason, ResultSum: app.Sum(result), Waived: waived,
 	})
@@ -91,7 +93,10 @@ func end(pair uint32, source bool) record.End {
 }
 
 func portToBank(service string, lane uint8) contract.Pair {
-	return contract.Pair{From: contract.Address{Ledger: "port", Service: service}, To: contract.Address{Ledger: "bank", Service: "pay"}, Lane: lane}
+	return contract.Pair{
+		From: contract.Address{Ledger: "port", Service: service},
+		To:   contract.Address{Ledger: "bank", Service: "pay"}, Lane: lane,
+	}
 }
 
 func newSample() *sample {
@@ -132,7 +137,9 @@ func (s *sample) call(index uint32) *record.Call { return s.client.Call(index - 
 func (s *sample) id(index uint32) app.ID { return app.NewID(s.client.Origin, index-1) }
 
 func (s *sample) run(ledger *record.Ledger, kind app.Kind, index uint32) *record.Run {
-	at := slices.IndexFunc(ledger.Runs, func(run record.Run) bool { return run.Pair == 0 && run.Kind == kind && run.Index == index })
+	at := slices.IndexFunc(ledger.Runs, func(run record.Run) bool {
+		return run.Pair == 0 && run.Kind == kind && run.Index == index
+	})
 	return &ledger.Runs[at]
 }
 
@@ -143,7 +150,8 @@ func erase(ledger *record.Ledger, index uint32, kinds ...app.Kind) {
 	})
 	if kinds == nil {
 		match := func(verdict record.Verdict) bool { return verdict.Pair == 0 && verdict.Index == index }
-		ledger.Verdicts, ledger.Outcomes = slices.DeleteFunc(ledger.Verdicts, match), slices.DeleteFunc(ledger.Outcomes, match)
+		ledger.Verdicts, ledger.Outcomes = slices.DeleteFunc(ledger.Verdicts, match),
+			slices.DeleteFunc(ledger.Outcomes, match)
 	}
 }
 
@@ -159,7 +167,10 @@ func wide(pairs, calls int) *record.Record {
 	}
 	client := r.AddClient(1)
 	for i := range calls {
-		p := passage{spec: app.Spec{PayloadBytes: 300, ResultBytes: 32}, pair: uint32(i % pairs), index: uint32(i/pairs + 1), timeoutMs: timeoutMs, saved: 1}
+		p := passage{
+			spec: app.Spec{PayloadBytes: 300, ResultBytes: 32}, pair: uint32(i % pairs), index: uint32(i/pairs + 1),
+			timeoutMs: timeoutMs, saved: 1,
+		}
 		p.id = client.Add(record.Call{Spec: p.spec, Pair: p.pair, TimeoutMs: timeoutMs})
 		result := p.write(port, bank, &port.Ends[p.pair], &bank.Ends[p.pair])
 		client.Heard(p.id, record.Outcome{Index: uint64(p.index), Result: result, HeardUs: 1})

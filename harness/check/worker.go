@@ -12,7 +12,8 @@ func (c *checker) sortCommits(report *Report, ledger *record.Ledger) {
 	given := map[ticket]bool{}
 	for i, commit := range ledger.Commits {
 		if commit.Pair == record.NoPair || c.homes[c.Pairs[commit.Pair].To] != ledger {
-			report.violate(Altered, name(ledger.Name), "a worker committed index %d of a pair that no client used to call it", commit.Index)
+			report.violate(Altered, name(ledger.Name),
+				"a worker committed index %d of a pair that no client used to call it", commit.Index)
 			continue
 		}
 		history := &c.histories[commit.Pair]
@@ -34,18 +35,21 @@ func (j *pairJudge) judgeCommit(index uint32, s *slot) bool {
 	case commit == nil && s.verdict != nil && s.verdict.Height > j.due:
 		return false
 	case commit == nil && s.verdict != nil:
-		j.violate(Split, index, "%s at height %d, and the worker's store does not have it", s.verdict.Reason, s.verdict.Height)
+		j.violate(Split, index, "%s at height %d, and the worker's store does not have it", s.verdict.Reason,
+			s.verdict.Height)
 		return false
 	case commit == nil:
 		return true
 	case s.verdict == nil:
 		j.violate(Split, index, "the worker committed it as %s, and the destination never decided it", commit.Reason)
 	case commit.Reason != s.verdict.Reason || commit.Height != s.verdict.Height:
-		j.violate(Split, index, "%s at height %d, and in the worker's store %s at height %d", s.verdict.Reason, s.verdict.Height, commit.Reason, commit.Height)
+		j.violate(Split, index, "%s at height %d, and in the worker's store %s at height %d", s.verdict.Reason,
+			s.verdict.Height, commit.Reason, commit.Height)
 	}
 	if commit.Reason == contract.Executed {
 		s.execution = &record.Run{
-			Kind: app.Executed, ID: commit.ID, Pair: j.pair, Index: index, Height: commit.Height, Sum: commit.PayloadSum, Detail: commit.ResultSum,
+			Kind: app.Executed, ID: commit.ID, Pair: j.pair, Index: index, Height: commit.Height,
+			Sum: commit.PayloadSum, Detail: commit.ResultSum,
 		}
 	}
 	return true

@@ -19,7 +19,8 @@ func served(tickets ...uint32) (r *record.Record, bank *record.Ledger) {
 	for i, run := range bank.Runs {
 		sum := app.Sum(worker.AppendTicket(app.AppendResult(nil, run.ID, run.Sum, 32), tickets[i]))
 		store.Entries = append(store.Entries, worker.Entry{
-			Tag: app.TagOf(r.Pair(run.Pair)), Index: run.Index, Height: run.Height, ID: run.ID, PayloadSum: run.Sum, ResultSum: sum, Ticket: tickets[i],
+			Tag: app.TagOf(r.Pair(run.Pair)), Index: run.Index, Height: run.Height, ID: run.ID, PayloadSum: run.Sum,
+			ResultSum: sum, Ticket: tickets[i],
 		})
 		port.Outcomes[i].ResultSum, port.Runs[2*i+1].Sum, client.Call(uint32(i)).ResultSum = sum, sum, sum
 	}
@@ -41,7 +42,9 @@ func TestAWorkersStoreIsHeldToTheVerdicts(t *testing.T) {
 		{"one ticket on two pairs", check.Oversold, []uint32{1, 2, 3, 3, 7, 9}, func(*record.Ledger) {}},
 		{"last commit lost", check.Split, sound, func(l *record.Ledger) { l.Commits = l.Commits[:5] }},
 		{"commit skipped", check.Gap, sound, func(l *record.Ledger) { l.Commits = slices.Delete(l.Commits, 2, 3) }},
-		{"committed twice", check.Repeated, sound, func(l *record.Ledger) { l.Commits = append(l.Commits, l.Commits[5]) }},
+		{"committed twice", check.Repeated, sound, func(l *record.Ledger) {
+			l.Commits = append(l.Commits, l.Commits[5])
+		}},
 		{"committed out of order", check.Swapped, sound, func(l *record.Ledger) { swap(&l.Commits[0], &l.Commits[2]) }},
 		{"another verdict", check.Split, sound, func(l *record.Ledger) { l.Commits[0].Reason = contract.Expired }},
 		{"never decided", check.Split, sound, func(l *record.Ledger) { l.Verdicts = l.Verdicts[:5] }},
@@ -51,7 +54,8 @@ func TestAWorkersStoreIsHeldToTheVerdicts(t *testing.T) {
 	} {
 		r, bank := served(test.tickets...)
 		test.damage(bank)
-		if got := check.Check(r); (got.Err() == nil) != (test.want == "") || test.want != "" && got.ByKind[test.want] == 0 {
+		if got := check.Check(r); (got.Err() == nil) != (test.want == "") ||
+			test.want != "" && got.ByKind[test.want] == 0 {
 			t.Errorf("%s: got %v, want %q", test.name, got.Examples, test.want)
 		}
 	}

@@ -115,7 +115,12 @@ func together(t *testing.T, parties []*party, step func(*party)) {
 
 // spareAddresses are free on loopback, and outside the range that outgoing connections take.
 func spareAddresses(t *testing.T) (address, consensus string) {
-	plan := netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{{Ledger: netfile.Ledger{Name: "spare", Engine: netfile.Comet}, ValidatorCount: 1}}}
+	plan := netfile.Plan{
+		Name: "spare",
+		Ledgers: []netfile.LedgerPlan{{
+			Ledger: netfile.Ledger{Name: "spare", Engine: netfile.Comet}, ValidatorCount: 1,
+		}},
+	}
 	network, err := netfile.Generate(netfile.In(t.TempDir()), plan)
 	if err != nil {
 		t.Fatal(err)
@@ -155,7 +160,9 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 
 	newcomer, sponsor := newParty(t, "newcomer"), port.roll()
 	var joined struct{ Address, Fingerprint string }
-	newcomer.Decode(newcomer.OK(append([]string{"member", "join", newcomer.name, sponsor.Address, sponsor.Fingerprint, "--json"}, shape...)...), &joined)
+	newcomer.Decode(newcomer.OK(append([]string{
+		"member", "join", newcomer.name, sponsor.Address, sponsor.Fingerprint, "--json",
+	}, shape...)...), &joined)
 	newcomer.deploy()
 	newcomer.awaitReady()
 	together(t, parties, func(p *party) { p.OK("member", "approve", joined.Address, joined.Fingerprint) })
@@ -170,7 +177,8 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 	stolen, relay := port.machines[port.name+".relay-0"], port.name+".relay-0"
 	key := port.enrol(relay)
 	port.run(netfile.RoleRelay, relay)
-	port.Expect(fmt.Sprintf("admin relay add %s --replace %[1]s --key %s", relay, key), 0, "not_yet_at: ["+sleeper.name+"]")
+	port.Expect(fmt.Sprintf("admin relay add %s --replace %[1]s --key %s", relay, key), 0,
+		"not_yet_at: ["+sleeper.name+"]")
 	sleeper.run(netfile.RoleLedger, sleeper.name+".node0")
 	together(t, parties, func(p *party) { p.Eventually("admin show "+p.name, relay+" "+key) })
 	port.awaitReady()
@@ -182,7 +190,8 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 	key = bank.enrol(node, "--node")
 	address, consensus := spareAddresses(t)
 	bank.run(netfile.RoleLedger, node)
-	bank.Expect(fmt.Sprintf("admin node add %s %s %s --consensus %s --key %s --replace %[1]s.node2", bank.name, node, address, consensus, key), 0, "seat "+node)
+	bank.Expect(fmt.Sprintf("admin node add %s %s %s --consensus %s --key %s --replace %[1]s.node2", bank.name, node,
+		address, consensus, key), 0, "seat "+node)
 	// With another machine lost, the ledger needs the new validator for every block.
 	together(t, parties, func(p *party) { p.Eventually("member list", bank.name+" active 2") })
 	bank.kill(bank.name + ".node0")

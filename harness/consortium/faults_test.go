@@ -52,7 +52,8 @@ func TestReplacingMachinesThroughFaults(t *testing.T) {
 		key := bank.enrol(node, "--node")
 		address, consensus := spareAddresses(t)
 		bank.run(netfile.RoleLedger, node)
-		replace := fmt.Sprintf("admin node add %s %s %s --consensus %s --key %s --replace %s", bank.name, node, address, consensus, key, old)
+		replace := fmt.Sprintf("admin node add %s %s %s --consensus %s --key %s --replace %s", bank.name, node, address,
+			consensus, key, old)
 
 		// The command is killed at some point too, and run again.
 		cut, cancel := context.WithTimeout(t.Context(), time.Duration(random.Int64N(int64(4*time.Second))))

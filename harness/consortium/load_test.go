@@ -47,7 +47,9 @@ type app struct {
 }
 
 func newLoad(t *testing.T, leaver string) *load {
-	return &load{t: t, leaver: leaver, apps: map[string]*app{}, executed: map[route][]uint64{}, decided: map[route]uint64{}}
+	return &load{
+		t: t, leaver: leaver, apps: map[string]*app{}, executed: map[route][]uint64{}, decided: map[route]uint64{},
+	}
 }
 
 func (l *load) add(parties ...*party) {
@@ -88,7 +90,8 @@ func (l *load) call(a *app, r route) {
 	refusal, refused := errors.AsType[*client.Refusal](err)
 	switch {
 	case l.t.Context().Err() != nil:
-	case refused && !errors.Is(err, client.ErrUnknown) && refusal.Cause == ferryv1.Cause_CAUSE_CLOSED && (r.from == l.leaver || r.to == l.leaver):
+	case refused && !errors.Is(err, client.ErrUnknown) && refusal.Cause == ferryv1.Cause_CAUSE_CLOSED &&
+		(r.from == l.leaver || r.to == l.leaver):
 		l.refused++
 	case err != nil || status.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED || string(status.GetResult()) != payload:
 		l.t.Errorf("a call from %s to %s: %v, %v", r.from, r.to, status, err)
@@ -148,12 +151,14 @@ func (l *load) check() {
 	for r, decided := range l.decided {
 		heard := slices.Sorted(slices.Values(l.executed[r]))
 		total += len(heard)
-		if uint64(len(heard)) != decided || len(slices.Compact(heard)) != int(decided) || decided > 0 && heard[decided-1] != decided {
+		if uint64(len(heard)) != decided || len(slices.Compact(heard)) != int(decided) ||
+			decided > 0 && heard[decided-1] != decided {
 			l.t.Errorf("%s decided %d calls from %s, whose app heard of %v", r.to, decided, r.from, heard)
 		}
 	}
 	if l.leaver != "" && l.refused == 0 {
 		l.t.Error("no call met the retiring member")
 	}
-	l.t.Logf("%d calls executed on %d routes, the slowest in %v; %d refused for the retiring member", total, len(l.executed), l.slowest.Round(time.Millisecond), l.refused)
+	l.t.Logf("%d calls executed on %d routes, the slowest in %v; %d refused for the retiring member", total,
+		len(l.executed), l.slowest.Round(time.Millisecond), l.refused)
 }

@@ -32,7 +32,8 @@ func TestHistorySurvivesReplacingEveryValidatorUnderLoadWithNoArchive(t *testing
 		load.Go(func() error {
 			for !enough.Load() {
 				key := fmt.Sprint("call-", sent.Add(1))
-				if _, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: key, Payload: []byte(key)}); err != nil {
+				if _, err := app.Call(n.Ctx,
+					client.Call{From: "echo", To: "bank/echo", Key: key, Payload: []byte(key)}); err != nil {
 					return err
 				}
 				settled.Add(1)
@@ -95,7 +96,9 @@ func checkProof(t *testing.T, n *testnet.Net, node *ledger.Client, outcome *ferr
 	})
 	exported, err := proof.Export(n.Ctx, node, "echo", outcome.Key)
 	n.Check(err)
-	trusted := proof.Trust{Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root}
+	trusted := proof.Trust{
+		Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root,
+	}
 	proven, err := proof.Verify(attest.NewVerifiers(), trusted, exported)
 	n.Check(err)
 	if proven.Index != outcome.Index || proven.Height != height || !proven.Sent([]byte(outcome.Key)) {

@@ -32,10 +32,12 @@ func TestALedgerShortOfDiskRefusesNewCallsAndFinishesSavedOnes(t *testing.T) {
 		n.Check(err)
 	}
 	checkRefused := func() {
-		response, err := link.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{{From: "echo", To: "bank/echo", Key: "new"}}})
+		response, err := link.CallBatch(n.Ctx,
+			&ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{{From: "echo", To: "bank/echo", Key: "new"}}})
 		n.Check(err)
 		if answer := response.Answers[0]; answer.Fate != ferryv1.Fate_FATE_REFUSED ||
-			answer.Failure.Cause != ferryv1.Cause_CAUSE_BACKPRESSURE || !strings.Contains(answer.Failure.Message, "short of disk space") {
+			answer.Failure.Cause != ferryv1.Cause_CAUSE_BACKPRESSURE ||
+			!strings.Contains(answer.Failure.Message, "short of disk space") {
 			t.Fatalf("a new call got %v", answer)
 		}
 	}
@@ -43,8 +45,10 @@ func TestALedgerShortOfDiskRefusesNewCallsAndFinishesSavedOnes(t *testing.T) {
 
 	n.Revive("relay-0")
 	for i := range saved {
-		found, err := link.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: fmt.Sprint("saved-", i), Wait: true})
-		if found.GetCall().GetStage() != ferryv1.Stage_STAGE_SETTLED || found.Call.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
+		found, err := link.Lookup(n.Ctx,
+			&ferryv1.LookupRequest{Service: "echo", Key: fmt.Sprint("saved-", i), Wait: true})
+		if found.GetCall().GetStage() != ferryv1.Stage_STAGE_SETTLED ||
+			found.Call.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 			t.Fatalf("a saved call is %v: %v", found, err)
 		}
 	}

@@ -16,7 +16,8 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 		inA, inB := nodesIn(&l, a), nodesIn(&l, b)
 		out, cutOff := inA, false
 		switch {
-		case e.Kind == scenario.BadInput, e.Kind == scenario.RotateValidators, e.Kind == scenario.Reorg && l.Engine == netfile.Comet:
+		case e.Kind == scenario.BadInput, e.Kind == scenario.RotateValidators, e.Kind == scenario.Reorg &&
+			l.Engine == netfile.Comet:
 			out = nil
 		case e.Kind == scenario.Partition:
 			// The larger side of a cut between nodes goes on without the smaller.
@@ -33,8 +34,11 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 		} else {
 			absent = append(absent, out...)
 		}
-		workers := slices.ContainsFunc(in.bed.Workers, func(w testbed.Worker) bool { return w.Number == number && a[w.Name] })
-		if len(inA)+len(inB) > 0 || workers || slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
+		workers := slices.ContainsFunc(in.bed.Workers, func(w testbed.Worker) bool {
+			return w.Number == number && a[w.Name]
+		})
+		if len(inA)+len(inB) > 0 || workers ||
+			slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return a[g.Name] || b[g.Name] }) {
 			touched = append(touched, number)
 		}
 	}
@@ -53,7 +57,9 @@ func nodesIn(l *netfile.Ledger, names map[string]bool) (nodes []string) {
 }
 
 func (in *Injector) allRelaysIn(names map[string]bool) bool {
-	return !slices.ContainsFunc(in.bed.Network.Relays, func(relay netfile.Relay) bool { return !in.gone[relay.Name] && !names[relay.Name] })
+	return !slices.ContainsFunc(in.bed.Network.Relays, func(relay netfile.Relay) bool {
+		return !in.gone[relay.Name] && !names[relay.Name]
+	})
 }
 
 // Outages finds the times at which events that each leave a ledger its quorum took it together.
@@ -87,7 +93,9 @@ func Outages(network *netfile.Network, events []Event) (outages []Event) {
 				delete(open, number)
 			case !lost && !hasQuorum(&l, len(nodesIn(&l, away))):
 				open[number] = len(outages)
-				outages = append(outages, Event{Name: c.event.Name, StartUs: c.us, EndUs: Never, Faulted: []int{number}, Touched: []int{number}})
+				outages = append(outages, Event{
+					Name: c.event.Name, StartUs: c.us, EndUs: Never, Faulted: []int{number}, Touched: []int{number},
+				})
 			}
 		}
 	}

@@ -44,7 +44,8 @@ func (in *Injector) survey(ctx context.Context, target scenario.Target) map[scen
 	var asking sync.WaitGroup
 	for to, admin := range in.bed.Admins {
 		touches := func(route scenario.Route) bool { return route.From == to || route.To == to }
-		if target.Scope == scenario.HotRelays && !slices.ContainsFunc(in.bed.Plan.HotFlows[target.Hot].Routes, touches) {
+		if target.Scope == scenario.HotRelays &&
+			!slices.ContainsFunc(in.bed.Plan.HotFlows[target.Hot].Routes, touches) {
 			continue
 		}
 		asking.Go(func() {
@@ -57,7 +58,9 @@ func (in *Injector) survey(ctx context.Context, target scenario.Target) map[scen
 			mu.Lock()
 			defer mu.Unlock()
 			for _, cursor := range cursors.GetCursors() {
-				carriers[scenario.Route{From: in.numbers[cursor.Peer], To: to}] = carriage{cursor.Carrier, messages[cursor.Peer]}
+				carriers[scenario.Route{From: in.numbers[cursor.Peer], To: to}] = carriage{
+					cursor.Carrier, messages[cursor.Peer],
+				}
 			}
 		})
 	}
@@ -83,6 +86,8 @@ func (in *Injector) carrying(target scenario.Target, carriers map[scenario.Route
 		_, carries := messages[p.Name]
 		return p.Role != netfile.RoleRelay || in.gone[p.Name] || target.Scope == scenario.HotRelays && !carries
 	})
-	slices.SortStableFunc(relays, func(a, b netfile.Process) int { return cmp.Compare(messages[b.Name], messages[a.Name]) })
+	slices.SortStableFunc(relays, func(a, b netfile.Process) int {
+		return cmp.Compare(messages[b.Name], messages[a.Name])
+	})
 	return relays[:min(len(relays), cmp.Or(target.Count, len(relays)))]
 }

@@ -81,7 +81,9 @@ type planner struct {
 
 func planEpisodes(bed *testbed.Testbed) []*episode {
 	plan := bed.Plan
-	p := planner{plan: plan, processes: bed.Processes(), joins: map[string]time.Duration{}, busy: map[string][]*episode{}}
+	p := planner{
+		plan: plan, processes: bed.Processes(), joins: map[string]time.Duration{}, busy: map[string][]*episode{},
+	}
 	for _, relay := range bed.Network.Relays[plan.Relays.Count:] {
 		p.joins[relay.Name] = scenario.Forever
 	}
@@ -89,7 +91,8 @@ func planEpisodes(bed *testbed.Testbed) []*episode {
 	for i := range plan.Faults {
 		fault := &plan.Faults[i]
 		for n := range fault.Repeat {
-			occasions = append(occasions, episode{Fault: fault, at: scenario.Seconds(fault.AtS + float64(n)*fault.EveryS)})
+			occasions = append(occasions,
+				episode{Fault: fault, at: scenario.Seconds(fault.AtS + float64(n)*fault.EveryS)})
 		}
 	}
 	slices.SortStableFunc(occasions, func(a, b episode) int { return cmp.Compare(a.at, b.at) })
@@ -104,7 +107,9 @@ func (p *planner) add(fault *scenario.Fault, at time.Duration, random *rand.Rand
 	var a, b *draw
 	switch fault.Kind {
 	case scenario.AddRelays:
-		a = &draw{units: singly(p.where(func(process netfile.Process) bool { return p.joins[process.Name] == scenario.Forever })[:fault.Count])}
+		a = &draw{units: singly(p.where(func(process netfile.Process) bool {
+			return p.joins[process.Name] == scenario.Forever
+		})[:fault.Count])}
 	case scenario.Partition:
 		a, b = p.draw(fault.A, at, random), p.draw(fault.B, at, random)
 	default:
@@ -151,11 +156,14 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 		hosts := hostsOf(present(""))
 		random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 		for _, host := range hosts[:min(cmp.Or(target.Count, len(hosts)), len(hosts))] {
-			d.units = append(d.units, slices.DeleteFunc(present(""), func(process netfile.Process) bool { return process.Host != host }))
+			d.units = append(d.units,
+				slices.DeleteFunc(present(""), func(process netfile.Process) bool { return process.Host != host }))
 		}
 	case scenario.WholeLedgers, scenario.OneValidator:
 		for _, number := range target.Ledgers {
-			nodes := slices.DeleteFunc(present(netfile.RoleLedger), func(node netfile.Process) bool { return node.Ledger.Name != p.plan.Ledgers[number].Name })
+			nodes := slices.DeleteFunc(present(netfile.RoleLedger), func(node netfile.Process) bool {
+				return node.Ledger.Name != p.plan.Ledgers[number].Name
+			})
 			if target.Scope == scenario.OneValidator {
 				nodes = p.choose(nodes, 1, at, random)
 			}
@@ -167,7 +175,9 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 
 // choose draws count of the candidates, or takes all for 0. It takes one that is down or paused only
 // when no other is left, so that overlapping faults add up.
-func (p *planner) choose(candidates []netfile.Process, count int, at time.Duration, random *rand.Rand) []netfile.Process {
+func (p *planner) choose(
+	candidates []netfile.Process, count int, at time.Duration, random *rand.Rand,
+) []netfile.Process {
 	if count == 0 {
 		return candidates
 	}

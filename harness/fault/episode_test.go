@@ -78,7 +78,8 @@ func TestAHostIsTakenWithAllThatItRuns(t *testing.T) {
 
 func TestWaveTakesEachTargetOnce(t *testing.T) {
 	var got []string
-	for _, e := range newInjector(t, `{ name = "roll", kind = "restart", target = "ledger:all", at_s = 5, down_s = 1, wave = 2, every_s = 3 }`).episodes {
+	for _, e := range newInjector(t,
+		`{ name = "roll", kind = "restart", target = "ledger:all", at_s = 5, down_s = 1, wave = 2, every_s = 3 }`).episodes {
 		got = append(got, fmt.Sprint(e.at, e.until, len(targets(e))))
 	}
 	if want := []string{"5s 6s 2", "8s 9s 4"}; !slices.Equal(got, want) {
@@ -116,10 +117,12 @@ func TestFaultsTogetherExcuseALedgerOnlyWhileItHasNoQuorum(t *testing.T) {
 	}
 	var got []string
 	for _, outage := range Outages(newInjector(t, "").bed.Network, []Event{
-		away("a", "node0", scenario.Pause, 1, 5), away("same", "node0", scenario.Pause, 2, 3), away("b", "node1", scenario.Restart, 4, 9),
+		away("a", "node0", scenario.Pause, 1, 5), away("same", "node0", scenario.Pause, 2, 3),
+		away("b", "node1", scenario.Restart, 4, 9),
 		away("c", "node2", scenario.Kill, 10, 11), away("d", "node3", scenario.Kill, 20, 21),
 	}) {
-		got = append(got, fmt.Sprintf("%s %d-%d %v", outage.Name, outage.StartUs, min(outage.EndUs, 99), outage.Faulted))
+		got = append(got,
+			fmt.Sprintf("%s %d-%d %v", outage.Name, outage.StartUs, min(outage.EndUs, 99), outage.Faulted))
 	}
 	if want := []string{"b 4-5 [2]", "d 20-99 [2]"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
@@ -127,7 +130,8 @@ func TestFaultsTogetherExcuseALedgerOnlyWhileItHasNoQuorum(t *testing.T) {
 }
 
 func TestOnlyTheLinksConcernedGoThroughProxies(t *testing.T) {
-	in := newInjector(t, `{ name = "mute", kind = "partition", a = "ledger:port/1", b = "relays:2", one_way = true, at_s = 0 }`)
+	in := newInjector(t,
+		`{ name = "mute", kind = "partition", a = "ledger:port/1", b = "relays:2", one_way = true, at_s = 0 }`)
 	cut := in.episodes[0].b.names()
 	for name, path := range in.files {
 		seen, err := netfile.Load(path)
@@ -135,12 +139,14 @@ func TestOnlyTheLinksConcernedGoThroughProxies(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, process := range seen.Processes() {
-			if detour := process.Address != in.bed.Network.Processes()[i].Address; detour != (cut[name] && process.Name == "port-1.node0") {
+			if detour := process.Address != in.bed.Network.Processes()[i].Address; detour != (cut[name] &&
+				process.Name == "port-1.node0") {
 				t.Errorf("%s reaches %s at %s", name, process.Name, process.Address)
 			}
 		}
 	}
-	if links := slices.Collect(maps.Values(in.links)); len(links) != 1 || !slices.Equal(links[0].effects, []effect{{down: true}}) {
+	if links := slices.Collect(maps.Values(in.links)); len(links) != 1 ||
+		!slices.Equal(links[0].effects, []effect{{down: true}}) {
 		t.Errorf("the links are %+v", in.links)
 	}
 }
@@ -151,7 +157,9 @@ func TestLiveTargetsFollowTheCarriers(t *testing.T) {
 		{From: 0, To: 1}: {"relay-1", 10}, {From: 1, To: 0}: {"relay-2", 9},
 		{From: 0, To: 2}: {"relay-4", 8}, {From: 2, To: 0}: {"relay-4", 7},
 	}
-	for text, want := range map[string]string{"relays:hot:gate": "relay-1relay-2", "relays:busiest:2": "relay-4relay-1"} {
+	for text, want := range map[string]string{
+		"relays:hot:gate": "relay-1relay-2", "relays:busiest:2": "relay-4relay-1",
+	} {
 		target, _ := in.bed.Plan.ParseTarget(text)
 		got := ""
 		for _, relay := range in.carrying(target, carriers) {

@@ -71,7 +71,8 @@ type Injector struct {
 func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)) (*Injector, error) {
 	in := &Injector{
 		bed: bed, leads: leads, logf: logf, episodes: planEpisodes(bed), joined: bed.Plan.Relays.Count,
-		locks: map[string]*sync.Mutex{}, numbers: map[string]int{}, gone: map[string]bool{}, validators: map[string][]identity.PublicKey{},
+		locks: map[string]*sync.Mutex{}, numbers: map[string]int{}, gone: map[string]bool{},
+		validators: map[string][]identity.PublicKey{},
 	}
 	for _, p := range bed.Processes() {
 		in.locks[p.Name] = new(sync.Mutex)
@@ -86,7 +87,8 @@ func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)
 	for _, e := range in.episodes {
 		for _, d := range []*draw{e.a.draw, e.b.draw} {
 			if d != nil && d.target.Scope == scenario.SomeHosts && hosts < max(2, d.target.Count) {
-				return nil, fmt.Errorf("fault %s: the network has too few hosts to draw from: give `ferry bench prepare` more", e.Name)
+				return nil, fmt.Errorf("fault %s: the network has too few hosts to draw from: give `ferry bench "+
+					"prepare` more", e.Name)
 			}
 		}
 		in.events = append(in.events, Event{Name: e.Name, Kind: e.Kind, EndUs: Never})
@@ -100,7 +102,8 @@ func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)
 
 // NeedsOwnership reports whether a kind of fault works only on processes that the harness started.
 func NeedsOwnership(kind scenario.Kind) bool {
-	return slices.Contains([]scenario.Kind{scenario.Restart, scenario.AddRelays, scenario.Slow, scenario.Partition}, kind)
+	return slices.Contains([]scenario.Kind{scenario.Restart, scenario.AddRelays, scenario.Slow, scenario.Partition},
+		kind)
 }
 
 // Run injects each episode at its time. It returns when ctx ends or the last episode has.

@@ -60,7 +60,9 @@ func (in *Injector) enlist(ctx context.Context, e *episode) error {
 		f := &forger{from: from, to: to, key: identity.NewKey(), stray: in.bed.Admins[in.peerOf(from, to)].Name()}
 		f.random = in.bed.Plan.Random("forge "+l.Name, e.number)
 		e.forgers = append(e.forgers, f)
-		relay := &registry.Node{Name: fmt.Sprintf("forger-%d-%d", e.number, to), Key: registry.Key(identity.Public(f.key))}
+		relay := &registry.Node{
+			Name: fmt.Sprintf("forger-%d-%d", e.number, to), Key: registry.Key(identity.Public(f.key)),
+		}
 		for _, number := range []int{from, to} {
 			registering.Go(func() error { return in.admin(ctx, number, registry.Change{SetRelay: relay}) })
 		}

@@ -34,7 +34,9 @@ func persist(ctx context.Context, ask func() error) error {
 }
 
 // command sends a request to a node's controls, unless the ledger is down.
-func (in *Injector) command(ctx context.Context, p netfile.Process, send func(context.Context, simv1connect.ControlServiceClient) error) error {
+func (in *Injector) command(
+	ctx context.Context, p netfile.Process, send func(context.Context, simv1connect.ControlServiceClient) error,
+) error {
 	return persist(ctx, func() error {
 		return in.alone(p, func() error {
 			if !in.bed.Running(p.Name) {
@@ -60,7 +62,8 @@ func (in *Injector) control(ctx context.Context, p netfile.Process, kind scenari
 		case scenario.ClockSkew:
 			_, err = controls.SkewClock(ctx, &simv1.SkewClockRequest{OffsetMs: int64(fault.OffsetS * 1000)})
 		case scenario.StaleReads:
-			_, err = controls.StaleReads(ctx, &simv1.StaleReadsRequest{Share: fault.Share, Blocks: uint32(fault.Blocks)})
+			_, err = controls.StaleReads(ctx,
+				&simv1.StaleReadsRequest{Share: fault.Share, Blocks: uint32(fault.Blocks)})
 		case scenario.DropTxs:
 			_, err = controls.DropTransactions(ctx, &simv1.DropTransactionsRequest{Share: fault.Share})
 		}
@@ -81,9 +84,11 @@ func (in *Injector) eachLedger(e *episode, act func(netfile.Process) error) erro
 func (in *Injector) reorg(ctx context.Context, e *episode) error {
 	return in.eachLedger(e, func(p netfile.Process) error {
 		return in.command(ctx, p, func(ctx context.Context, controls simv1connect.ControlServiceClient) error {
-			response, err := controls.Reorg(ctx, &simv1.ReorgRequest{Depth: uint32(e.Depth), Drop: e.Drop, Seed: in.seed(e, p)})
+			response, err := controls.Reorg(ctx,
+				&simv1.ReorgRequest{Depth: uint32(e.Depth), Drop: e.Drop, Seed: in.seed(e, p)})
 			if err == nil {
-				in.note(e, "%s lost %d blocks and %d transactions", p.Ledger.Name, response.Blocks, response.DroppedTransactions)
+				in.note(e, "%s lost %d blocks and %d transactions", p.Ledger.Name, response.Blocks,
+					response.DroppedTransactions)
 			}
 			return err
 		})
@@ -105,7 +110,9 @@ func (in *Injector) rotate(ctx context.Context, e *episode) error {
 		validators := slices.Clone(in.validators[p.Ledger.Name])
 		places := in.bed.Plan.Random(p.Name, e.number).Perm(len(validators))
 		// On CometBFT validator i is node i, and its key must be on that node's machine.
-		places = slices.DeleteFunc(places, func(place int) bool { return !in.bed.Local(p.Ledger.Nodes[place%len(p.Ledger.Nodes)].Name) })
+		places = slices.DeleteFunc(places, func(place int) bool {
+			return !in.bed.Local(p.Ledger.Nodes[place%len(p.Ledger.Nodes)].Name)
+		})
 		var err error
 		for _, place := range places[:min(len(places), max(1, int(math.Round(e.Replace*float64(len(validators))))))] {
 			if validators[place], err = in.bed.Layout.NewValidator(p.Ledger, place); err != nil {
@@ -117,7 +124,8 @@ func (in *Injector) rotate(ctx context.Context, e *episode) error {
 		if err != nil {
 			return err
 		}
-		return in.admin(ctx, in.numbers[p.Ledger.Name], registry.Change{Rotate: new(in.bed.Network.TrustRoot(p.Ledger, validators))})
+		return in.admin(ctx, in.numbers[p.Ledger.Name],
+			registry.Change{Rotate: new(in.bed.Network.TrustRoot(p.Ledger, validators))})
 	})
 }
 
@@ -131,7 +139,8 @@ func (in *Injector) addRelays(ctx context.Context, e *episode) error {
 		for _, relay := range e.a.members() {
 			if in.bed.Local(relay.Name) {
 				registering.Go(func() error {
-					return in.admin(ctx, number, registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}})
+					return in.admin(ctx, number,
+						registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}})
 				})
 			}
 		}
@@ -147,7 +156,8 @@ func (in *Injector) join(ctx context.Context, e *episode) error {
 	in.mu.Lock()
 	for _, relay := range e.a.members() {
 		in.gone[relay.Name] = false
-		in.joined = max(in.joined, 1+slices.IndexFunc(in.bed.Network.Relays, func(r netfile.Relay) bool { return r.Name == relay.Name }))
+		in.joined = max(in.joined,
+			1+slices.IndexFunc(in.bed.Network.Relays, func(r netfile.Relay) bool { return r.Name == relay.Name }))
 	}
 	in.mu.Unlock()
 	if err := in.rewire(); err != nil {

@@ -59,7 +59,10 @@ func (e *episode) onLinks() bool { return e.Kind == scenario.Slow || e.Kind == s
 // wire gives each process its file. Those that see the network alike share one, unless a live target
 // may part them later.
 func (in *Injector) wire() error {
-	in.wiring = wiring{links: map[string]*link{}, files: map[string]string{}, written: map[string]view{in.bed.Layout.File: {relays: in.joined}}}
+	in.wiring = wiring{
+		links: map[string]*link{}, files: map[string]string{},
+		written: map[string]view{in.bed.Layout.File: {relays: in.joined}},
+	}
 	in.sites = testbed.ImitatedSites(in.bed.Plan.Scenario, in.bed.Network)
 	views, err := in.views()
 	if err = cmp.Or(err, checkDescriptors(views)); err != nil {
@@ -92,7 +95,8 @@ func checkDescriptors(views map[string]view) error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || float64(needed) < float64(limit.Cur) {
 		return err
 	}
-	return fmt.Errorf("the proxies need over %d open files, and the limit is %d: raise it, or use more hosts", needed, limit.Cur)
+	return fmt.Errorf("the proxies need over %d open files, and the limit is %d: raise it, or use more hosts",
+		needed, limit.Cur)
 }
 
 // rewire writes the files whose view has changed.

@@ -26,7 +26,9 @@ func (in *Injector) alone(p netfile.Process, act func() error) error {
 func (in *Injector) inForce(p netfile.Process, kind scenario.Kind) []*episode {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(in.episodes), func(e *episode) bool { return !e.active || e.Kind != kind || !e.a.names()[p.Name] })
+	return slices.DeleteFunc(slices.Clone(in.episodes), func(e *episode) bool {
+		return !e.active || e.Kind != kind || !e.a.names()[p.Name]
+	})
 }
 
 // enforce brings a process into line with the episodes of one kind.
@@ -85,7 +87,9 @@ func (in *Injector) restart(ctx context.Context, e *episode, end time.Time) erro
 			return err
 		}
 		// A new process knows nothing of the faults that are in force.
-		for _, kind := range []scenario.Kind{scenario.Pause, scenario.Halt, scenario.ClockSkew, scenario.StaleReads, scenario.DropTxs} {
+		for _, kind := range []scenario.Kind{
+			scenario.Pause, scenario.Halt, scenario.ClockSkew, scenario.StaleReads, scenario.DropTxs,
+		} {
 			if len(in.inForce(p, kind)) > 0 {
 				if err := in.enforce(ctx, p, kind); err != nil {
 					return err
@@ -150,7 +154,8 @@ func (in *Injector) copyDisks(e *episode) error {
 			for {
 				// A signal takes a moment, in which the node may still remove a file.
 				err := os.CopyFS(in.oldDisk(e, p), os.DirFS(in.bed.Layout.NodeData(p.Name)))
-				if _, statErr := os.Stat(in.bed.Layout.NodeData(p.Name)); !errors.Is(err, fs.ErrNotExist) || statErr != nil {
+				if _, statErr := os.Stat(in.bed.Layout.NodeData(p.Name)); !errors.Is(err, fs.ErrNotExist) ||
+					statErr != nil {
 					return err
 				}
 				if err := os.RemoveAll(in.oldDisk(e, p)); err != nil {

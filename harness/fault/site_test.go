@@ -16,7 +16,8 @@ sites = [ { name = "a" }, { name = "b", round_trip_ms = [80] }, { name = "c", ro
 	for _, link := range in.links {
 		distances[link.Address()] = link.distance
 	}
-	port0, port1, bank := in.bed.Network.Ledgers[0].Nodes[0], in.bed.Network.Ledgers[1].Nodes[0], in.bed.Network.Ledgers[2].Nodes
+	port0, port1, bank := in.bed.Network.Ledgers[0].Nodes[0], in.bed.Network.Ledgers[1].Nodes[0],
+		in.bed.Network.Ledgers[2].Nodes
 	for _, test := range []struct {
 		client, server string
 		ms             time.Duration

@@ -19,7 +19,9 @@ func FuzzAttestedSegments(f *testing.F) {
 	first := route.Message{Kind: route.Call, Pair: echo, Index: 1, DeadlineMs: 1 << 50, Body: []byte("hello")}
 	f.Add(segment(first), segment(route.Message{Kind: route.Cancel, Pair: echo, Index: 1}), uint64(0), false)
 	f.Add(segment(route.Message{Kind: route.Receipt, Pair: echo, Index: 1}), segment(first, first), uint64(1), true)
-	f.Add(segment(route.Message{Kind: route.Call, Pair: route.Pair{From: "x", To: broker.Worker}, Index: 1, DeadlineMs: 1 << 50}),
+	f.Add(segment(route.Message{
+		Kind: route.Call, Pair: route.Pair{From: "x", To: broker.Worker}, Index: 1, DeadlineMs: 1 << 50,
+	}),
 		segment(route.Message{Kind: route.Rotation, Body: newValidators(9, 1).root.Encode()}), uint64(1), true)
 
 	terms := brokertest.Terms()
@@ -27,13 +29,19 @@ func FuzzAttestedSegments(f *testing.F) {
 	var liar validators
 	liar.keys, liar.root = brokertest.Validators("liar")
 	send := func(peer string) txn.Op {
-		return txn.Op{Kind: txn.Send, Service: broker.Echo, Key: peer, Peer: contract.Address{Ledger: peer, Service: broker.Echo}}
+		return txn.Op{
+			Kind: txn.Send, Service: broker.Echo, Key: peer, Peer: contract.Address{Ledger: peer, Service: broker.Echo},
+		}
 	}
 	f.Fuzz(func(t *testing.T, one, two []byte, ack uint64, trueLink bool) {
-		ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "victim"}, brokertest.Spec{Name: "honest"}, brokertest.Spec{Name: "liar"})
+		ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "victim"}, brokertest.Spec{Name: "honest"},
+			brokertest.Spec{Name: "liar"})
 		victim, honest := ledgers[0], ledgers[1]
 		victim.Do(send("liar"), send("honest"))
-		seal := route.Seal{Network: brokertest.Network, Source: "liar", Destination: "victim", Head: follow(route.Cursor{}, one, two), Ack: route.Cursor{Segment: ack}}
+		seal := route.Seal{
+			Network: brokertest.Network, Source: "liar", Destination: "victim", Head: follow(route.Cursor{}, one, two),
+			Ack: route.Cursor{Segment: ack},
+		}
 		if head, _, _ := victim.View().Outgoing("liar"); trueLink {
 			seal.Ack.Link = head.Link
 		}
@@ -53,7 +61,8 @@ func FuzzAttestedSegments(f *testing.F) {
 			}
 		case frozen:
 			// A freeze writes the route's record and the evidence.
-			if changed != 2 || len(victim.State) != len(before)+1 || receiver.Cursor.Segment != 0 || len(block.Segments) > 0 {
+			if changed != 2 || len(victim.State) != len(before)+1 || receiver.Cursor.Segment != 0 ||
+				len(block.Segments) > 0 {
 				t.Fatalf("a freeze changed %d records, and left the cursor at %d", changed, receiver.Cursor.Segment)
 			}
 		case receiver.Cursor != seal.Head:

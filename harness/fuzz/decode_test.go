@@ -42,7 +42,8 @@ func fuzzCanonical(f *testing.F, recode func([]byte) ([]byte, error), seeds ...[
 func FuzzCodec(f *testing.F) {
 	fuzzCanonical(f, func(input []byte) ([]byte, error) {
 		r := codec.NewReader(input)
-		return codec.AppendBytes(codec.AppendBool(codec.AppendUints(nil, r.Uint(), uint64(r.Int())), r.Bool()), r.Bytes()), r.Done()
+		return codec.AppendBytes(codec.AppendBool(codec.AppendUints(nil, r.Uint(), uint64(r.Int())), r.Bool()),
+			r.Bytes()), r.Done()
 	}, []byte("\x80\x01\x00\x01\x02hi"))
 }
 
@@ -75,7 +76,9 @@ func FuzzClaim(f *testing.F) {
 	fuzzCanonical(f, func(input []byte) ([]byte, error) {
 		claim, err := route.DecodeClaim(route.OutcomesTopic, input)
 		return claim.Statement(), err
-	}, route.Claim{Topic: route.OutcomesTopic, Network: "net", Ledger: "port", Height: 300, Value: []byte("root")}.Statement())
+	}, route.Claim{
+		Topic: route.OutcomesTopic, Network: "net", Ledger: "port", Height: 300, Value: []byte("root"),
+	}.Statement())
 }
 
 func FuzzTrustRoot(f *testing.F) {
@@ -88,7 +91,10 @@ func FuzzTrustRoot(f *testing.F) {
 func FuzzChange(f *testing.F) {
 	terms := registry.DefaultTerms(1000, 8<<20, time.Second)
 	peer := registry.Peer{Name: "bank", Root: newValidators(1, 1).root, Send: terms, Accept: terms}
-	before := &registry.Registry{Admin: registry.Key{1}, Peers: []registry.Peer{peer}, Services: []registry.Service{{Name: "gate", Contract: "echo"}}}
+	before := &registry.Registry{
+		Admin: registry.Key{1}, Peers: []registry.Peer{peer},
+		Services: []registry.Service{{Name: "gate", Contract: "echo"}},
+	}
 	fuzzCanonical(f, func(input []byte) ([]byte, error) {
 		change, _, err := registry.DecodeChange(input)
 		if after, refusal := before.With(change); err == nil && refusal == nil {
@@ -100,8 +106,12 @@ func FuzzChange(f *testing.F) {
 		return change.Encode(), err
 	},
 		registry.Change{SetPeer: &peer}.Encode(),
-		registry.Change{SetService: &registry.Service{Name: "gate", Contract: "echo", Callers: []string{"bank/*"}}}.Encode(),
-		registry.Change{SetToken: &registry.Token{Name: "app", Hash: registry.Key{2}, Services: []string{"*"}}}.Encode(),
+		registry.Change{SetService: &registry.Service{
+			Name: "gate", Contract: "echo", Callers: []string{"bank/*"},
+		}}.Encode(),
+		registry.Change{SetToken: &registry.Token{
+			Name: "app", Hash: registry.Key{2}, Services: []string{"*"},
+		}}.Encode(),
 		registry.Change{Waive: &registry.Waiver{From: "gate", Peer: "bank", To: "pay", Index: 4}}.Encode(),
 		registry.Change{Thaw: &registry.Thaw{Peer: "bank", AheadMs: 5}}.Encode())
 }
@@ -113,20 +123,25 @@ var (
 
 func signedBatch() []byte {
 	peer := contract.Address{Ledger: "port", Service: "gate"}
-	batch := txn.Batch{Session: txn.Session{Signer: [32]byte(gatewayKey[ed25519.SeedSize:])}, Sequence: 1, Ops: []txn.Op{
-		{Kind: txn.Send, Service: "pay", Key: "b", After: "a", Peer: peer, Lane: 2, Timeout: time.Minute, Body: []byte("payload")},
-		{Kind: txn.Withdraw, Service: "pay", Key: "c"},
-		{Kind: txn.Cancel, Service: "pay", Key: "b"},
-		{Kind: txn.Vote, Service: "pay", Peer: peer, Index: 1, Round: 1, Accept: true, Body: []byte("result")},
-		{Kind: txn.Admin, Body: registry.Change{Thaw: &registry.Thaw{Peer: "port"}}.Encode()},
-	}}
+	batch := txn.Batch{Session: txn.Session{Signer: [32]byte(gatewayKey[ed25519.SeedSize:])}, Sequence: 1,
+		Ops: []txn.Op{
+			{
+				Kind: txn.Send, Service: "pay", Key: "b", After: "a", Peer: peer, Lane: 2, Timeout: time.Minute,
+				Body: []byte("payload"),
+			},
+			{Kind: txn.Withdraw, Service: "pay", Key: "c"},
+			{Kind: txn.Cancel, Service: "pay", Key: "b"},
+			{Kind: txn.Vote, Service: "pay", Peer: peer, Index: 1, Round: 1, Accept: true, Body: []byte("result")},
+			{Kind: txn.Admin, Body: registry.Change{Thaw: &registry.Thaw{Peer: "port"}}.Encode()},
+		}}
 	return batch.Sign(bankTarget, gatewayKey)
 }
 
 // sign signs any bytes as a batch for bank, so that the fuzzer gets past the signature.
 func sign(unsigned []byte) []byte {
 	digest := sha256.Sum256(unsigned)
-	return slices.Concat(unsigned, ed25519.Sign(gatewayKey, append([]byte("ferry/batch/v1\x03net\x04bank"), digest[:]...)))
+	return slices.Concat(unsigned,
+		ed25519.Sign(gatewayKey, append([]byte("ferry/batch/v1\x03net\x04bank"), digest[:]...)))
 }
 
 func FuzzBatch(f *testing.F) {
@@ -153,7 +168,9 @@ func TestEveryByteOfABatchCounts(t *testing.T) {
 			t.Errorf("accepted with byte %d changed", at)
 		}
 	}
-	for _, other := range []txn.Target{{Network: "net", Ledger: "port"}, {Network: "other", Ledger: "bank"}, {Network: "netb", Ledger: "ank"}} {
+	for _, other := range []txn.Target{
+		{Network: "net", Ledger: "port"}, {Network: "other", Ledger: "bank"}, {Network: "netb", Ledger: "ank"},
+	} {
 		if _, err := txn.Parse(other, valid); err == nil {
 			t.Errorf("accepted by %+v", other)
 		}
@@ -179,16 +196,19 @@ var place = event.Place{Peer: "bank", Pair: gateToPay, Index: 200}
 
 func FuzzResults(f *testing.F) {
 	fuzzCanonical(f, recodeSection(event.Results), (&event.BatchResult{Sequence: 4, Results: []event.Result{
-		{Code: event.Saved, Place: event.Place{Index: 3}}, {Code: event.Known, Place: place, SavedHeight: 2}, {Code: event.Full, RetryAfter: time.Second, Detail: "full"},
+		{Code: event.Saved, Place: event.Place{Index: 3}}, {Code: event.Known, Place: place, SavedHeight: 2},
+		{Code: event.Full, RetryAfter: time.Second, Detail: "full"},
 	}}).AppendTo(nil))
 }
 
 func FuzzOutcomes(f *testing.F) {
-	fuzzCanonical(f, recodeSection(event.Outcomes), (&event.Outcome{Place: place, Key: "key", Waived: true, Result: make([]byte, 130)}).AppendTo(nil))
+	fuzzCanonical(f, recodeSection(event.Outcomes),
+		(&event.Outcome{Place: place, Key: "key", Waived: true, Result: make([]byte, 130)}).AppendTo(nil))
 }
 
 func FuzzVerdicts(f *testing.F) {
-	fuzzCanonical(f, recodeSection(event.Verdicts), (&event.Verdict{Place: place, Payload: []byte("payload"), Result: []byte("result")}).AppendTo(nil))
+	fuzzCanonical(f, recodeSection(event.Verdicts),
+		(&event.Verdict{Place: place, Payload: []byte("payload"), Result: []byte("result")}).AppendTo(nil))
 }
 
 func FuzzOffers(f *testing.F) {
@@ -200,5 +220,6 @@ func FuzzLogs(f *testing.F) {
 }
 
 func FuzzNotices(f *testing.F) {
-	fuzzCanonical(f, recodeSection(event.Notices), (&event.Notice{Kind: event.Frozen, Peer: "bank", Text: "fork"}).AppendTo(nil))
+	fuzzCanonical(f, recodeSection(event.Notices),
+		(&event.Notice{Kind: event.Frozen, Peer: "bank", Text: "fork"}).AppendTo(nil))
 }

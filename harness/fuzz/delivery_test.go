@@ -43,7 +43,8 @@ func TestEveryBitOfADeliveryCounts(t *testing.T) {
 		mustRefuse(t, s, verifiers, valid[:at], fmt.Sprintf("cut at byte %d", at))
 		mustRefuse(t, s, verifiers, slices.Delete(slices.Clone(valid), at, at+1), fmt.Sprintf("without byte %d", at))
 		// Where the byte is a small number, this is its longer encoding.
-		mustRefuse(t, s, verifiers, slices.Replace(slices.Clone(valid), at, at+1, valid[at]|0x80, 0), fmt.Sprintf("padded byte %d", at))
+		mustRefuse(t, s, verifiers, slices.Replace(slices.Clone(valid), at, at+1, valid[at]|0x80, 0),
+			fmt.Sprintf("padded byte %d", at))
 	}
 	mustRefuse(t, s, verifiers, append(valid, 0), "a trailing byte")
 }
@@ -69,30 +70,34 @@ func TestEveryFieldOfADeliveryCounts(t *testing.T) {
 	// An attestation is a header of 35 bytes here, then each signer's position and signature.
 	const header, vote = 35, 65
 	changes := map[string]func(*shipment){
-		"start link":       func(s *shipment) { s.start.Link[0]++ },
-		"network":          changeSeal(func(seal *route.Seal) { seal.Network = "other" }),
-		"source":           changeSeal(func(seal *route.Seal) { seal.Source = "other" }),
-		"destination":      changeSeal(func(seal *route.Seal) { seal.Destination = "other" }),
-		"head number":      changeSeal(func(seal *route.Seal) { seal.Head.Segment-- }),
-		"head link":        changeSeal(func(seal *route.Seal) { seal.Head.Link[0]++ }),
-		"ack number":       changeSeal(func(seal *route.Seal) { seal.Ack.Segment++ }),
-		"ack link":         changeSeal(func(seal *route.Seal) { seal.Ack.Link[0]++ }),
-		"kind":             changeMessage(0, func(m *route.Message) { m.Kind = route.Cancel }),
-		"caller":           changeMessage(0, func(m *route.Message) { m.Pair.From = "other" }),
-		"callee":           changeMessage(0, func(m *route.Message) { m.Pair.To = "other" }),
-		"lane":             changeMessage(0, func(m *route.Message) { m.Pair.Lane++ }),
-		"index":            changeMessage(0, func(m *route.Message) { m.Index++ }),
-		"deadline":         changeMessage(0, func(m *route.Message) { m.DeadlineMs++ }),
-		"payload":          changeMessage(0, func(m *route.Message) { m.Body = nil }),
-		"verdict":          changeMessage(1, func(m *route.Message) { m.Reason = 0 }),
-		"result":           changeMessage(1, func(m *route.Message) { m.Body = []byte("yes") }),
-		"cancelled index":  changeMessage(2, func(m *route.Message) { m.Index++ }),
-		"next trust root":  func(s *shipment) { s.bodies[2] = segment(route.Message{Kind: route.Rotation, Body: s.root.Encode()}) },
+		"start link":      func(s *shipment) { s.start.Link[0]++ },
+		"network":         changeSeal(func(seal *route.Seal) { seal.Network = "other" }),
+		"source":          changeSeal(func(seal *route.Seal) { seal.Source = "other" }),
+		"destination":     changeSeal(func(seal *route.Seal) { seal.Destination = "other" }),
+		"head number":     changeSeal(func(seal *route.Seal) { seal.Head.Segment-- }),
+		"head link":       changeSeal(func(seal *route.Seal) { seal.Head.Link[0]++ }),
+		"ack number":      changeSeal(func(seal *route.Seal) { seal.Ack.Segment++ }),
+		"ack link":        changeSeal(func(seal *route.Seal) { seal.Ack.Link[0]++ }),
+		"kind":            changeMessage(0, func(m *route.Message) { m.Kind = route.Cancel }),
+		"caller":          changeMessage(0, func(m *route.Message) { m.Pair.From = "other" }),
+		"callee":          changeMessage(0, func(m *route.Message) { m.Pair.To = "other" }),
+		"lane":            changeMessage(0, func(m *route.Message) { m.Pair.Lane++ }),
+		"index":           changeMessage(0, func(m *route.Message) { m.Index++ }),
+		"deadline":        changeMessage(0, func(m *route.Message) { m.DeadlineMs++ }),
+		"payload":         changeMessage(0, func(m *route.Message) { m.Body = nil }),
+		"verdict":         changeMessage(1, func(m *route.Message) { m.Reason = 0 }),
+		"result":          changeMessage(1, func(m *route.Message) { m.Body = []byte("yes") }),
+		"cancelled index": changeMessage(2, func(m *route.Message) { m.Index++ }),
+		"next trust root": func(s *shipment) {
+			s.bodies[2] = segment(route.Message{Kind: route.Rotation, Body: s.root.Encode()})
+		},
 		"known segment":    func(s *shipment) { s.bodies[0] = nil },
 		"segment dropped":  func(s *shipment) { s.bodies = slices.Delete(s.bodies, 1, 2) },
 		"segment added":    func(s *shipment) { s.bodies = append(s.bodies, nil) },
 		"segments swapped": func(s *shipment) { s.bodies[1], s.bodies[2] = s.bodies[2], s.bodies[1] },
-		"segments joined":  func(s *shipment) { s.bodies[1], s.bodies[2] = nil, slices.Concat(s.bodies[1], s.bodies[2]) },
+		"segments joined": func(s *shipment) {
+			s.bodies[1], s.bodies[2] = nil, slices.Concat(s.bodies[1], s.bodies[2])
+		},
 		"no segments":      func(s *shipment) { s.start, s.bodies = s.seal.Head, nil },
 		"path side":        func(s *shipment) { s.proof.Path.Left ^= 2 },
 		"unused path side": func(s *shipment) { s.proof.Path.Left |= 4 },
@@ -104,7 +109,9 @@ func TestEveryFieldOfADeliveryCounts(t *testing.T) {
 		"no attestation":   func(s *shipment) { s.proof.Attestation = nil },
 		"no signers":       func(s *shipment) { s.proof.Attestation = s.proof.Attestation[:header] },
 		"one signer short": func(s *shipment) { s.proof.Attestation = s.proof.Attestation[:header+2*vote] },
-		"one signer twice": func(s *shipment) { copy(s.proof.Attestation[header+2*vote:], s.proof.Attestation[header+vote:]) },
+		"one signer twice": func(s *shipment) {
+			copy(s.proof.Attestation[header+2*vote:], s.proof.Attestation[header+vote:])
+		},
 		"one signer extra": func(s *shipment) {
 			s.proof.Attestation = append(s.proof.Attestation, s.proof.Attestation[header:][:vote]...)
 		},
@@ -138,7 +145,8 @@ func TestEmptyAndZeroTrustRootsVerifyNothing(t *testing.T) {
 	headerOnly := s.proof.Attestation[:35:35]
 	for name, root := range map[string]route.TrustRoot{
 		"zero value": {}, "no keys": {Kind: quorum.Kind}, "zero key": {Kind: quorum.Kind, Data: make([]byte, 32)},
-		"identity key": {Kind: quorum.Kind, Data: identity}, "one key twice": {Kind: quorum.Kind, Data: bytes.Repeat(s.root.Data[:32], 2)},
+		"identity key":  {Kind: quorum.Kind, Data: identity},
+		"one key twice": {Kind: quorum.Kind, Data: bytes.Repeat(s.root.Data[:32], 2)},
 	} {
 		if newVerifiers().CheckRoot(root) == nil {
 			t.Errorf("%s: the root can be registered", name)
@@ -182,7 +190,8 @@ func FuzzAttestation(f *testing.F) {
 		if (quorum.Verifier{}).CheckRoot(root) != nil {
 			return
 		}
-		if _, err := (quorum.Verifier{}).Verify(root, attestation); err == nil && (!bytes.Equal(root, set.root.Data) || !bytes.Equal(attestation, valid)) {
+		if _, err := (quorum.Verifier{}).Verify(root, attestation); err == nil &&
+			(!bytes.Equal(root, set.root.Data) || !bytes.Equal(attestation, valid)) {
 			t.Fatal("accepted an attestation that nobody signed")
 		}
 	})

@@ -94,7 +94,10 @@ func newShipment(t testing.TB) *shipment {
 	}
 	head := follow(s.start, s.bodies...)
 	cursor := follow(s.start, s.bodies[0])
-	s.seal = route.Seal{Network: "net", Source: "port", Destination: "bank", Head: head, Ack: route.Cursor{Segment: 7, Link: route.Hash{7}}}
+	s.seal = route.Seal{
+		Network: "net", Source: "port", Destination: "bank", Head: head,
+		Ack: route.Cursor{Segment: 7, Link: route.Hash{7}},
+	}
 	s.proof = s.prove(t, s.seal)
 	s.receiver = route.Receiver{Network: "net", Source: "port", Destination: "bank", Cursor: cursor, Root: s.root}
 	return s

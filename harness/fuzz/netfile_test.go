@@ -12,7 +12,8 @@ import (
 func FuzzNetworkFile(f *testing.F) {
 	layout := netfile.In(f.TempDir())
 	plan := netfile.Plan{Name: "net", Relays: 1, BasePort: 9000, Ledgers: []netfile.LedgerPlan{
-		{Ledger: netfile.Ledger{Name: "port"}, ValidatorCount: 1}, {Ledger: netfile.Ledger{Name: "bank"}, ValidatorCount: 1},
+		{Ledger: netfile.Ledger{Name: "port"}, ValidatorCount: 1},
+		{Ledger: netfile.Ledger{Name: "bank"}, ValidatorCount: 1},
 	}}
 	if _, err := netfile.Generate(layout, plan); err != nil {
 		f.Fatal(err)

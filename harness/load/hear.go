@@ -43,14 +43,20 @@ func (d *Driver) hear(outcomes []*ferryv1.Outcome, nowUs int64) error {
 			continue // A follow-on call's, or an earlier run's.
 		}
 		pair, named := d.Plan.Pairs[d.Calls.Call(id.Number()).Pair], outcome.GetPair()
-		if named.GetFrom() != d.addresses[pair.From][pair.FromService] || named.GetTo() != d.addresses[pair.To][pair.ToService] || named.GetLane() != uint32(pair.Lane) {
+		if named.GetFrom() != d.addresses[pair.From][pair.FromService] ||
+			named.GetTo() != d.addresses[pair.To][pair.ToService] || named.GetLane() != uint32(pair.Lane) {
 			return fmt.Errorf("%w: the outcome of key %s names another pair, %v", errProtocol, outcome.Key, named)
 		}
-		if (outcome.Verdict == ferryv1.Verdict_VERDICT_EXECUTED) != (outcome.Reason == ferryv1.Reason_REASON_UNSPECIFIED) {
-			return fmt.Errorf("%w: the outcome of key %s has %v with %v", errProtocol, outcome.Key, outcome.Verdict, outcome.Reason)
+		if (outcome.Verdict == ferryv1.Verdict_VERDICT_EXECUTED) !=
+			(outcome.Reason == ferryv1.Reason_REASON_UNSPECIFIED) {
+			return fmt.Errorf("%w: the outcome of key %s has %v with %v", errProtocol, outcome.Key, outcome.Verdict,
+				outcome.Reason)
 		}
-		if !d.Calls.Heard(id, record.Outcome{Index: outcome.Index, Reason: contract.Reason(outcome.Reason), Result: outcome.Result, HeardUs: nowUs}) {
-			return fmt.Errorf("%w: a stream that resumed from its cursor repeated the outcome of key %s", errProtocol, outcome.Key)
+		if !d.Calls.Heard(id, record.Outcome{
+			Index: outcome.Index, Reason: contract.Reason(outcome.Reason), Result: outcome.Result, HeardUs: nowUs,
+		}) {
+			return fmt.Errorf("%w: a stream that resumed from its cursor repeated the outcome of key %s",
+				errProtocol, outcome.Key)
 		}
 		d.keys.forget(id.Number())
 		heard++

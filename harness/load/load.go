@@ -101,13 +101,18 @@ func New(config Config) (*Driver, error) {
 		if call.Behaviour&scenario.CallbackFails != 0 {
 			d.failing[call.Pair] = append(d.failing[call.Pair], uint32(number))
 		}
-		d.Calls.Add(record.Call{ScheduledUs: call.At.Microseconds(), Pair: call.Pair, TimeoutMs: call.TimeoutMS, Spec: spec(call)})
+		d.Calls.Add(record.Call{
+			ScheduledUs: call.At.Microseconds(), Pair: call.Pair, TimeoutMs: call.TimeoutMS, Spec: spec(call),
+		})
 	}
 	return d, nil
 }
 
 func spec(call scenario.Call) app.Spec {
-	spec := app.Spec{PayloadBytes: call.RequestBytes, ResultBytes: call.ResultBytes, StallMs: call.StallMS, ExecuteUs: call.ExecuteUS}
+	spec := app.Spec{
+		PayloadBytes: call.RequestBytes, ResultBytes: call.ResultBytes, StallMs: call.StallMS,
+		ExecuteUs: call.ExecuteUS,
+	}
 	if call.Behaviour&scenario.Refuse != 0 {
 		spec.Behaviour |= app.Refuse
 	}

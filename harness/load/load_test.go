@@ -77,7 +77,9 @@ func (g *gateway) answer(call *ferryv1.Call, position uint64) *ferryv1.Answer {
 	return answer
 }
 
-func (g *gateway) Outcomes(_ context.Context, request *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream) error {
+func (g *gateway) Outcomes(
+	_ context.Context, request *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream,
+) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	from := request.GetCursor().GetHeight()
@@ -114,7 +116,8 @@ clients = { `+clients+` }`))
 		t.Fatal(err)
 	}
 	key, server := identity.NewKey(), connect.NewServer()
-	ferryv1connect.RegisterGatewayServiceHandler(server, &gateway{script: script, attempts: map[string]int{}, indices: map[string]uint64{}})
+	ferryv1connect.RegisterGatewayServiceHandler(server,
+		&gateway{script: script, attempts: map[string]int{}, indices: map[string]uint64{}})
 	running.Go(func() { _ = rpcserver.Serve(ctx, listener, server, rpcserver.ServerConfig{Key: key, Anonymous: true}) })
 
 	plan := scenario.NewPlan(s)
@@ -148,8 +151,10 @@ func TestEveryCallEndsHeardOrRefused(t *testing.T) {
 		leastAttempts    uint16
 		heard, withdrawn bool
 	}{
-		"unknown is resent":            {"", []ferryv1.Fate{unknown, saved, saved, saved}, 2, true, false},
-		"a broken stream is resent":    {"", []ferryv1.Fate{breakStream, saved, saved, saved, saved, saved, saved, saved}, 2, true, false},
+		"unknown is resent": {"", []ferryv1.Fate{unknown, saved, saved, saved}, 2, true, false},
+		"a broken stream is resent": {
+			"", []ferryv1.Fate{breakStream, saved, saved, saved, saved, saved, saved, saved}, 2, true, false,
+		},
 		"silence is resent":            {"retry_after_s = 0.05", []ferryv1.Fate{silence, saved}, 2, true, false},
 		"duplicates are heard once":    {"duplicate_share = 1", []ferryv1.Fate{saved, saved}, 2, true, false},
 		"a refusal is not retried":     {"", []ferryv1.Fate{refused, saved}, 1, false, false},
@@ -158,7 +163,8 @@ func TestEveryCallEndsHeardOrRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for id, call := range drive(t, test.clients, test.script).All() {
-				if call.Attempts < test.leastAttempts || (call.HeardUs != 0) != test.heard || (call.Marks == record.Withdrawn) != test.withdrawn {
+				if call.Attempts < test.leastAttempts || (call.HeardUs != 0) != test.heard ||
+					(call.Marks == record.Withdrawn) != test.withdrawn {
 					t.Errorf("call %d: %+v", id.Number(), call)
 				}
 			}
@@ -172,7 +178,8 @@ func TestLatenessQuantiles(t *testing.T) {
 		late.add(1250)
 	}
 	late.add(5_000_000)
-	if p99, most := late.Quantile(0.99), late.Quantile(1); p99 < 1250*time.Microsecond || p99 > 1263*time.Microsecond || most != 5*time.Second {
+	if p99, most := late.Quantile(0.99), late.Quantile(1); p99 < 1250*time.Microsecond || p99 > 1263*time.Microsecond ||
+		most != 5*time.Second {
 		t.Errorf("p99 %v, max %v", p99, most)
 	}
 }

@@ -83,7 +83,9 @@ func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) err
 }
 
 // pace sends what is due, batch after batch.
-func (d *Driver) pace(ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight) error {
+func (d *Driver) pace(
+	ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight,
+) error {
 	openedUs := time.Now().UnixMicro()
 	select {
 	case <-d.started:
@@ -215,7 +217,8 @@ func (d *Driver) add(inFlight *flight, number uint32, key string, nowUs int64) {
 	pair, start := d.Plan.Pairs[call.Pair], len(s.payloads)
 	s.payloads = app.AppendPayload(s.payloads, d.id(number), call.Spec)
 	out := s.request.Calls[len(s.request.Calls)-1]
-	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService], uint32(pair.Lane)
+	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService],
+		uint32(pair.Lane)
 	out.Key, out.TimeoutMs, out.Payload = key, call.TimeoutMs, s.payloads[start:]
 	inFlight.attempts = append(inFlight.attempts, attempt{sentUs: nowUs, number: number})
 }

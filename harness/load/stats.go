@@ -107,7 +107,10 @@ func (c *counts) refused(failure *ferryv1.Failure) {
 
 // Stats may be called once Run has returned.
 func (d *Driver) Stats() *Stats {
-	stats := &Stats{Lateness: d.lateness, LongestWrite: d.sender.longestWrite, Resent: d.counts.resent.Load(), Refusals: map[string]Refusal{}}
+	stats := &Stats{
+		Lateness: d.lateness, LongestWrite: d.sender.longestWrite, Resent: d.counts.resent.Load(),
+		Refusals: map[string]Refusal{},
+	}
 	for cause, refusal := range d.counts.refusals {
 		stats.Refusals[strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))] = refusal
 	}

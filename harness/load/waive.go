@@ -31,7 +31,9 @@ func (d *Driver) waive(ctx context.Context) {
 	pairs := map[name]uint32{}
 	for number := range d.failing {
 		pair := d.Plan.Pairs[number]
-		pairs[name{d.addresses[pair.From][pair.FromService], d.addresses[pair.To][pair.ToService], uint32(pair.Lane)}] = number
+		pairs[name{
+			d.addresses[pair.From][pair.FromService], d.addresses[pair.To][pair.ToService], uint32(pair.Lane),
+		}] = number
 	}
 	var asked sync.Map // of calls' numbers
 	var requests errgroup.Group

@@ -31,7 +31,8 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 			return fmt.Errorf("verdicts of block %d: %w", height, err)
 		}
 		if pair := r.placed(verdict.Place, verdict.Peer, ledger.Name); pair != NoPair {
-			ledger.Verdicts = append(ledger.Verdicts, Verdict{Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason})
+			ledger.Verdicts = append(ledger.Verdicts,
+				Verdict{Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason})
 		}
 	}
 	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
@@ -53,7 +54,8 @@ func (r *Record) addRun(ledger *Ledger, height uint32, data []byte) {
 	if entry, err := app.ParseEntry(data); err == nil {
 		if pair := r.tagged(entry.Tag); pair != NoPair || r.Client(entry.ID) != nil {
 			ledger.Runs = append(ledger.Runs, Run{
-				ID: entry.ID, Pair: pair, Index: narrow(entry.Index), Height: height, Sum: entry.Sum, Detail: entry.Detail, Kind: entry.Kind,
+				ID: entry.ID, Pair: pair, Index: narrow(entry.Index), Height: height, Sum: entry.Sum,
+				Detail: entry.Detail, Kind: entry.Kind,
 			})
 		}
 	}

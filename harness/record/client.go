@@ -88,7 +88,9 @@ func (c *Client) Add(call Call) app.ID {
 		chunks := append(*c.chunks.Load(), &chunk{calls: make([]Call, chunkCalls)})
 		c.chunks.Store(&chunks)
 	}
-	*c.Call(number) = Call{ScheduledUs: call.ScheduledUs, Spec: call.Spec, Pair: call.Pair, TimeoutMs: call.TimeoutMs, Attempts: 1}
+	*c.Call(number) = Call{
+		ScheduledUs: call.ScheduledUs, Spec: call.Spec, Pair: call.Pair, TimeoutMs: call.TimeoutMs, Attempts: 1,
+	}
 	c.open.Add(1)
 	c.count.Store(number + 1)
 	return app.NewID(c.Origin, number)

@@ -88,7 +88,8 @@ func (r *Record) readBlocks(ctx context.Context, ledger *Ledger, source Source) 
 	if err != nil {
 		return err
 	}
-	ledger.Deliveries, ledger.DuplicateDeliveries, ledger.InvalidDeliveries = info.GetDeliveries(), info.GetDuplicateDeliveries(), info.GetInvalidDeliveries()
+	ledger.Deliveries, ledger.DuplicateDeliveries, ledger.InvalidDeliveries = info.GetDeliveries(),
+		info.GetDuplicateDeliveries(), info.GetInvalidDeliveries()
 	from := uint64(len(ledger.Blocks)) + 1
 	if info.GetHeight() < from {
 		return nil
@@ -136,7 +137,8 @@ func (r *Record) readCounters(ctx context.Context, ends []End, source Source) er
 	request := &ledgerv1.PairsRequest{}
 	for _, end := range ends {
 		pair := r.Pair(end.Pair)
-		request.Pairs = append(request.Pairs, &ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)})
+		request.Pairs = append(request.Pairs,
+			&ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)})
 	}
 	response, err := source.Pairs(ctx, request)
 	if err != nil {
@@ -147,7 +149,8 @@ func (r *Record) readCounters(ctx context.Context, ends []End, source Source) er
 	}
 	for i, status := range response.GetPairs() {
 		end := &ends[i]
-		end.Outbound, end.Callback, end.Inbound, end.Rollback = status.GetOutbound(), status.GetCallback(), status.GetInbound(), status.GetRollback()
+		end.Outbound, end.Callback, end.Inbound, end.Rollback = status.GetOutbound(), status.GetCallback(),
+			status.GetInbound(), status.GetRollback()
 		end.CountersHeight = uint32(response.GetHeight())
 	}
 	return nil

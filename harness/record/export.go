@@ -151,10 +151,13 @@ func (e *exporter) call(id app.ID, call *Call) {
 	out := callLine{
 		line:   line{Type: "call", linePair: e.pair(call.Pair), Index: call.Index, ID: hex(id)},
 		KeyEnd: app.Key(id, call.Spec), ScheduledUs: call.ScheduledUs, TimeoutMs: call.TimeoutMs,
-		PayloadBytes: len(e.payload), PayloadSum: app.Sum(e.payload), ResultBytes: call.Spec.ResultBytes, StallMs: call.Spec.StallMs,
-		Refuse: asks(app.Refuse), FollowOn: asks(app.FollowOn), CallbackFails: asks(app.CallbackFails), Panic: asks(app.Panic),
+		PayloadBytes: len(e.payload), PayloadSum: app.Sum(e.payload), ResultBytes: call.Spec.ResultBytes,
+		StallMs: call.Spec.StallMs,
+		Refuse:  asks(app.Refuse), FollowOn: asks(app.FollowOn), CallbackFails: asks(app.CallbackFails),
+		Panic:    asks(app.Panic),
 		Attempts: call.Attempts, Refusals: call.Refusals, Answer: "unknown", HeardUs: call.HeardUs,
-		Backpressure: call.Marks&Backpressure != 0, Cancelled: call.Marks&Cancelled != 0, Contradicted: call.Marks&(TwoIndices|TwoOutcomes) != 0,
+		Backpressure: call.Marks&Backpressure != 0, Cancelled: call.Marks&Cancelled != 0,
+		Contradicted: call.Marks&(TwoIndices|TwoOutcomes) != 0,
 	}
 	switch {
 	case call.Refused():
@@ -173,7 +176,10 @@ func (e *exporter) ledger(ledger *Ledger) {
 		return line{Type: kind, Ledger: ledger.Name, Height: height, linePair: e.pair(pair), Index: index}
 	}
 	for i, block := range ledger.Blocks {
-		e.print(blockLine{start("block", uint32(i+1), NoPair, 0), block.TimeMs, block.CutUs, block.Steps, block.Bytes, block.ProofBytes})
+		e.print(blockLine{
+			start("block", uint32(i+1), NoPair, 0), block.TimeMs, block.CutUs, block.Steps, block.Bytes,
+			block.ProofBytes,
+		})
 	}
 	for _, run := range ledger.Runs {
 		out := runLine{line: start(run.Kind.String(), run.Height, run.Pair, run.Index), Amount: run.ID.Amount()}
@@ -189,16 +195,23 @@ func (e *exporter) ledger(ledger *Ledger) {
 		e.print(out)
 	}
 	for _, verdict := range ledger.Verdicts {
-		e.print(verdictLine{line: start("verdict", verdict.Height, verdict.Pair, verdict.Index), lineVerdict: verdictOf(verdict.Reason, verdict.ResultSum)})
+		e.print(verdictLine{
+			line:        start("verdict", verdict.Height, verdict.Pair, verdict.Index),
+			lineVerdict: verdictOf(verdict.Reason, verdict.ResultSum),
+		})
 	}
 	for _, outcome := range ledger.Outcomes {
-		e.print(verdictLine{start("outcome", outcome.Height, outcome.Pair, outcome.Index), verdictOf(outcome.Reason, outcome.ResultSum), outcome.Waived})
+		e.print(verdictLine{
+			start("outcome", outcome.Height, outcome.Pair, outcome.Index), verdictOf(outcome.Reason, outcome.ResultSum),
+			outcome.Waived,
+		})
 	}
 	for _, end := range ledger.Ends {
 		out := endLine{
 			line: start("destination", end.CountersHeight, end.Pair, 0), Inbound: &end.Inbound, Rollback: end.Rollback,
-			AccountHeight: end.AccountHeight, Locked: end.Account.Locked, Paid: end.Account.Paid, Refunded: end.Account.Refunded,
-			Digest: hex(end.Account.Digest),
+			AccountHeight: end.AccountHeight, Locked: end.Account.Locked, Paid: end.Account.Paid,
+			Refunded: end.Account.Refunded,
+			Digest:   hex(end.Account.Digest),
 		}
 		if end.Source {
 			out.Type, out.Outbound, out.Callback, out.Inbound = "source", &end.Outbound, &end.Callback, nil

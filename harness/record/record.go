@@ -47,7 +47,8 @@ func (r *Record) addPair(pair contract.Pair) {
 	tag := app.TagOf(pair)
 	if r.tagged(tag) == NoPair {
 		r.pairNumbers[tag] = uint32(len(r.Pairs))
-		r.Pairs = append(r.Pairs, Pair{From: r.addService(pair.From), To: r.addService(pair.To), Lane: uint32(pair.Lane)})
+		r.Pairs = append(r.Pairs,
+			Pair{From: r.addService(pair.From), To: r.addService(pair.To), Lane: uint32(pair.Lane)})
 	}
 }
 

@@ -10,7 +10,10 @@ import (
 )
 
 func lane(number uint8) contract.Pair {
-	return contract.Pair{From: contract.Address{Ledger: "port", Service: "gate"}, To: contract.Address{Ledger: "bank", Service: "pay"}, Lane: number}
+	return contract.Pair{
+		From: contract.Address{Ledger: "port", Service: "gate"}, To: contract.Address{Ledger: "bank", Service: "pay"},
+		Lane: number,
+	}
 }
 
 func TestConcurrentCallsSurviveSaveAndLoad(t *testing.T) {
@@ -66,14 +69,20 @@ func TestTrails(t *testing.T) {
 	first, second := client.Add(record.Call{}), client.Add(record.Call{})
 	client.Add(record.Call{})
 	r.Ledgers = []*record.Ledger{
-		{Name: "bank", Verdicts: []record.Verdict{{Index: 1, Height: 1}, {Index: 2, Height: 7, Reason: contract.Expired}}},
+		{
+			Name: "bank", Verdicts: []record.Verdict{
+				{Index: 1, Height: 1}, {Index: 2, Height: 7, Reason: contract.Expired},
+			},
+		},
 		{Name: "port", Outcomes: []record.Verdict{{Index: 1, Height: 2}, {Index: 2, Height: 9}}, Runs: []record.Run{
 			{Kind: app.Sent, ID: app.NewID(99, 0), Index: 1, Height: 1},
 			{Kind: app.Sent, ID: second, Index: 2, Height: 4},
 			{Kind: app.Sent, ID: first, Index: 3, Height: 5},
 		}},
 	}
-	want := [3]record.Trail{{Index: 3, Saved: 5}, {Index: 2, Saved: 4, Decided: 7, Settled: 9, Reason: contract.Expired}, {}}
+	want := [3]record.Trail{
+		{Index: 3, Saved: 5}, {Index: 2, Saved: 4, Decided: 7, Settled: 9, Reason: contract.Expired}, {},
+	}
 	if got := [3]record.Trail(r.Trails()[0]); got != want {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

@@ -75,7 +75,8 @@ func unpack(t *testing.T, archive string) *network {
 	t.Cleanup(cancel)
 	n := &network{Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}}
 	t.Cleanup(n.LogOnFailure)
-	n.Must(exec.CommandContext(ctx, "tar", "--extract", "--xz", "--no-same-owner", "--file", archive, "--directory", n.Layout.Dir).Run())
+	n.Must(exec.CommandContext(ctx, "tar", "--extract", "--xz", "--no-same-owner", "--file", archive,
+		"--directory", n.Layout.Dir).Run())
 	// The ports are fixed, so each run takes a loopback address of its own.
 	host := fmt.Appendf(nil, "127.%d.%d.1:", 1+rand.IntN(250), rand.IntN(250))
 	n.Must(os.WriteFile(n.Layout.File, bytes.ReplaceAll(n.read("network.toml"), []byte("127.0.0.1:"), host), 0o600))
@@ -163,7 +164,8 @@ func (n *network) checkRecords() {
 		n.Must(err)
 		for _, is := range []*ferryv1.CallStatus{byKey, byIndex} {
 			if was.Stage == ferryv1.Stage_STAGE_SAVED && is.Stage == ferryv1.Stage_STAGE_SETTLED {
-				is.Stage, is.Verdict, is.Reason, is.Result, is.SettledHeight, is.SettledUnixMs = was.Stage, 0, 0, nil, 0, 0
+				is.Stage, is.Verdict, is.Reason, is.Result, is.SettledHeight, is.SettledUnixMs = was.Stage,
+					0, 0, nil, 0, 0
 			}
 			if !proto.Equal(is, was) {
 				n.Errorf("call %s is\n%v\nand was\n%v", was.Key, is, was)
@@ -180,9 +182,11 @@ func (n *network) checkCounters() {
 			found, err := n.clients[ledger].Pairs(n.ctx, was.Pair)
 			n.Must(err)
 			is := found[0]
-			same := is.Outbound == was.Outbound && is.Callback == was.Callback && is.Received == was.Received && is.Window.Calls == was.Window.Calls
+			same := is.Outbound == was.Outbound && is.Callback == was.Callback && is.Received == was.Received &&
+				is.Window.Calls == was.Window.Calls
 			// The destination may have found by now that its open calls have expired.
-			decided := is.Inbound == was.Inbound && is.Rollback == was.Rollback || is.Inbound > was.Inbound && n.pastDeadlines()
+			decided := is.Inbound == was.Inbound && is.Rollback == was.Rollback ||
+				is.Inbound > was.Inbound && n.pastDeadlines()
 			if !same || !decided {
 				n.Errorf("on %s a pair is\n%v\nand was\n%v", ledger, is, was)
 			}
@@ -205,10 +209,15 @@ func (n *network) checkKeys() {
 		var sent struct{ Key, Payload string }
 		n.Must(json.Unmarshal(line, &sent))
 		was := records[sent.Key]
-		call := client.Call{From: was.Pair.From, To: was.Pair.To, Lane: uint8(was.Pair.Lane), Key: was.Key, Payload: []byte(sent.Payload)}
+		call := client.Call{
+			From: was.Pair.From, To: was.Pair.To, Lane: uint8(was.Pair.Lane), Key: was.Key,
+			Payload: []byte(sent.Payload),
+		}
 		resending.Go(func() {
 			saved, err := n.clientOf(call.From).Send(n.ctx, call)
-			if want := (client.Saved{Key: was.Key, Index: was.Index, Height: was.SavedHeight, Duplicate: true}); err != nil || saved != want {
+			if want := (client.Saved{
+				Key: was.Key, Index: was.Index, Height: was.SavedHeight, Duplicate: true,
+			}); err != nil || saved != want {
 				n.Errorf("sent again, %s gives %+v and %v, want %+v", was.Key, saved, err, want)
 			}
 		})
@@ -250,7 +259,8 @@ func (n *network) finishOpenCalls() {
 	} {
 		n.expectOutcome("bank/echo", key, result, true)
 	}
-	if got := n.await("bank/echo", "cancelled").Reason; got != ferryv1.Reason_REASON_CANCELLED && (got != ferryv1.Reason_REASON_EXPIRED || !n.pastDeadlines()) {
+	if got := n.await("bank/echo", "cancelled").Reason; got != ferryv1.Reason_REASON_CANCELLED &&
+		(got != ferryv1.Reason_REASON_EXPIRED || !n.pastDeadlines()) {
 		n.Errorf("the cancelled call ended with %v", got)
 	}
 	balance := 700
@@ -350,7 +360,8 @@ func (n *network) expectStream(from *ferryv1.Cursor, wanted []*ferryv1.CallStatu
 				continue
 			}
 			want := missing[got.Key]
-			if want == nil || got.Index != want.Index || got.Reason != want.Reason || !bytes.Equal(got.Result, want.Result) || response.Height != want.SettledHeight {
+			if want == nil || got.Index != want.Index || got.Reason != want.Reason ||
+				!bytes.Equal(got.Result, want.Result) || response.Height != want.SettledHeight {
 				n.Errorf("block %d streams %v, want %v", response.Height, got, want)
 			}
 			delete(missing, got.Key)

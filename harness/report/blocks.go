@@ -22,7 +22,8 @@ func (run *Run) blockTimes(clocks []clock, stretch span) (times BlockTimes) {
 			}
 			slotUs := c.cut(height)
 			cut, attested = append(cut, c.blocks[height-1].CutUs-slotUs), append(attested, shownUs-c.final(slotUs))
-			for us := c.next(c.cut(height - 1)); us < slotUs && run.Network.Ledgers[number].MakesEmptyBlocks(); us = c.next(us) {
+			for us := c.next(c.cut(height - 1)); us < slotUs &&
+				run.Network.Ledgers[number].MakesEmptyBlocks(); us = c.next(us) {
 				times.LostSlots++
 			}
 		}

@@ -37,7 +37,8 @@ func (s *source) analyse(spans []span) {
 	s.stalled, s.faulted = make([]bool, s.calls.Len()), make([]bool, s.calls.Len())
 	stalling := map[uint32][]uint32{}
 	for id, call := range s.calls.All() {
-		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number], s.decider(call), 0)
+		s.floors[id.Number()] = floorOf(call.ScheduledUs, s.trails[id.Number()], &s.clocks[s.number],
+			s.decider(call), 0)
 		if call.Spec.StallMs > 0 {
 			stalling[call.Pair] = nil
 		}
@@ -81,7 +82,8 @@ func (s *source) during(number uint32, stretch span) bool {
 // clear is the rule for which calls the latency figures cover.
 func (s *source) clear(number uint32) bool {
 	call := s.calls.Call(number)
-	return !s.stalled[number] && !s.faulted[number] && int64(call.TimeoutMs)*1000 >= 2*(s.floors[number].endUs-call.ScheduledUs)
+	return !s.stalled[number] && !s.faulted[number] &&
+		int64(call.TimeoutMs)*1000 >= 2*(s.floors[number].endUs-call.ScheduledUs)
 }
 
 // excuseStalls marks the calls of a pair whose floor meets a stall or its backlog. A stall holds the
@@ -169,7 +171,8 @@ func (s *source) excuseFault(event fault.Event) {
 			break
 		}
 		heldByAnother := s.stalled[number] || s.faulted[number] && len(event.Faulted) == 0
-		if s.floors[number].made || heldByAnother || event.Touched != nil && !touched[to] || !s.during(number, stretch) {
+		if s.floors[number].made || heldByAnother || event.Touched != nil && !touched[to] ||
+			!s.during(number, stretch) {
 			continue
 		}
 		if s.waited(number, stretch) {

@@ -20,7 +20,9 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 		total.Duplicates += s.Duplicates
 		total.Kept += s.Kept
 		total.Archived += s.Archived
-		for sum, usage := range map[*testbed.Usage]testbed.Usage{&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load} {
+		for sum, usage := range map[*testbed.Usage]testbed.Usage{
+			&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load,
+		} {
 			*sum = testbed.Usage{
 				CPU: sum.CPU + usage.CPU, Written: sum.Written + usage.Written,
 				Resident: sum.Resident + usage.Resident, Largest: max(sum.Largest, usage.Largest),
@@ -36,7 +38,8 @@ func others(before, after testbed.Sample) float64 {
 }
 
 func (run *Run) sinceStart(stretch span) (from, to time.Duration) {
-	return scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro()))), scenario.Seconds(run.seconds(stretch.end))
+	return scenario.Seconds(run.seconds(max(stretch.start, run.Start.UnixMicro()))),
+		scenario.Seconds(run.seconds(stretch.end))
 }
 
 // growth is the bytes by which one node of each ledger, and the archives, grew for each of so many calls.
@@ -67,12 +70,14 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 		}
 	}
 	perCall := func(amount float64) Number { return Number(amount / calls) }
-	section.StepsPerCall, section.BlockBytesPerCall, section.ProofBytesPerCall = perCall(float64(steps)), perCall(float64(bytes)), perCall(float64(proofBytes))
+	section.StepsPerCall, section.BlockBytesPerCall, section.ProofBytesPerCall = perCall(float64(steps)),
+		perCall(float64(bytes)), perCall(float64(proofBytes))
 
 	from, to := run.sinceStart(stretch)
 	first, last := run.sampleAt(from), run.sampleAt(to)
 	section.Hosts = run.hosts(from, to)
-	section.DuplicateDeliveries = Number(last.Duplicates-first.Duplicates) / Number(max(1, last.Deliveries-first.Deliveries))
+	section.DuplicateDeliveries = Number(last.Duplicates-first.Duplicates) / Number(max(1,
+		last.Deliveries-first.Deliveries))
 
 	// Without /proc the samples are empty, and the figures unknown.
 	known := func(value float64) float64 {
@@ -85,7 +90,8 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 	section.Cores = Number(known(last.CPU()-first.CPU()) / (last.At - first.At).Seconds())
 	section.OtherCores = Number(known(others(first, last)) / (last.At - first.At).Seconds())
 	section.CPU = CPU{
-		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU), Relay: cpu(first.Relay.CPU, last.Relay.CPU),
+		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU),
+		Relay:   cpu(first.Relay.CPU, last.Relay.CPU),
 		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
 	}
 	section.Disk.Written = perCall(known(float64(last.Ledger.Written - first.Ledger.Written)))

@@ -94,7 +94,10 @@ func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs 
 	saved := from.next(scheduledUs)
 	decided := to.decides(from.final(saved) + distanceUs)
 	settled := from.next(to.final(decided) + distanceUs)
-	return floor{decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided && from.cut(trail.Settled) <= settled}
+	return floor{
+		decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided &&
+			from.cut(trail.Settled) <= settled,
+	}
 }
 
 // excessByHop divides a call's excess, up to the finality of its last block, among its hops. Each is
@@ -110,7 +113,9 @@ func excessByHop(floorEndUs int64, trail record.Trail, from, to *clock) [3]int64
 var hopNames = [3]string{"client to source", "source to destination", "destination to source"}
 
 // slackEdgesUs are the upper ends of the buckets of slack.
-var slackEdgesUs = [...]int64{1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 150_000, 200_000, 300_000, 500_000, never}
+var slackEdgesUs = [...]int64{
+	1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 150_000, 200_000, 300_000, 500_000, never,
+}
 
 // hops counts, for each hop and bucket of slack, the calls and those that missed their block.
 type hops [3][len(slackEdgesUs)]struct{ calls, missed uint64 }

@@ -41,8 +41,10 @@ func (run *Run) hosts(from, to time.Duration) (hosts []Host) {
 		first, last := m.sampleAt(from), m.sampleAt(to)
 		hosts = append(hosts, Host{
 			Name: m.Name, Cores: last.MachineCores,
-			Busy:        Number((last.MachineCPU - first.MachineCPU) / (last.At - first.At).Seconds() / float64(last.MachineCores)),
-			RoundTripMS: milliseconds(m.RoundTrip.Microseconds()), ClockOffsetMS: milliseconds(m.ClockOffset.Microseconds()),
+			Busy: Number((last.MachineCPU - first.MachineCPU) / (last.At - first.At).Seconds() /
+				float64(last.MachineCores)),
+			RoundTripMS:   milliseconds(m.RoundTrip.Microseconds()),
+			ClockOffsetMS: milliseconds(m.ClockOffset.Microseconds()),
 		})
 	}
 	return hosts

@@ -207,15 +207,20 @@ func Build(run *Run, judged *check.Report) *Report {
 	sources := make([]*source, len(run.Plan.Ledgers))
 	var working sync.WaitGroup
 	for number := range sources {
-		sources[number] = &source{Run: run, number: number, calls: run.Record.Clients[number], trails: trails[number], clocks: clocks, outages: outages}
+		sources[number] = &source{
+			Run: run, number: number, calls: run.Record.Clients[number], trails: trails[number], clocks: clocks,
+			outages: outages,
+		}
 		working.Go(func() { sources[number].analyse(spans) })
 	}
 	working.Wait()
 
 	r := &Report{
-		Name: run.Plan.Name, Seed: run.Plan.Seed, Violations: judged.Violations, Check: judged, Refusals: run.Load.Refusals,
-		CatchUpS: catchUps(sources), RejoinS: run.rejoins(), Windows: []Window{}, Faults: run.faults(), Timeline: run.timeline(sources),
-		Section: run.section(sources, 0, spans[0]), Load: run.load(),
+		Name: run.Plan.Name, Seed: run.Plan.Seed, Violations: judged.Violations, Check: judged,
+		Refusals: run.Load.Refusals,
+		CatchUpS: catchUps(sources), RejoinS: run.rejoins(), Windows: []Window{}, Faults: run.faults(),
+		Timeline: run.timeline(sources),
+		Section:  run.section(sources, 0, spans[0]), Load: run.load(),
 	}
 	// The checker also knows of follow-on calls that never settled.
 	r.Unresolved = judged.Unresolved
@@ -259,7 +264,9 @@ func (run *Run) faults() []Fault {
 	faults := []Fault{}
 	for _, e := range run.Events {
 		if e.StartUs != 0 {
-			faults = append(faults, Fault{e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Notes})
+			faults = append(faults, Fault{
+				e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Notes,
+			})
 		}
 	}
 	return faults
@@ -280,5 +287,8 @@ func (run *Run) rejoins() map[string]Number {
 func (run *Run) load() Load {
 	late := func(share float64) Number { return Number(run.Load.Lateness.Quantile(share).Seconds() * 1000) }
 	mean := milliseconds(run.Load.Lateness.Mean().Microseconds())
-	return Load{Quantiles{late(0.5), late(0.99), late(0.999), late(1), mean}, milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent}
+	return Load{
+		Quantiles{late(0.5), late(0.99), late(0.999), late(1), mean},
+		milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent,
+	}
 }

@@ -52,10 +52,12 @@ func newHistory(t *testing.T) *history {
 		Machines: []Machine{{Samples: []testbed.Sample{{}}}},
 	}
 	for number, l := range plan.Ledgers {
-		run.Network.Ledgers = append(run.Network.Ledgers, netfile.Ledger{Name: l.Name, Engine: netfile.Sim, Seed: 1, BlockMS: 1000, FinalityMS: 500})
+		run.Network.Ledgers = append(run.Network.Ledgers,
+			netfile.Ledger{Name: l.Name, Engine: netfile.Sim, Seed: 1, BlockMS: 1000, FinalityMS: 500})
 		ledger := &record.Ledger{Name: l.Name}
 		for height := 1.0; height <= 100; height++ {
-			ledger.Blocks = append(ledger.Blocks, record.Block{CutUs: run.at(height), TimeMs: run.at(height) / 1000, Steps: 1})
+			ledger.Blocks = append(ledger.Blocks,
+				record.Block{CutUs: run.at(height), TimeMs: run.at(height) / 1000, Steps: 1})
 		}
 		run.Record.Ledgers = append(run.Record.Ledgers, ledger)
 		run.Record.AddClient(uint32(number))
@@ -83,17 +85,24 @@ func (h *history) add(calls ...call) {
 		if c.timeoutS == 0 {
 			c.timeoutS = 600
 		}
-		id := client.Add(record.Call{ScheduledUs: h.at(c.at), Pair: c.pair, TimeoutMs: c.timeoutS * 1000, Spec: app.Spec{StallMs: c.stallS * 1000}})
+		id := client.Add(record.Call{
+			ScheduledUs: h.at(c.at), Pair: c.pair, TimeoutMs: c.timeoutS * 1000,
+			Spec: app.Spec{StallMs: c.stallS * 1000},
+		})
 		if c.saved == 0 {
 			client.Refused(id, true)
 			continue
 		}
 		h.indices[c.pair]++
 		index, destination := h.indices[c.pair], h.Record.Ledgers[h.Plan.Pairs[c.pair].To]
-		source.Runs = append(source.Runs, record.Run{ID: id, Pair: c.pair, Index: index, Height: c.saved, Kind: app.Sent})
-		destination.Verdicts = append(destination.Verdicts, record.Verdict{Pair: c.pair, Index: index, Height: c.decided, Reason: c.reason})
-		source.Outcomes = append(source.Outcomes, record.Verdict{Pair: c.pair, Index: index, Height: c.settled, Reason: c.reason})
-		client.Heard(id, record.Outcome{Index: uint64(index), Reason: c.reason, HeardUs: h.at(float64(c.settled) + 0.502)})
+		source.Runs = append(source.Runs,
+			record.Run{ID: id, Pair: c.pair, Index: index, Height: c.saved, Kind: app.Sent})
+		destination.Verdicts = append(destination.Verdicts,
+			record.Verdict{Pair: c.pair, Index: index, Height: c.decided, Reason: c.reason})
+		source.Outcomes = append(source.Outcomes,
+			record.Verdict{Pair: c.pair, Index: index, Height: c.settled, Reason: c.reason})
+		client.Heard(id,
+			record.Outcome{Index: uint64(index), Reason: c.reason, HeardUs: h.at(float64(c.settled) + 0.502)})
 	}
 }
 
@@ -124,7 +133,8 @@ func TestExcessFloorAndHops(t *testing.T) {
 	if hops := r.Hops; hops[0].Slack[1] != (Bucket{2, 1, 1}) || hops[1].Missed != 0 || hops[2].Missed != 1 {
 		t.Errorf("hops are %+v", hops)
 	}
-	if hops := r.Hops; r.ExcessMS.Mean != 1002 || hops[0].MeanExcessMS != 250 || hops[1].MeanExcessMS != 0 || hops[2].MeanExcessMS != 750 || r.HearingMS != 2 {
+	if hops := r.Hops; r.ExcessMS.Mean != 1002 || hops[0].MeanExcessMS != 250 || hops[1].MeanExcessMS != 0 ||
+		hops[2].MeanExcessMS != 750 || r.HearingMS != 2 {
 		t.Errorf("a mean excess of %v is divided into %+v and %v", r.ExcessMS.Mean, hops, r.HearingMS)
 	}
 	if w := r.Windows[0]; w.Offered != 2 || w.OnFloor != 0 || w.ExcessMS.P50 != 1002 || w.OutcomesPerS != 0.1 {
@@ -134,11 +144,15 @@ func TestExcessFloorAndHops(t *testing.T) {
 
 func TestCometFloorFollowsPlannedSlots(t *testing.T) {
 	// The slots are at 103, 203 and so on. Block 1 is cut early, block 2 late, and two slots are lost.
-	comet := &clock{intervalUs: 100, phaseUs: 3, blocks: []record.Block{{CutUs: 101}, {CutUs: 260}, {CutUs: 304}, {CutUs: 604}}}
-	if got := floorOf(50, record.Trail{Saved: 1, Decided: 2, Settled: 3}, comet, comet, 0); got != (floor{203, 303, true}) {
+	comet := &clock{
+		intervalUs: 100, phaseUs: 3, blocks: []record.Block{{CutUs: 101}, {CutUs: 260}, {CutUs: 304}, {CutUs: 604}},
+	}
+	if got := floorOf(50, record.Trail{Saved: 1, Decided: 2, Settled: 3}, comet, comet,
+		0); got != (floor{203, 303, true}) {
 		t.Errorf("got %+v", got)
 	}
-	if got := floorOf(150, record.Trail{Saved: 2, Decided: 3, Settled: 4}, comet, comet, 0); got != (floor{303, 403, false}) {
+	if got := floorOf(150, record.Trail{Saved: 2, Decided: 3, Settled: 4}, comet, comet,
+		0); got != (floor{303, 403, false}) {
 		t.Errorf("after lost slots got %+v", got)
 	}
 }
@@ -160,7 +174,9 @@ func TestRefusedAndExpiredClearCallsAreInfinitelyLate(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), call{pair: gate, at: 1.5}, expired, short, onTime(gate, 5))
 	r := h.report()
-	if want := (Counts{Offered: 5, Saved: 4, Refused: 1, Executed: 2, RolledBack: 2, Expired: 2, Clear: 4}); r.Counts != want || r.OnFloor != 0.5 {
+	if want := (Counts{
+		Offered: 5, Saved: 4, Refused: 1, Executed: 2, RolledBack: 2, Expired: 2, Clear: 4,
+	}); r.Counts != want || r.OnFloor != 0.5 {
 		t.Errorf("counts %+v, on floor %v", r.Counts, r.OnFloor)
 	}
 	encoded, err := json.Marshal(r.ExcessMS)
@@ -202,7 +218,9 @@ func TestOnlyLedgerFaultsExcuseAndOnlyTheirRoutes(t *testing.T) {
 		"relays":      {nil, "cccccccccccccccc", "cccccccccccccccc"},
 	} {
 		h := newHistory(t)
-		h.Events = []fault.Event{{Name: "cut", StartUs: h.at(6.2), EndUs: h.at(9.2), Faulted: test.faulted, Touched: test.faulted}}
+		h.Events = []fault.Event{{
+			Name: "cut", StartUs: h.at(6.2), EndUs: h.at(9.2), Faulted: test.faulted, Touched: test.faulted,
+		}}
 		for block := uint32(1); block <= 16; block++ {
 			held := onTime(gate, block)
 			if block >= 6 && block <= 9 {
@@ -226,7 +244,8 @@ func TestDistantExcessAllowsOnlyTheDelayBetweenSites(t *testing.T) {
 	for i, site := range []string{"west", "east", "west"} {
 		h.Network.Ledgers[i].Site = site
 	}
-	h.add(call{pair: gate, at: 0.5, saved: 1, decided: 3, settled: 5}, call{pair: other, at: 0.5, saved: 1, decided: 3, settled: 4})
+	h.add(call{pair: gate, at: 0.5, saved: 1, decided: 3, settled: 5},
+		call{pair: other, at: 0.5, saved: 1, decided: 3, settled: 4})
 	if r := h.report(); r.ExcessMS.Max != 2002 || r.DistantExcessMS.P50 != 2 || r.DistantExcessMS.Max != 1002 {
 		t.Errorf("excess is %+v, and %+v with the distance", r.ExcessMS, r.DistantExcessMS)
 	}
@@ -236,18 +255,27 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), onTime(gate, 21))
 	sample := func(second time.Duration, cpu float64, resident int64, deliveries uint64) testbed.Sample {
-		return testbed.Sample{At: second * time.Second, MachineCPU: 2 * cpu, MachineCores: 2, Relay: testbed.Usage{CPU: cpu, Resident: resident * mib, Largest: resident * mib}, Deliveries: deliveries, Duplicates: 1}
+		return testbed.Sample{
+			At: second * time.Second, MachineCPU: 2 * cpu, MachineCores: 2, Relay: testbed.Usage{
+				CPU: cpu, Resident: resident * mib, Largest: resident * mib,
+			}, Deliveries: deliveries, Duplicates: 1,
+		}
 	}
 	machine := []testbed.Sample{sample(0, 5, 10, 1), sample(20, 6, 30, 2), sample(30, 9, 20, 3), sample(40, 10, 50, 4)}
-	h.Machines = []Machine{{Name: "a", Samples: machine}, {Name: "b", Samples: machine, RoundTrip: time.Second, ClockOffset: -time.Millisecond}}
+	h.Machines = []Machine{
+		{Name: "a", Samples: machine},
+		{Name: "b", Samples: machine, RoundTrip: time.Second, ClockOffset: -time.Millisecond},
+	}
 	r := Build(h.Run, &check.Report{Saved: 2})
-	if r.CPU.Total != 5e6 || r.RSS.Total != 100 || r.RSS.RelayMax != 50 || r.StepsPerCall != 150 || r.DuplicateDeliveries != 0 {
+	if r.CPU.Total != 5e6 || r.RSS.Total != 100 || r.RSS.RelayMax != 50 || r.StepsPerCall != 150 ||
+		r.DuplicateDeliveries != 0 {
 		t.Errorf("the run: %+v", r.Section)
 	}
 	if w := r.Windows[0]; w.CPU.Relay != 6e6 || w.RSS.Total != 60 || w.StepsPerCall != 30 || w.Cores != 0.6 {
 		t.Errorf("the window: %+v", w)
 	}
-	if got, want := r.Windows[0].Hosts[1], (Host{Name: "b", Cores: 2, Busy: 0.3, RoundTripMS: 1000, ClockOffsetMS: -1}); got != want {
+	if got, want := r.Windows[0].Hosts[1],
+		(Host{Name: "b", Cores: 2, Busy: 0.3, RoundTripMS: 1000, ClockOffsetMS: -1}); got != want {
 		t.Errorf("the second host is %+v, want %+v", got, want)
 	}
 }
@@ -256,10 +284,16 @@ func TestDiskIsKeptOverTheSecondHalfAndWrittenThroughout(t *testing.T) {
 	h := newHistory(t)
 	h.add(onTime(gate, 1), onTime(gate, 21), onTime(gate, 31), onTime(gate, 32))
 	sample := func(second time.Duration, written uint64, kept int64) testbed.Sample {
-		return testbed.Sample{At: second * time.Second, Ledger: testbed.Usage{Written: written, Resident: 1}, Space: testbed.Space{Kept: kept, Archived: 2 * kept}}
+		return testbed.Sample{
+			At: second * time.Second, Ledger: testbed.Usage{Written: written, Resident: 1},
+			Space: testbed.Space{Kept: kept, Archived: 2 * kept},
+		}
 	}
-	h.Machines[0].Samples = []testbed.Sample{sample(0, 100, 10), sample(20, 200, 50), sample(30, 400, 70), sample(60, 800, 100), sample(70, 900, 999)}
-	if r := Build(h.Run, &check.Report{Saved: 4}); r.Disk != (Disk{Written: 200, Kept: 15, Archived: 30}) || r.Windows[0].Disk != (Disk{Written: 200, Kept: 20, Archived: 40}) {
+	h.Machines[0].Samples = []testbed.Sample{
+		sample(0, 100, 10), sample(20, 200, 50), sample(30, 400, 70), sample(60, 800, 100), sample(70, 900, 999),
+	}
+	if r := Build(h.Run, &check.Report{Saved: 4}); r.Disk != (Disk{Written: 200, Kept: 15, Archived: 30}) ||
+		r.Windows[0].Disk != (Disk{Written: 200, Kept: 20, Archived: 40}) {
 		t.Errorf("got %+v, and %+v in the window", r.Disk, r.Windows[0].Disk)
 	}
 }

@@ -168,18 +168,21 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 	var latency, excess, heardExcess, distantExcess [][]int64
 	for _, s := range sources {
 		t := &s.tallies[number]
-		latency, excess, heardExcess = append(latency, t.latency), append(excess, t.excess...), append(heardExcess, t.heardExcess)
+		latency, excess, heardExcess = append(latency, t.latency), append(excess, t.excess...),
+			append(heardExcess, t.heardExcess)
 		distantExcess = append(distantExcess, t.distantExcess)
 		for to, times := range t.excess {
 			if len(times) < leastRouteCalls {
 				continue
 			}
-			if p99 := quantile([][]int64{times}, 0.99); section.WorstRoute == nil || p99 > section.WorstRoute.ExcessP99MS {
+			if p99 := quantile([][]int64{times}, 0.99); section.WorstRoute == nil ||
+				p99 > section.WorstRoute.ExcessP99MS {
 				section.WorstRoute = &Route{run.Plan.Ledgers[s.number].Label + " -> " + run.Plan.Ledgers[to].Label, p99}
 			}
 		}
 	}
-	section.LatencyMS, section.ExcessMS, section.HeardExcessMS = quantiles(latency), quantiles(excess), quantiles(heardExcess)
+	section.LatencyMS, section.ExcessMS, section.HeardExcessMS = quantiles(latency), quantiles(excess),
+		quantiles(heardExcess)
 	if len(run.Plan.Sites) > 0 {
 		section.DistantExcessMS = new(quantiles(distantExcess))
 	}
@@ -197,7 +200,9 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 }
 
 func quantiles(sorted [][]int64) Quantiles {
-	return Quantiles{quantile(sorted, 0.5), quantile(sorted, 0.99), quantile(sorted, 0.999), quantile(sorted, 1), mean(sorted)}
+	return Quantiles{
+		quantile(sorted, 0.5), quantile(sorted, 0.99), quantile(sorted, 0.999), quantile(sorted, 1), mean(sorted),
+	}
 }
 
 func mean(lists [][]int64) Number {
@@ -228,5 +233,7 @@ func quantile(sorted [][]int64, share float64) Number {
 	case atMost(boundUs) < rank:
 		return milliseconds(never)
 	}
-	return milliseconds(int64(sort.Search(2*boundUs, func(i int) bool { return atMost(int64(i)-boundUs) >= rank })) - boundUs)
+	return milliseconds(int64(sort.Search(2*boundUs, func(i int) bool {
+		return atMost(int64(i)-boundUs) >= rank
+	})) - boundUs)
 }

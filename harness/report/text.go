@@ -154,15 +154,19 @@ func (r *Report) writeNotes(out io.Writer) {
 		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {
-		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause, r.Refusals[cause].Example)
+		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause,
+			r.Refusals[cause].Example)
 	}
 	if distant := r.DistantExcessMS; distant != nil {
-		fmt.Fprintf(out, "with the delay between sites in the floor, excess is %s ms at p50 and %s at p99\n", distant.P50.text(1), distant.P99.text(1))
+		fmt.Fprintf(out, "with the delay between sites in the floor, excess is %s ms at p50 and %s at p99\n",
+			distant.P50.text(1), distant.P99.text(1))
 	}
 	r.writeHosts(out)
 	late := r.Load.LateMS
-	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most\n", late.P50.text(1), late.P99.text(1), late.Max.text(1))
-	fmt.Fprintf(out, "its longest write to a gateway took %s ms, and it resent %d calls\n", r.Load.LongestWriteMS.text(1), r.Load.Resent)
+	fmt.Fprintf(out, "the load sent late by %s ms at p50, %s at p99 and %s at most\n", late.P50.text(1),
+		late.P99.text(1), late.Max.text(1))
+	fmt.Fprintf(out, "its longest write to a gateway took %s ms, and it resent %d calls\n",
+		r.Load.LongestWriteMS.text(1), r.Load.Resent)
 }
 
 func (r *Report) writeHosts(out io.Writer) {
@@ -176,6 +180,8 @@ func (r *Report) writeHosts(out io.Writer) {
 		}
 		farthest, offset = max(farthest, host.RoundTripMS), max(offset, host.ClockOffsetMS, -host.ClockOffsetMS)
 	}
-	fmt.Fprintf(out, "of %d hosts the busiest was %s, at %s of its cores\n", len(r.Hosts), busiest.Name, busiest.Busy.percent())
-	fmt.Fprintf(out, "their round trips to the leader were up to %s ms, and their clocks within %s ms of its own\n", farthest.text(1), offset.text(1))
+	fmt.Fprintf(out, "of %d hosts the busiest was %s, at %s of its cores\n", len(r.Hosts), busiest.Name,
+		busiest.Busy.percent())
+	fmt.Fprintf(out, "their round trips to the leader were up to %s ms, and their clocks within %s ms of its own\n",
+		farthest.text(1), offset.text(1))
 }

@@ -1,4 +1,5 @@
-// Package rolling tests an upgrade of a running network, one process at a time. It holds the contracts of the two builds.
+// Package rolling tests an upgrade of a running network, one process at a time. It holds the contracts of the two
+// builds.
 package rolling
 
 import (

@@ -41,7 +41,9 @@ func buildNext(t *testing.T) string {
 	must(t, err)
 	for old, changed := range map[string]string{
 		fmt.Sprint("NewestRules = ", broker.NewestRules): fmt.Sprint("NewestRules = ", broker.NewestRules+1),
-		"return call.Payload, nil": `if versions.Rules == NewestRules { return slices.Concat(call.Payload, call.Payload), nil }
+		"return call.Payload, nil": `if versions.Rules == NewestRules {
+				return slices.Concat(call.Payload, call.Payload), nil
+			}
 			return call.Payload, nil`,
 	} {
 		if bytes.Count(source, []byte(old)) != 1 {
@@ -49,12 +51,14 @@ func buildNext(t *testing.T) string {
 		}
 		source = bytes.Replace(source, []byte(old), []byte(changed), 1)
 	}
-	patched, overlay, binary := filepath.Join(dir, "versions.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "ferry")
+	patched, overlay, binary := filepath.Join(dir, "versions.go"), filepath.Join(dir, "overlay.json"),
+		filepath.Join(dir, "ferry")
 	replacing, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
 	must(t, err)
 	must(t, os.WriteFile(patched, source, 0o600))
 	must(t, os.WriteFile(overlay, replacing, 0o600))
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, "./testdata/node").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary,
+		"./testdata/node").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	return binary
@@ -75,8 +79,10 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 		n := start(t, "comet")
 		n.install(next, "customs.node0")
 		n.install(next, "customs.node1")
-		n.Eventually("admin show customs", "in force "+presentRules+", contract counter 1", "contract counter [1 2], contract newcomer [1]", "customs.node3 rules")
-		n.Eventually("admin upgrade customs", "customs.node2 lacks "+nextRules+", contract counter 2", "customs.node3 lacks")
+		n.Eventually("admin show customs", "in force "+presentRules+", contract counter 1",
+			"contract counter [1 2], contract newcomer [1]", "customs.node3 rules")
+		n.Eventually("admin upgrade customs", "customs.node2 lacks "+nextRules+", contract counter 2",
+			"customs.node3 lacks")
 		n.Expect("admin upgrade customs --without customs.node2,customs.node3", 1, "would halt")
 		n.Eventually("admin service add customs/new newcomer", "customs.node2 lacks contract newcomer 1")
 
@@ -130,7 +136,8 @@ func start(t *testing.T, engine string) *network {
 	t.Parallel()
 	n := &network{Operator: clitest.New(t)}
 	t.Cleanup(n.LogOnFailure)
-	n.OK("init", "--engine", engine, "--relays", "1", "--block-ms", "200", "--finality-ms", "20", "--service", "customs/counter=counter")
+	n.OK("init", "--engine", engine,
+		"--relays", "1", "--block-ms", "200", "--finality-ms", "20", "--service", "customs/counter=counter")
 	n.Start()
 	token, err := identity.LoadToken(n.Layout.Token("port", netfile.AppToken))
 	n.Must(err)
@@ -214,7 +221,8 @@ func (n *network) expectRefusalByTheNode() {
 	n.Must(err)
 	defer link.Close()
 	upgrade := registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules + 1}}
-	if _, err := link.Admin(n.Context(), registry.Change{Upgrade: &upgrade}); err == nil || !strings.Contains(err.Error(), "this node lacks "+nextRules) {
+	if _, err := link.Admin(n.Context(), registry.Change{Upgrade: &upgrade}); err == nil ||
+		!strings.Contains(err.Error(), "this node lacks "+nextRules) {
 		n.Fatalf("an upgrade that the node lacks gives %v", err)
 	}
 }
@@ -229,7 +237,8 @@ func (n *network) expectStop(name string, height uint64) {
 	}
 	log, err := os.ReadFile(p.Log)
 	n.Must(err)
-	want := fmt.Sprintf("block %d of customs needs %s, contract counter 2, which this program lacks: install", height, nextRules)
+	want := fmt.Sprintf("block %d of customs needs %s, contract counter 2, which this program lacks: install",
+		height, nextRules)
 	if p.State().ExitCode() != 1 || !bytes.Contains(log, []byte(want)) {
 		n.Fatalf("%s ended with %v, and should have said %q", name, p.State(), want)
 	}
@@ -255,7 +264,8 @@ func (n *network) finish(upgraded uint64) {
 			_, err := fmt.Sscan(result, &version, &height, &count)
 			n.Must(err)
 			if (version == 2) != (height >= upgraded) || counts[count] || count > n.settled.Load() {
-				n.Errorf("version %d counted %d of %d in block %d, and the upgrade was at %d", version, count, n.settled.Load(), height, upgraded)
+				n.Errorf("version %d counted %d of %d in block %d, and the upgrade was at %d", version, count,
+					n.settled.Load(), height, upgraded)
 			}
 			counts[count], versions[version] = true, true
 		}

@@ -60,7 +60,8 @@ func onEachEngine(t *testing.T, test func(o *clitest.Operator)) {
 	t.Parallel()
 	for _, engine := range engines {
 		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, "--engine", engine, "--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
+			o := clitest.Running(t, "--engine", engine,
+				"--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
 			t.Cleanup(o.LogOnFailure)
 			test(o)
 		})
@@ -74,8 +75,11 @@ func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
 		send(o, "hang")
 		o.Eventually("doctor", "stuck handler: customs", culprit)
 		for _, node := range nodes(o) {
-			until(o, "its readiness", func() string { return readiness(o, node) }, "503 not ready: a handler has not returned: "+culprit)
-			until(o, "its log", func() string { return logOf(o, node) }, `makes no block until it does" process=`+node.Name+` handler="`+culprit)
+			until(o, "its readiness", func() string {
+				return readiness(o, node)
+			}, "503 not ready: a handler has not returned: "+culprit)
+			until(o, "its log", func() string { return logOf(o, node) },
+				`makes no block until it does" process=`+node.Name+` handler="`+culprit)
 		}
 		for _, node := range nodes(o) {
 			o.Must(node.Signal(syscall.SIGTERM))

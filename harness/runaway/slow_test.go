@@ -39,7 +39,8 @@ func (a app) burst(calls int, from, to, order string) []client.Saved {
 	for i := range saved {
 		sending.Go(func() {
 			var err error
-			if saved[i], err = a.client.Send(a.ctx, client.Call{From: from, To: to, Payload: []byte(order)}); err != nil {
+			if saved[i], err = a.client.Send(a.ctx,
+				client.Call{From: from, To: to, Payload: []byte(order)}); err != nil {
 				a.Error(err)
 			}
 		})
@@ -80,7 +81,8 @@ func (a app) expectSlowCallsToBeSpread() {
 		}
 	}
 	if other.SettledHeight >= lastSettled {
-		a.Errorf("a call to another service settled in block %d, and the last slow one in %d", other.SettledHeight, lastSettled)
+		a.Errorf("a call to another service settled in block %d, and the last slow one in %d",
+			other.SettledHeight, lastSettled)
 	}
 }
 

@@ -191,7 +191,8 @@ func (p *Plan) setRates(streams []stream, start, end float64) float64 {
 		case len(s.pairs) == 0:
 		case i < len(p.Classes):
 			share := s.cumulative[len(s.cumulative)-1]
-			s.atStart, s.atEnd = share*p.classRate(p.Classes[i], start, middle), share*p.classRate(p.Classes[i], end, middle)
+			s.atStart, s.atEnd = share*p.classRate(p.Classes[i], start, middle),
+				share*p.classRate(p.Classes[i], end, middle)
 		default:
 			s.atStart = float64(len(s.pairs)) * p.Hot[i-len(p.Classes)].rateEach(middle)
 			s.atEnd = s.atStart
@@ -238,7 +239,10 @@ func permute(x, size, key uint64) uint64 {
 
 func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 	traffic := &s.flow.Traffic
-	call := Call{At: Seconds(at), RequestBytes: drawSize(random, traffic.RequestBytes), ResultBytes: drawSize(random, traffic.ResultBytes)}
+	call := Call{
+		At: Seconds(at), RequestBytes: drawSize(random, traffic.RequestBytes),
+		ResultBytes: drawSize(random, traffic.ResultBytes),
+	}
 	if hot := s.cumulative == nil; hot {
 		call.Pair = s.pairs[random.IntN(len(s.pairs))]
 		if len(s.stalls) > 0 && at >= s.stalls[0].AtS && int(call.Pair) == s.flow.First {
@@ -251,7 +255,9 @@ func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 	}
 	call.ExecuteUS = uint32(traffic.App.ExecuteUS)
 	call.TimeoutMS = p.drawTimeout(random, traffic.Timeouts, p.Pairs[call.Pair])
-	for bit, share := range [...]float64{traffic.App.Refuse, traffic.App.FollowOn, traffic.App.CallbackFails, p.Clients.DuplicateShare} {
+	for bit, share := range [...]float64{
+		traffic.App.Refuse, traffic.App.FollowOn, traffic.App.CallbackFails, p.Clients.DuplicateShare,
+	} {
 		if share > 0 && random.Float64() < share {
 			call.Behaviour |= 1 << bit
 		}

@@ -124,7 +124,9 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 		ledgers, err := s.Select(rest)
 		return Target{Scope: OneValidator, Ledgers: ledgers}, err
 	}
-	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, workers:, hosts:, ledger:, validator: or everything", text)
+	return Target{},
+		fmt.Errorf("%q is not a target; write relays:, gateways:, workers:, hosts:, ledger:, validator: or everything",
+			text)
 }
 
 func counted(scope Scope, text string, most int) (Target, error) {

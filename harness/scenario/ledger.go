@@ -20,7 +20,8 @@ func (s *Scenario) Ledgers() []Ledger {
 		group := &s.Groups[g]
 		for i := range group.Count {
 			number := strconv.Itoa(i)
-			ledgers = append(ledgers, Ledger{Group: group, Label: group.Name + "/" + number, Name: group.Name + "-" + number})
+			ledgers = append(ledgers,
+				Ledger{Group: group, Label: group.Name + "/" + number, Name: group.Name + "-" + number})
 		}
 	}
 	return ledgers

@@ -150,7 +150,8 @@ func (c *checker) network() {
 	for i := range c.Groups {
 		group, path := &c.Groups[i], fmt.Sprintf("ledgers[%d].", i)
 		c.require(path, "count", "block_ms")
-		if c.unique(path+"group", group.Name, names); group.Name != "" && (!groupName.MatchString(group.Name) || group.Name == "all") {
+		if c.unique(path+"group", group.Name, names); group.Name != "" &&
+			(!groupName.MatchString(group.Name) || group.Name == "all") {
 			c.fail(path+"group", "%q must be 1 to 40 of a-z, 0-9, '.', '_' and '-', and not \"all\"", group.Name)
 		}
 		within(c, path+"count", group.Count, 1, mostLedgers)
@@ -182,7 +183,9 @@ func (c *checker) network() {
 // defaultGateways is one for each ledger, and a spare if gateways will be killed for good.
 func (c *checker) defaultGateways() int {
 	killsGateways := regexp.MustCompile(`^(gateways|hosts):\d`)
-	if slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Kind == Kill && killsGateways.MatchString(f.Target) }) {
+	if slices.ContainsFunc(c.Faults, func(f Fault) bool {
+		return f.Kind == Kill && killsGateways.MatchString(f.Target)
+	}) {
 		return 2
 	}
 	return 1

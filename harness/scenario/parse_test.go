@@ -71,13 +71,26 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{replace("pairs = 600", "pairs = 60"), "s.toml:10: pairs: is 60, but"},
 		{replace("[10, 2000]", "[10]"), "s.toml:15: rate[1]: must be"},
 		{replace("[20, 2000]", "[5, 2000]"), "s.toml:15: rate[2][0]: 5 is not from 10"},
-		{replace("load_s = 20", "load_s = 80000") + "bursts = [ { route = 'pay', at_s = 0, for_s = inf, extra_rps = 1e6 } ]", "s.toml:3: load_s: the load comes to"},
+		{
+			replace("load_s = 20", "load_s = 80000") +
+				"bursts = [ { route = 'pay', at_s = 0, for_s = inf, extra_rps = 1e6 } ]",
+			"s.toml:3: load_s: the load comes to",
+		},
 		{small + "timeouts = [ { share = 1, s = [9, 1] } ]", "s.toml:16: timeouts[0].s: must be [a, b]"},
 		{small + "timeouts = [ { share = 1 } ]", "s.toml:16: timeouts[0]: needs either s or t"},
 		{small + "request_bytes = []", "s.toml:16: request_bytes: the shares add up to 0"},
-		{small + "hot = [ { name = 'h', from = 'port/0', to = 'port/0', rps_each = 1 } ]", "s.toml:16: hot[0].to: a ledger does not call itself"},
-		{small + "sites = [ { name = 'a' }, { name = 'b' } ]", "s.toml:16: sites[1].round_trip_ms: needs one for each earlier site"},
-		{small + "sites = [ { name = 'a' }, { name = 'b', round_trip_ms = [-1] } ]", "s.toml:16: sites[1].round_trip_ms[0]: -1 is not from 0"},
+		{
+			small + "hot = [ { name = 'h', from = 'port/0', to = 'port/0', rps_each = 1 } ]",
+			"s.toml:16: hot[0].to: a ledger does not call itself",
+		},
+		{
+			small + "sites = [ { name = 'a' }, { name = 'b' } ]",
+			"s.toml:16: sites[1].round_trip_ms: needs one for each earlier site",
+		},
+		{
+			small + "sites = [ { name = 'a' }, { name = 'b', round_trip_ms = [-1] } ]",
+			"s.toml:16: sites[1].round_trip_ms[0]: -1 is not from 0",
+		},
 		{fault("kind = 'melt'"), `s.toml:17: faults[0].kind: "melt" is not one of`},
 		{fault("kind = 'kill', target = 'relays:5'"), `s.toml:17: faults[0].target: "5" is not`},
 		{fault("kind = 'kill', target = 'relays:1', depth = 2"), "s.toml:17: faults[0].depth: does not apply to kill"},
@@ -93,7 +106,8 @@ func TestMistakesNameLineAndField(t *testing.T) {
 
 // A scenario that passes its checks must be safe to plan.
 func FuzzParse(f *testing.F) {
-	f.Add(small + "hot = [ { name = 'h', from = 'all', to = 'bank', rps_each = 1, stalls = [ { at_s = 1, for_s = inf } ] } ]")
+	f.Add(small + "hot = [ { name = 'h', from = 'all', to = 'bank', rps_each = 1, stalls = [ { at_s = 1, for_s = " +
+		"inf } ] } ]")
 	f.Fuzz(func(t *testing.T, text string) {
 		s, err := Parse("s.toml", []byte(text))
 		if err != nil || s.Pairs > 10_000 || s.ExpectedCalls() > 100_000 {

@@ -58,7 +58,8 @@ func NewPlan(s *Scenario) *Plan {
 		p.ClassFlows = append(p.ClassFlows, p.deal(flow, "c"+strconv.Itoa(i), class.Services))
 		for rank := len(p.weights) + 1; rank <= class.Pairs; rank++ {
 			// Scaled by the first rank's weight, so that a steep curve cannot round every pair to zero.
-			p.weights = append(p.weights, math.Pow((1+s.Popularity.ZipfQ)/(float64(rank)+s.Popularity.ZipfQ), s.Popularity.ZipfS))
+			p.weights = append(p.weights,
+				math.Pow((1+s.Popularity.ZipfQ)/(float64(rank)+s.Popularity.ZipfQ), s.Popularity.ZipfS))
 		}
 	}
 	for i, hot := range s.Hot {

@@ -77,7 +77,8 @@ hot = [ { name = "gate", from = "port/0", to = "port/1", pairs = 2, rps_each = 5
 	expect(t, "stalled", calls, 360, func(c Call) bool { return c.StallMS >= 1000 && c.StallMS <= 2000 })
 	expect(t, "slowest floor", calls, 5000, func(c Call) bool { return c.Pair >= hot && c.TimeoutMS == 3*(300+100) })
 	stalled := slices.DeleteFunc(calls, func(c Call) bool { return c.Pair < hot || c.StallMS == 0 })
-	if len(stalled) != 1 || stalled[0].Pair != hot || stalled[0].StallMS != StallForever || stalled[0].At.Round(time.Second) != 7*time.Second {
+	if len(stalled) != 1 || stalled[0].Pair != hot || stalled[0].StallMS != StallForever ||
+		stalled[0].At.Round(time.Second) != 7*time.Second {
 		t.Errorf("the hot stalls are %+v", stalled)
 	}
 }

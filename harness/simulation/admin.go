@@ -31,7 +31,9 @@ func (l *ledger) administer(b *block) {
 	for notice, err := range event.Notices(b.Events.Notices) {
 		if l.must(err); notice.Kind == event.Frozen && !l.excused(l) && !l.excused(l.ledger(notice.Peer)) {
 			evidence, _ := b.view.Evidence(notice.Peer)
-			thaw := &registry.Thaw{Peer: notice.Peer, AheadMs: uint64(max(0, evidence.AttestedMs-b.env.Time.UnixMilli()))}
+			thaw := &registry.Thaw{
+				Peer: notice.Peer, AheadMs: uint64(max(0, evidence.AttestedMs-b.env.Time.UnixMilli())),
+			}
 			l.after(l.between(0, time.Second), func() {
 				l.change(registry.Change{Thaw: thaw}, func() { l.replayEvidence(evidence.Delivery) })
 			})
@@ -52,7 +54,9 @@ func (l *ledger) administer(b *block) {
 			call, err := b.view.LookupIndex(status.GetPair(), index)
 			l.must(err)
 			if _, behaviour, _ := app.ParseKey(call.GetKey()); behaviour&app.CallbackFails != 0 {
-				l.change(registry.Change{Waive: &registry.Waiver{From: from, Peer: peer, To: to, Lane: uint8(status.GetPair().GetLane()), Index: index}}, nil)
+				l.change(registry.Change{Waive: &registry.Waiver{
+					From: from, Peer: peer, To: to, Lane: uint8(status.GetPair().GetLane()), Index: index,
+				}}, nil)
 			}
 		}
 	}

@@ -41,7 +41,8 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 			back, _, _ := w.ledger(status.GetPeer()).finalized().Receiver(l.name)
 			if status.GetSaved() != status.GetSettled() || status.GetUndecided()+status.GetUnsealed() > 0 ||
 				status.GetHead() != back.Cursor.Segment || status.GetFrozen() != "" {
-				left = append(left, fmt.Sprint(l, " has {", status, "}, and its peer has segment ", back.Cursor.Segment))
+				left = append(left,
+					fmt.Sprint(l, " has {", status, "}, and its peer has segment ", back.Cursor.Segment))
 			} else if window := status.GetOutbound(); window.GetCalls()+window.GetBytes() > 0 {
 				w.fail("R8: %s has settled all its calls to %s and still counts {%v}", l, status.GetPeer(), window)
 			}
@@ -82,7 +83,9 @@ func (s source) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResp
 	return &ledgerv1.InfoResponse{Height: uint64(s.l.final)}, nil
 }
 
-func (s source) Follow(_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
+func (s source) Follow(
+	_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
+) error {
 	for _, b := range s.l.chain[request.GetFrom() : request.GetTo()+1] {
 		if err := handle(&ledgerv1.FollowResponse{Block: b.Record(b.env.Height, b.env.Time, b.env.Time)}); err != nil {
 			return err
@@ -116,7 +119,9 @@ func (s source) Query(_ context.Context, request *ledgerv1.QueryRequest) (*ledge
 }
 
 func (s source) Routes(context.Context, *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
-	routes := slices.DeleteFunc(s.l.finalized().Routes(), func(status *ferryv1.RouteStatus) bool { return s.l.excused(s.l.ledger(status.GetPeer())) })
+	routes := slices.DeleteFunc(s.l.finalized().Routes(), func(status *ferryv1.RouteStatus) bool {
+		return s.l.excused(s.l.ledger(status.GetPeer()))
+	})
 	return &ledgerv1.RoutesResponse{Routes: routes}, nil
 }
 

@@ -82,7 +82,9 @@ func (l *ledger) create(genesis registry.Genesis) {
 }
 
 func (l *ledger) poolConfig() mempool.Config {
-	return mempool.Config{Target: l.target(), Verifiers: l.verifiers, BlockSteps: l.blockSteps, BlockBytes: l.blockBytes}
+	return mempool.Config{
+		Target: l.target(), Verifiers: l.verifiers, BlockSteps: l.blockSteps, BlockBytes: l.blockBytes,
+	}
 }
 
 func (l *ledger) start() {
@@ -138,7 +140,8 @@ func (l *ledger) tick() {
 func (l *ledger) cut() {
 	parent, height := l.tip(), len(l.chain)
 	b := &block{state: maps.Clone(parent.state), env: broker.Env{
-		Height: uint64(height), Time: epoch.Add(l.now + l.skew), Interval: l.interval, Steps: l.blockSteps, Bytes: l.blockBytes,
+		Height: uint64(height), Time: epoch.Add(l.now + l.skew), Interval: l.interval, Steps: l.blockSteps,
+		Bytes: l.blockBytes,
 	}}
 	if b.env.Time.Before(parent.env.Time) {
 		b.env.Time = parent.env.Time
@@ -223,7 +226,8 @@ func (l *ledger) finalize(b *block) {
 // attest signs a commitment with the validators in office for a block: a rotation counts from the next (R14).
 func (l *ledger) attest(height uint64, commitment route.Hash) []byte {
 	root := l.chain[height-1].view.Registry().Root
-	attestation, err := quorum.Attest(root, l.validatorKeys, quorum.Header{Height: height, TimeMs: l.chain[height].env.Time.UnixMilli(), Commitment: commitment})
+	attestation, err := quorum.Attest(root, l.validatorKeys,
+		quorum.Header{Height: height, TimeMs: l.chain[height].env.Time.UnixMilli(), Commitment: commitment})
 	l.must(err)
 	return attestation
 }

@@ -41,8 +41,13 @@ type liar struct {
 func (w *world) excused(l *ledger) bool { return l == w.liar.ledger && w.liar.lie >= restored }
 
 func (w *world) drawLiar() {
-	w.liar = liar{ledger: oneOf(w, w.ledgers...), lie: oneOf(w, honest, honest, honest, honest, nonsense, nonsense, restored, inventive)}
-	tell := map[lie]func(){nonsense: w.liar.talkNonsense, restored: w.liar.restore, inventive: w.liar.invent}[w.liar.lie]
+	w.liar = liar{
+		ledger: oneOf(w, w.ledgers...),
+		lie:    oneOf(w, honest, honest, honest, honest, nonsense, nonsense, restored, inventive),
+	}
+	tell := map[lie]func(){
+		nonsense: w.liar.talkNonsense, restored: w.liar.restore, inventive: w.liar.invent,
+	}[w.liar.lie]
 	for range 1 + w.IntN(3) {
 		if tell != nil {
 			w.after(w.between(time.Second, stormLength), tell)
@@ -74,7 +79,8 @@ func (l *liar) forge(what string, write func(victim *ledger, seal *route.Seal) [
 	seal.Head = receiver.Cursor.Next(root)
 	commitment := route.Commit([][]byte{seal.Statement()})
 	attestedMs := l.timeFor(victim)
-	attestation, err := quorum.Attest(receiver.Root, l.validatorKeys, quorum.Header{TimeMs: attestedMs, Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(receiver.Root, l.validatorKeys,
+		quorum.Header{TimeMs: attestedMs, Commitment: commitment.Root()})
 	l.must(err)
 	raw := route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
 	l.note(what, l.name, "to", victim)
@@ -103,8 +109,10 @@ func (l *liar) talkNonsense() {
 		Body: app.AppendPayload(nil, 0, app.Spec{}),
 	}
 	kinds := []string{
-		"skips an index", "repeats an index", "answers no call", "cancels no call", "acks the future", "acks another link",
-		"sends too large a payload", "overfills a window", "sends no message at all", "rotates to nobody", "goes on after a rotation",
+		"skips an index", "repeats an index", "answers no call", "cancels no call", "acks the future",
+		"acks another link",
+		"sends too large a payload", "overfills a window", "sends no message at all", "rotates to nobody",
+		"goes on after a rotation",
 	}
 	kind := oneOf(l.world, kinds...)
 	l.forge("liar "+kind, func(victim *ledger, seal *route.Seal) []byte {
@@ -157,16 +165,24 @@ func (l *liar) invent() {
 		view := victim.tip().view
 		for _, ours := range appServices {
 			for _, theirs := range appServices {
-				pair := contract.Pair{From: contract.Address{Ledger: victim.name, Service: theirs}, To: contract.Address{Ledger: l.name, Service: ours}}
+				pair := contract.Pair{
+					From: contract.Address{Ledger: victim.name, Service: theirs},
+					To:   contract.Address{Ledger: l.name, Service: ours},
+				}
 				out, err := view.Pair(pairName(pair))
 				l.must(err)
 				for index := out.GetReceived() + 1; index <= out.GetOutbound(); index++ {
 					reason := contract.Reason(l.IntN(int(contract.Failed) + 1))
-					body = (&route.Message{Kind: route.Receipt, Pair: route.Pair{From: theirs, To: ours}, Index: index, Reason: reason}).AppendTo(body)
+					body = (&route.Message{
+						Kind: route.Receipt, Pair: route.Pair{From: theirs, To: ours}, Index: index, Reason: reason,
+					}).AppendTo(body)
 				}
 				in, err := view.Pair(pairName(contract.Pair{From: pair.To, To: pair.From}))
 				if l.must(err); l.chance(0.2) {
-					call := route.Message{Kind: route.Call, Pair: route.Pair{From: ours, To: theirs}, Index: in.GetReceived() + 1, DeadlineMs: l.Int64()}
+					call := route.Message{
+						Kind: route.Call, Pair: route.Pair{From: ours, To: theirs}, Index: in.GetReceived() + 1,
+						DeadlineMs: l.Int64(),
+					}
 					call.Body = oneOf(l.world, nil, app.AppendPayload(nil, 0, app.Spec{Behaviour: app.FollowOn}))
 					body = call.AppendTo(body)
 				}

@@ -98,7 +98,9 @@ func (m *monitor) logs(l *ledger, b *block) {
 		case entry.Kind == app.Executed:
 			p.executed[entry.Index] = entry.ID
 		case entry.Kind == app.Sent:
-			if p.saved = append(p.saved, savedCall{entry.ID, b.env.Time.UnixMilli() + int64(entry.Detail)}); entry.Index != uint64(len(p.saved)) {
+			if p.saved = append(p.saved, savedCall{
+				entry.ID, b.env.Time.UnixMilli() + int64(entry.Detail),
+			}); entry.Index != uint64(len(p.saved)) {
 				m.fail("R1: %s gave call %x index %d, where %d was next", l, entry.ID, entry.Index, len(p.saved))
 			}
 		}
@@ -123,7 +125,9 @@ var codeNames = map[event.Code]string{
 	event.NotFound: "not found", event.TooLate: "too late", event.Rejected: "rejected",
 }
 
-var opNames = [...]string{txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin"}
+var opNames = [...]string{
+	txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin",
+}
 
 func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
 	answer, expected := codeNames[result.Code]
@@ -153,7 +157,8 @@ func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
 		due = event.Saved
 	}
 	if result.Code != due || fate.index != 0 && result.Index != fate.index {
-		m.fail("R7: %s answered %s, index %d, for key %s, where %s, index %d, was due", l, answer, result.Index, op.Key, codeNames[due], fate.index)
+		m.fail("R7: %s answered %s, index %d, for key %s, where %s, index %d, was due", l, answer, result.Index, op.Key,
+			codeNames[due], fate.index)
 	}
 }
 
@@ -162,7 +167,8 @@ func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
 		m.fail("R7: %s saved %s before %s", l, op.Key, op.After)
 	}
 	p := m.pair(contract.Pair{From: contract.Address{Ledger: l.name, Service: op.Service}, To: op.Peer, Lane: op.Lane})
-	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit && !m.excused(m.ledger(op.Peer.Ledger)) {
+	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit &&
+		!m.excused(m.ledger(op.Peer.Ledger)) {
 		m.fail("R8: %s saved index %d with %d decided and a window of %d", l, index, len(p.verdicts), limit)
 	}
 }
@@ -180,11 +186,14 @@ func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
 	if pair.To.Service == workerService && reason == contract.Executed {
 		m.worked(l, pair, verdict)
 	}
-	if due, barred := map[string]contract.Reason{closedService: contract.NotAllowed, missingService: contract.UnknownService}[pair.To.Service]; barred &&
+	if due, barred := map[string]contract.Reason{
+		closedService: contract.NotAllowed, missingService: contract.UnknownService,
+	}[pair.To.Service]; barred &&
 		reason != due && reason != contract.Expired && reason != contract.Cancelled {
 		m.fail("R3: %v decided index %d as %s", pair, index, reason)
 	}
-	early := reason == contract.Stalled && (p.stalled != index || b.env.Time.UnixMilli()-p.stalledMs < l.stallLimit.Milliseconds())
+	early := reason == contract.Stalled &&
+		(p.stalled != index || b.env.Time.UnixMilli()-p.stalledMs < l.stallLimit.Milliseconds())
 	if early && (pair.To.Service != workerService || p.expiredMs == 0) {
 		m.fail("R5: %v rolled back index %d before its stall limit", pair, index)
 	}
@@ -204,10 +213,12 @@ func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
 		}
 	}
 	if late := b.env.Time.UnixMilli() > call.deadlineMs; late != (reason == contract.Expired) {
-		m.fail("R3: %v decided index %d as %s at %d, and its deadline is %d", pair, index, reason, b.env.Time.UnixMilli(), call.deadlineMs)
+		m.fail("R3: %v decided index %d as %s at %d, and its deadline is %d", pair, index, reason,
+			b.env.Time.UnixMilli(), call.deadlineMs)
 	}
 	if executed, ran := p.executed[index]; ran && (executed != call.id || reason != contract.Executed) {
-		m.fail("R3: %v kept an execution of call %x for index %d, which is call %x and is %s", pair, executed, index, call.id, reason)
+		m.fail("R3: %v kept an execution of call %x for index %d, which is call %x and is %s", pair, executed, index,
+			call.id, reason)
 	}
 }
 
@@ -224,14 +235,16 @@ func (m *monitor) outcome(l *ledger, outcome event.Outcome) {
 	case index > uint64(len(p.verdicts)):
 		m.fail("R4, R11: %v settled index %d, which no finalized block has decided", pair, index)
 	case outcome.Reason != p.verdicts[index-1]:
-		m.fail("promise 3: split outcome: %v index %d is %s on the destination and %s on the source", pair, index, p.verdicts[index-1], outcome.Reason)
+		m.fail("promise 3: split outcome: %v index %d is %s on the destination and %s on the source", pair, index,
+			p.verdicts[index-1], outcome.Reason)
 	}
 }
 
 func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 	switch notice.Kind {
 	case event.Frozen:
-		if m.note("freeze", l, notice.Peer, notice.Text); notice.Peer != m.liar.name || !slices.Contains(m.liar.victims, l) {
+		if m.note("freeze", l, notice.Peer, notice.Text); notice.Peer != m.liar.name ||
+			!slices.Contains(m.liar.victims, l) {
 			m.fail("R15: %s froze honest %s: %s", l, notice.Peer, notice.Text)
 		}
 		evidence, kept := b.view.Evidence(notice.Peer)
@@ -265,18 +278,21 @@ func (m *monitor) stalls(l *ledger, b *block) {
 		}
 		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
 	}
-	// Held heads claim twice the steps that they have just taken, and one more if the block had no room to ask them all.
+	// Held heads claim twice the steps that they have just taken, and one more if the block had no room to ask them
+	// all.
 	heads := 2 * b.Stats.Resumed
 	if b.Stats.Crowded {
 		heads++
 	}
 	// A block that works ahead can both hold a pair and move it.
-	if moved := m.movedHeads(l, b); b.Stats.Resumed < moved || b.Stats.Resumed > moved+b.Stats.Saved && !worksAhead(b.env) {
+	if moved := m.movedHeads(l, b); b.Stats.Resumed < moved ||
+		b.Stats.Resumed > moved+b.Stats.Saved && !worksAhead(b.env) {
 		m.fail("R5: %s counts %d steps of held pairs, and %d of those moved", l, b.Stats.Resumed, moved)
 	}
 	movable += min(heads, len(held))
 	if room := l.broker.Begin(b.state, b.env).Room(); room != l.blockSteps-min(movable, l.blockSteps/2) {
-		m.fail("R5: %s leaves %d of %d steps for new calls, with %d messages that can move", l, room, l.blockSteps, movable)
+		m.fail("R5: %s leaves %d of %d steps for new calls, with %d messages that can move", l, room,
+			l.blockSteps, movable)
 	}
 }
 

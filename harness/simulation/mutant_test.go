@@ -23,33 +23,61 @@ type mutant struct {
 var mutants = []mutant{
 	{"source times out by itself", "broker/settle.go",
 		"handler, name := handlers.Rollback",
-		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler, name := handlers.Rollback", "split outcome"},
+		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler, name := handlers.Rollback",
+		"split outcome"},
 	{"cursor check is skipped", "internal/wire/route/receiver.go",
 		"if err := r.Place(&untrusted.Heading); err != nil {",
 		"r.Cursor = untrusted.Start; if err := r.Place(&untrusted.Heading); err != nil {", "froze honest"},
 	{"unfinalized block is attested", "harness/simulation/ledger.go",
 		"l.chain = append(l.chain, b)", "l.chain = append(l.chain, b); l.publish(b)", "R11"},
 
-	{"segments are not hashed to the seal", "internal/wire/route/delivery.go", "if cursor != d.Seal.Head {", "if false {", ""},
-	{"delivery for another ledger is taken", "internal/wire/route/receiver.go", " || seal.Destination != r.Destination", "", ""},
-	{"fork is not noticed", "internal/wire/route/receiver.go", "if theirs != r.Cursor {", "if theirs.Segment != r.Cursor.Segment {", ""},
+	{
+		"segments are not hashed to the seal", "internal/wire/route/delivery.go", "if cursor != d.Seal.Head {",
+		"if false {", "",
+	},
+	{
+		"delivery for another ledger is taken",
+		"internal/wire/route/receiver.go", " || seal.Destination != r.Destination", "", "",
+	},
+	{
+		"fork is not noticed", "internal/wire/route/receiver.go", "if theirs != r.Cursor {",
+		"if theirs.Segment != r.Cursor.Segment {", "",
+	},
 	{"link of an ack is not checked", "broker/deliver.go", "if made != ack {", "if made.Segment != ack.Segment {", ""},
-	{"index gap is taken", "broker/deliver.go", "case message.Index != t.received+1:", "case message.Index <= t.received:", ""},
+	{
+		"index gap is taken", "broker/deliver.go", "case message.Index != t.received+1:",
+		"case message.Index <= t.received:", "",
+	},
 	{"window is not enforced on a peer", "broker/deliver.go", `problem = "is beyond the window"`, "_ = problem", ""},
-	{"ack is taken after the calls", "broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes", "_ = t", ""},
+	{
+		"ack is taken after the calls",
+		"broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes", "_ = t", "",
+	},
 	{"thaw pardons nothing", "broker/admin.go", "b.grantPardon(change.Thaw)", "_ = b", "a replay made"},
 	{"rotation is not taken", "broker/deliver.go", "if !checked.Next.Root.Equal(receiver.Root) {", "if false {", ""},
 	{"ack never travels alone", "broker/seal.go", "b.cut(r, nil, 0, out)", "_ = out", ""},
 	{"unsealed messages make no block due", "broker/state.go", " || len(a.sealing) > 0", "", ""},
-	{"deadline is judged a block late", "broker/decide.go", "b.nowMs > call.DeadlineMs", "b.nowMs-100 > call.DeadlineMs", ""},
+	{
+		"deadline is judged a block late", "broker/decide.go", "b.nowMs > call.DeadlineMs",
+		"b.nowMs-100 > call.DeadlineMs", "",
+	},
 	{"stall has no limit", "broker/decide.go", "b.waited(p) < service.StallLimit()", "true", ""},
 	{"votes are never void", "broker/worker.go", "p.round++", "_ = p", "W3"},
 	{"a shift need not know what ran", "broker/worker.go", "b.worker(p.name.To).outdate()", "_ = p", "W2"},
-	{"an earlier shift's votes stand", "broker/mark.go", "m.round == s.round(p)", "(m.round == s.round(p) || p.round == 0)", "W2"},
-	{"a call that will not run is offered", "broker/status.go", "v.offers(p, &call) {", "v.offers(p, &call) || true {", "W3"},
+	{
+		"an earlier shift's votes stand", "broker/mark.go", "m.round == s.round(p)",
+		"(m.round == s.round(p) || p.round == 0)", "W2",
+	},
+	{
+		"a call that will not run is offered", "broker/status.go", "v.offers(p, &call) {",
+		"v.offers(p, &call) || true {", "W3",
+	},
 	{"failed handler drops its outcome", "broker/settle.go", "; failed != nil {", "; failed != nil && false {", ""},
 	{"failed handler keeps its writes", "broker/handler.go", "\t\th.discard()", "\t\th.commit()", ""},
-	{"failed handler keeps its slots", "broker/send.go", "window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", ""},
+	{
+		"failed handler keeps its slots", "broker/send.go",
+		"window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", "",
+	},
 	{"withdrawal bars nothing", "broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},
 	{"conflict passes for a resend", "broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
 	{"after key is ignored", "broker/send.go", `if op.After != "" {`, "if false {", ""},
@@ -70,7 +98,8 @@ func TestMutants(t *testing.T) {
 	for _, m := range chosen {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^TestSeeds$", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.overlay(t),
+				"-run", "^TestSeeds$", ".").CombinedOutput()
 			failure := regexp.MustCompile(`seed \d+, at .*` + m.symptom + `.*`).Find(output)
 			if failure == nil {
 				t.Fatalf("no seed caught it:\n%s", output)
@@ -100,7 +129,9 @@ func (m mutant) overlay(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for path, contents := range map[string][]byte{mutated: []byte(strings.Replace(string(source), m.sound, m.broken, 1)), overlay: replacements} {
+	for path, contents := range map[string][]byte{
+		mutated: []byte(strings.Replace(string(source), m.sound, m.broken, 1)), overlay: replacements,
+	} {
 		if err := os.WriteFile(path, contents, 0o600); err != nil {
 			t.Fatal(err)
 		}

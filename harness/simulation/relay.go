@@ -48,7 +48,8 @@ func (r *relay) start() {
 	r.up = true
 	for _, source := range r.ledgers {
 		for _, destination := range r.ledgers {
-			if source != destination && r.roster.Rank(rank.Route(source.name, destination.name), r.name) < decide.Watchers {
+			if source != destination &&
+				r.roster.Rank(rank.Route(source.name, destination.name), r.name) < decide.Watchers {
 				r.track(source, destination).step()
 			}
 		}
@@ -188,7 +189,8 @@ func (r *relay) sweep() {
 		}
 		for _, lag := range round.Add(l.name, l.survey()) {
 			r.after(sweep.Grace(decide.Wait(4*r.delay, 0)), func() {
-				if destination := r.ledger(lag.Destination); r.reaches(destination) && lag.Neglected(destination.survey()) {
+				if destination := r.ledger(lag.Destination); r.reaches(destination) &&
+					lag.Neglected(destination.survey()) {
 					t := r.track(r.ledger(lag.Source), destination)
 					r.note("sweep finds a neglected route", t)
 					t.handle(func() { t.core.Neglected(r.now, lag.Head) })

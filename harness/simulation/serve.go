@@ -52,11 +52,15 @@ func (l *ledger) publish(b *block) {
 	commitment := route.Commit(b.Statements)
 	b.attestation = l.attest(b.env.Height, commitment.Root())
 	for position, segment := range b.Segments {
-		delivery := route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(position, b.attestation))
-		l.note("segment", l, "to", segment.Seal.Destination, segment.Seal.Head.Segment, "acks", segment.Seal.Ack.Segment, "bytes", len(segment.Body))
+		delivery := route.EncodeDelivery(segment.Previous, [][]byte{segment.Body},
+			commitment.Prove(position, b.attestation))
+		l.note("segment", l, "to", segment.Seal.Destination, segment.Seal.Head.Segment,
+			"acks", segment.Seal.Ack.Segment, "bytes", len(segment.Body))
 		for _, w := range l.watches {
 			if t := w.track; t.source == l && t.destination.name == segment.Seal.Destination {
-				head := decide.Head{Segment: segment.Seal.Head.Segment, Link: segment.Seal.Head.Link, Size: len(delivery)}
+				head := decide.Head{
+					Segment: segment.Seal.Head.Segment, Link: segment.Seal.Head.Link, Size: len(delivery),
+				}
 				if w.interest == decide.Deliveries {
 					head.Delivery = delivery
 				}
@@ -135,7 +139,8 @@ var admissions = [...]string{
 // announce tells watchers of the cursors that have moved.
 func (l *ledger) announce() {
 	for _, now := range l.pool.Routes() {
-		if before := l.announced[now.Peer]; before.Pending == now.Pending && before.Frozen == now.Frozen && before.Full == now.Full {
+		if before := l.announced[now.Peer]; before.Pending == now.Pending && before.Frozen == now.Frozen &&
+			before.Full == now.Full {
 			continue
 		}
 		l.announced[now.Peer] = now
@@ -150,7 +155,8 @@ func (l *ledger) announce() {
 // tell completes a notice of the cursor and sends it.
 func (l *ledger) tell(t *track, carrier *relay, cursor decide.Cursor) {
 	incoming, _ := l.pool.Route(t.source.name)
-	cursor.Pending, cursor.Link, cursor.Blocked = incoming.Pending.Segment, incoming.Pending.Link, incoming.Frozen || incoming.Full
+	cursor.Pending, cursor.Link, cursor.Blocked = incoming.Pending.Segment, incoming.Pending.Link, incoming.Frozen ||
+		incoming.Full
 	switch {
 	case carrier == nil:
 	case carrier == t.relay:
@@ -169,7 +175,8 @@ func (l *ledger) survey() sweep.Survey {
 		head, _, _ := l.finalized().Outgoing(incoming.Peer)
 		survey[incoming.Peer] = sweep.Ends{
 			Head: head.Segment, HeadLink: sweep.ShortLink(head.Link),
-			Cursor: incoming.Pending.Segment, CursorLink: sweep.ShortLink(incoming.Pending.Link), Open: !incoming.Frozen && !incoming.Full,
+			Cursor: incoming.Pending.Segment, CursorLink: sweep.ShortLink(incoming.Pending.Link),
+			Open: !incoming.Frozen && !incoming.Full,
 		}
 	}
 	return survey

@@ -51,14 +51,18 @@ func (w *world) build() {
 		l := &ledger{
 			world: w, name: fmt.Sprint("ledger-", i), validatorKeys: keys[2:],
 			interval: w.between(100*time.Millisecond, 400*time.Millisecond), blockSteps: oneOf(w, 2, 5, 16, 64, 1000),
-			blockBytes: oneOf(w, 256<<10, 8<<20), emptyBlocks: w.chance(0.3), stallLimit: oneOf(w, 200*time.Millisecond, time.Second),
+			blockBytes: oneOf(w, 256<<10, 8<<20), emptyBlocks: w.chance(0.3),
+			stallLimit: oneOf(w, 200*time.Millisecond, time.Second),
 		}
 		l.finality = l.interval * time.Duration(w.IntN(8)) / 2
 		l.admin, l.gateway = newSigner(l, keys[0]), newSigner(l, keys[1])
 		w.ledgers, accepts[i] = append(w.ledgers, l), w.drawTerms(l)
 		genesis[i] = registry.Genesis{
-			Admin: publicKey(keys[0]), Gateways: []registry.Node{{Name: "gateway", Key: publicKey(keys[1])}}, Root: l.drawValidators(),
-			Services: []registry.Service{l.service(workerService, broker.Worker), {Name: closedService, Contract: broker.Echo}},
+			Admin: publicKey(keys[0]), Gateways: []registry.Node{{Name: "gateway", Key: publicKey(keys[1])}},
+			Root: l.drawValidators(),
+			Services: []registry.Service{
+				l.service(workerService, broker.Worker), {Name: closedService, Contract: broker.Echo},
+			},
 		}
 		for _, name := range appServices {
 			genesis[i].Services = append(genesis[i].Services, l.service(name, app.Name))
@@ -67,29 +71,36 @@ func (w *world) build() {
 	for i, l := range w.ledgers {
 		for j, peer := range w.ledgers {
 			if i != j {
-				genesis[i].Peers = append(genesis[i].Peers, registry.Peer{Name: peer.name, Root: genesis[j].Root, Send: accepts[j], Accept: accepts[i]})
+				genesis[i].Peers = append(genesis[i].Peers,
+					registry.Peer{Name: peer.name, Root: genesis[j].Root, Send: accepts[j], Accept: accepts[i]})
 			}
 		}
 		l.create(genesis[i])
-		w.note("ledger", l.name, "interval", l.interval, "finality", l.finality, "steps", l.blockSteps, "accepts", accepts[i])
+		w.note("ledger", l.name, "interval", l.interval, "finality", l.finality, "steps", l.blockSteps,
+			"accepts", accepts[i])
 	}
 	names := make([]string, oneOf(w, 1, 2, 3, 5))
 	for i := range names {
 		names[i] = fmt.Sprint("relay-", w.IntN(100), "-", i)
-		w.relays = append(w.relays, &relay{world: w, name: names[i], place: i, delay: w.between(time.Millisecond, 20*time.Millisecond)})
+		w.relays = append(w.relays,
+			&relay{world: w, name: names[i], place: i, delay: w.between(time.Millisecond, 20*time.Millisecond)})
 	}
 	w.roster = rank.NewRoster(names)
 	for _, r := range w.relays {
 		r.start()
 		r.sweep()
 	}
-	w.monitor = monitor{world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}, convictions: map[string]int{}}
+	w.monitor = monitor{
+		world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}, convictions: map[string]int{},
+	}
 	w.drawLiar()
 	w.drawTraffic()
 }
 
 func (l *ledger) service(name, contract string) registry.Service {
-	return registry.Service{Name: name, Contract: contract, Callers: []string{"*"}, StallLimitMs: l.stallLimit.Milliseconds()}
+	return registry.Service{
+		Name: name, Contract: contract, Callers: []string{"*"}, StallLimitMs: l.stallLimit.Milliseconds(),
+	}
 }
 
 func (w *world) drawTerms(l *ledger) registry.Terms {
@@ -97,7 +108,8 @@ func (w *world) drawTerms(l *ledger) registry.Terms {
 	if w.chance(0.7) {
 		terms.PayloadBytes, terms.PairCalls = registry.MinPayloadBytes, oneOf[uint64](w, 1, 2, 5, 20)
 		terms.PairBytes = terms.PayloadBytes * oneOf[uint64](w, 1, 3, 40)
-		terms.RouteCalls, terms.RouteBytes = terms.PairCalls*oneOf[uint64](w, 2, 3, 8), terms.PairBytes*oneOf[uint64](w, 2, 3, 8)
+		terms.RouteCalls, terms.RouteBytes = terms.PairCalls*oneOf[uint64](w, 2, 3, 8),
+			terms.PairBytes*oneOf[uint64](w, 2, 3, 8)
 	}
 	terms.IntakeMessages = oneOf(w, 10, 40, terms.IntakeMessages, 1<<20)
 	terms.IntakeBytes = oneOf(w, 8*terms.PayloadBytes, terms.IntakeBytes)

@@ -53,7 +53,8 @@ func (s *signer) flush() {
 		s.sequence++
 		batch, size := txn.Batch{Session: s.session, Sequence: s.sequence}, txn.BatchOverhead
 		for _, r := range s.queue {
-			if size += r.op.MaxSize(); len(batch.Ops) == s.poolConfig().MaxBatchOps() || size > s.poolConfig().MaxBatchBytes() && len(batch.Ops) > 0 {
+			if size += r.op.MaxSize(); len(batch.Ops) == s.poolConfig().MaxBatchOps() ||
+				size > s.poolConfig().MaxBatchBytes() && len(batch.Ops) > 0 {
 				break
 			}
 			batch.Ops = append(batch.Ops, r.op)

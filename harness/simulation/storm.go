@@ -70,7 +70,9 @@ func (w *world) storm() {
 		},
 	}, func(func(*ledger, *relay)) bool { return w.chance(0.5) })
 	for range oneOf(w, 1, 3) * len(faults) {
-		w.after(w.between(0, stormLength), func() { oneOf(w, faults...)(oneOf(w, w.ledgers...), oneOf(w, w.relays...)) })
+		w.after(w.between(0, stormLength), func() {
+			oneOf(w, faults...)(oneOf(w, w.ledgers...), oneOf(w, w.relays...))
+		})
 	}
 	w.runUntil(stormLength)
 }
@@ -108,7 +110,9 @@ func (w *world) tamper(source, destination *ledger) {
 	for _, b := range source.chain[:source.final+1] {
 		for position, sealed := range b.Segments {
 			if sealed.Seal.Destination == peer {
-				segments = append(segments, broker.Segment{Previous: sealed.Previous, Body: sealed.Body, Height: b.env.Height, Position: position})
+				segments = append(segments, broker.Segment{
+					Previous: sealed.Previous, Body: sealed.Body, Height: b.env.Height, Position: position,
+				})
 			}
 		}
 	}

@@ -54,7 +54,8 @@ func (w *world) drawTraffic() {
 		}
 		switch {
 		case w.chance(0.25):
-			pair.To.Service = oneOf(w, workerService, workerService, workerService, workerService, closedService, missingService)
+			pair.To.Service = oneOf(w, workerService, workerService, workerService, workerService, closedService,
+				missingService)
 		case !w.excused(from) && !w.excused(to) && !slices.Contains(recorded, pair):
 			recorded = append(recorded, pair)
 		}
@@ -125,7 +126,8 @@ func (t *traffic) start(pair contract.Pair, previous string) string {
 	t.note("call", c, fmt.Sprintf("%+v", spec), timeout)
 	c.attempt()
 	if t.chance(0.3) {
-		t.after(t.between(0, 2*time.Second), oneOf(t.world, c.resend, c.resend, c.withdraw, c.cancel, c.cancel, c.conflict))
+		t.after(t.between(0, 2*time.Second),
+			oneOf(t.world, c.resend, c.resend, c.withdraw, c.cancel, c.cancel, c.conflict))
 	}
 	return c.op.Key
 }
@@ -172,16 +174,17 @@ func (c *call) resend() {
 }
 
 func (c *call) withdraw() {
-	c.source.gateway.submit(txn.Op{Kind: txn.Withdraw, Service: c.op.Service, Key: c.op.Key}, func(result *event.Result) {
-		switch {
-		case result == nil:
-			c.withdraw()
-		case result.Code == event.Known:
-			c.client.Saved(c.id, result.Index)
-		default:
-			c.client.Mark(c.id, record.Withdrawn)
-		}
-	})
+	c.source.gateway.submit(txn.Op{Kind: txn.Withdraw, Service: c.op.Service, Key: c.op.Key},
+		func(result *event.Result) {
+			switch {
+			case result == nil:
+				c.withdraw()
+			case result.Code == event.Known:
+				c.client.Saved(c.id, result.Index)
+			default:
+				c.client.Mark(c.id, record.Withdrawn)
+			}
+		})
 }
 
 func (c *call) cancel() {
@@ -202,7 +205,9 @@ func (t *traffic) finalized(l *ledger, b *block) {
 	for outcome, err := range event.Outcomes(b.Events.Outcomes) {
 		t.must(err)
 		if id, _, ok := app.ParseKey(outcome.Key); ok {
-			heard := record.Outcome{Index: outcome.Index, Reason: outcome.Reason, Result: outcome.Result, HeardUs: t.now.Microseconds()}
+			heard := record.Outcome{
+				Index: outcome.Index, Reason: outcome.Reason, Result: outcome.Result, HeardUs: t.now.Microseconds(),
+			}
 			t.recorded.Heard(id, heard)
 			t.other.Heard(id, heard)
 		}

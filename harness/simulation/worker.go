@@ -84,7 +84,8 @@ func pairName(pair contract.Pair) *ferryv1.Pair {
 func foldWork(state []byte, index uint64, payload []byte) []byte {
 	var digest [workDigestBytes]byte
 	copy(digest[:], state)
-	return binary.LittleEndian.AppendUint64(nil, app.Fold(binary.LittleEndian.Uint64(digest[:]), index, app.ID(app.Sum(payload))))
+	return binary.LittleEndian.AppendUint64(nil,
+		app.Fold(binary.LittleEndian.Uint64(digest[:]), index, app.ID(app.Sum(payload))))
 }
 
 func seatOf(result []byte) uint64 { return binary.LittleEndian.Uint64(result[workDigestBytes:]) }
@@ -149,7 +150,8 @@ func (w *worker) vote(d *desk, pair contract.Pair) {
 		}
 		vote := txn.Op{
 			Kind: txn.Vote, Service: pair.To.Service, Peer: pair.From, Lane: pair.Lane, Index: call.GetIndex(),
-			Round: w.shift.Round(open.round), Accept: err == nil && spec.Behaviour&app.Refuse == 0, Oversized: spec.Behaviour&app.Panic != 0,
+			Round: w.shift.Round(open.round), Accept: err == nil &&
+				spec.Behaviour&app.Refuse == 0, Oversized: spec.Behaviour&app.Panic != 0,
 		}
 		if vote.Accept {
 			state = foldWork(state, vote.Index, call.GetPayload())

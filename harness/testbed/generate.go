@@ -29,7 +29,9 @@ type Hosts struct {
 }
 
 // Generate writes the plan's network and its keys. The engines are those that the binary adds to Ferry's own.
-func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts, engines ...chain.Engine) (*netfile.Network, error) {
+func Generate(
+	plan *scenario.Plan, layout netfile.Layout, hosts Hosts, engines ...chain.Engine,
+) (*netfile.Network, error) {
 	var services []netfile.Service
 	for _, service := range plan.Services {
 		contract := app.Name
@@ -72,7 +74,8 @@ func Generate(plan *scenario.Plan, layout netfile.Layout, hosts Hosts, engines .
 	adapter.Plan(&wanted, engines)
 	for _, l := range wanted.Ledgers {
 		if l.Traits().Attached && l.Attach == nil {
-			return nil, fmt.Errorf("this binary cannot run a %s ledger: run the scenario with one that has that engine", l.Engine)
+			return nil, fmt.Errorf("this binary cannot run a %s ledger: run the scenario with one that has that engine",
+				l.Engine)
 		}
 	}
 	network, err := netfile.Generate(layout, wanted)

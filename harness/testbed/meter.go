@@ -123,7 +123,10 @@ func (t *Testbed) CountDeliveries() {
 // Sample reads the kernel's accounts of this machine's processes, and of this one and the workers as the load.
 func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 	s := Sample{At: at}
-	usages := map[netfile.Role]*Usage{netfile.RoleLedger: &s.Ledger, netfile.RoleGateway: &s.Gateway, netfile.RoleRelay: &s.Relay, RoleWorker: &s.Load}
+	usages := map[netfile.Role]*Usage{
+		netfile.RoleLedger: &s.Ledger, netfile.RoleGateway: &s.Gateway, netfile.RoleRelay: &s.Relay,
+		RoleWorker: &s.Load,
+	}
 	for _, m := range t.members {
 		m.mu.Lock()
 		m.measure(thorough)

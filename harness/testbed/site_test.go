@@ -31,7 +31,9 @@ relays = { count = 3 }
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := fmt.Sprint([]string{n.Ledgers[0].Site, n.Ledgers[1].Site, n.Relays[0].Site, n.Relays[1].Site, n.Relays[2].Site}); got != want {
+		if got := fmt.Sprint([]string{
+			n.Ledgers[0].Site, n.Ledgers[1].Site, n.Relays[0].Site, n.Relays[1].Site, n.Relays[2].Site,
+		}); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

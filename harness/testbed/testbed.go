@@ -61,11 +61,16 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(network.Ledgers, plan.Ledgers, func(a netfile.Ledger, b scenario.Ledger) bool { return a.Name == b.Name }) ||
+	if !slices.EqualFunc(network.Ledgers, plan.Ledgers, func(a netfile.Ledger, b scenario.Ledger) bool {
+		return a.Name == b.Name
+	}) ||
 		len(network.Relays) != plan.MostRelays() {
-		return nil, fmt.Errorf("the network in %s was prepared for other ledgers or relays than scenario %s has", layout.Dir, plan.Name)
+		return nil, fmt.Errorf("the network in %s was prepared for other ledgers or relays than scenario %s has",
+			layout.Dir, plan.Name)
 	}
-	t := &Testbed{Plan: plan, Layout: layout, Network: network, Crashed: make(chan error, 1), members: map[string]*member{}}
+	t := &Testbed{
+		Plan: plan, Layout: layout, Network: network, Crashed: make(chan error, 1), members: map[string]*member{},
+	}
 	t.group.Exited = t.exited
 	keys := map[string]ed25519.PrivateKey{}
 	for number, l := range network.Ledgers {
@@ -78,12 +83,16 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 		}
 		t.Admins = append(t.Admins, admin)
 	}
-	local := slices.DeleteFunc(network.Processes(), func(p netfile.Process) bool { return host != "" && p.Host != host })
+	local := slices.DeleteFunc(network.Processes(), func(p netfile.Process) bool {
+		return host != "" && p.Host != host
+	})
 	for i, spec := range launch.Specs(layout, local) {
 		m := &member{spec: spec}
 		if p := local[i]; p.Role == netfile.RoleLedger {
 			m.spec.Args = append(m.spec.Args, "--allow-faults")
-			if m.admin, err = rpc.NewClient(rpc.ClientConfig{Address: p.Address, Server: p.Key, Key: keys[p.Ledger.Name]}); err != nil {
+			if m.admin, err = rpc.NewClient(rpc.ClientConfig{
+				Address: p.Address, Server: p.Key, Key: keys[p.Ledger.Name],
+			}); err != nil {
 				return nil, err
 			}
 		}
@@ -96,7 +105,10 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 // Dial returns a client of a ledger that holds the given key.
 func (t *Testbed) Dial(number int, key ed25519.PrivateKey) (*ledger.Client, error) {
 	l := &t.Network.Ledgers[number]
-	config := ledger.Config{Network: t.Network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Logger: slog.New(slog.DiscardHandler)}
+	config := ledger.Config{
+		Network: t.Network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key,
+		Logger: slog.New(slog.DiscardHandler),
+	}
 	return ledger.Dial(config)
 }
 

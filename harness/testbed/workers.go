@@ -25,8 +25,13 @@ func (t *Testbed) addWorkers(host string) {
 	processes := t.Network.Processes()
 	for _, planned := range t.Plan.Workers() {
 		l, service := &t.Network.Ledgers[planned.Ledger], t.Plan.Services[planned.Service].Name
-		gateway := processes[slices.IndexFunc(processes, func(p netfile.Process) bool { return p.Name == l.Gateways[0].Name })]
-		w := Worker{netfile.Process{Role: RoleWorker, Name: l.Name + "." + service, Host: gateway.Host, Ledger: l}, planned.Ledger, service}
+		gateway := processes[slices.IndexFunc(processes, func(p netfile.Process) bool {
+			return p.Name == l.Gateways[0].Name
+		})]
+		w := Worker{
+			netfile.Process{Role: RoleWorker, Name: l.Name + "." + service, Host: gateway.Host, Ledger: l},
+			planned.Ledger, service,
+		}
 		t.Workers = append(t.Workers, w)
 		if host == "" || w.Host == host {
 			t.members[w.Name] = &member{spec: launch.Spec{

@@ -34,11 +34,13 @@ func rootOf(records []byte, salt merkle.Salt) route.Hash {
 
 func (n *network) checkTape() {
 	said := n.tape.said
-	n.Logf("the tape has %d bytes, with %d envelopes of which %d are previews, under %d keys", len(said), len(n.tape.envelopes), n.tape.previews, len(n.stolen))
+	n.Logf("the tape has %d bytes, with %d envelopes of which %d are previews, under %d keys", len(said),
+		len(n.tape.envelopes), n.tape.previews, len(n.stolen))
 	if bytes.Contains(said, []byte(marker)) {
 		n.Error("the marker is on the tape")
 	}
-	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered, []string{"Exchange", "Info", "Survey"}) {
+	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered,
+		[]string{"Exchange", "Info", "Survey"}) {
 		n.Errorf("a relay's empty request is answered by %v", answered)
 	}
 
@@ -107,7 +109,9 @@ func (n *network) guessOutcomes(name string, secrets forbidden) {
 	defer admin.Close()
 	info, err := admin.Info(n.ctx, &ledgerv1.InfoRequest{})
 	n.Must(err)
-	request := &ledgerv1.FollowRequest{From: 1, To: info.GetHeight(), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}}
+	request := &ledgerv1.FollowRequest{
+		From: 1, To: info.GetHeight(), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES},
+	}
 	var exposed bool
 	n.Must(admin.Follow(n.ctx, request, func(response *ledgerv1.FollowResponse) error {
 		block := response.GetBlock()
@@ -116,7 +120,9 @@ func (n *network) guessOutcomes(name string, secrets forbidden) {
 		}
 		sibling := func(salt merkle.Salt) route.Hash {
 			root := rootOf(block.GetOutcomes(), salt)
-			return leaf(route.Claim{Topic: route.OutcomesTopic, Network: "tapped", Ledger: name, Height: block.GetHeight(), Value: root[:]}.Statement())
+			return leaf(route.Claim{
+				Topic: route.OutcomesTopic, Network: "tapped", Ledger: name, Height: block.GetHeight(), Value: root[:],
+			}.Statement())
 		}
 		var none route.Seed
 		seed := route.Seed(block.GetSeed())

@@ -65,14 +65,16 @@ func (t *tap) listen(ctx context.Context) {
 	defer stream.Close()
 	var watches []*ledgerv1.Watch
 	for _, peer := range t.peers {
-		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: ledgerv1.Interest_INTEREST_DELIVERIES, Previews: true})
+		watches = append(watches,
+			&ledgerv1.Watch{Peer: peer, Interest: ledgerv1.Interest_INTEREST_DELIVERIES, Previews: true})
 	}
 	for err = stream.Send(&ledgerv1.CarryRequest{Outgoing: watches, Incoming: watches}); err == nil; {
 		var response *ledgerv1.CarryResponse
 		response, err = stream.Receive()
 		t.record(response, err)
 		if announced, err := route.DecodeAnnouncement(response.GetAnnouncement()); err == nil {
-			t.record(keyringv1connect.NewKeyringServiceClient(t.link.Client).Secret(ctx, &keyringv1.SecretRequest{PublicKey: announced.Key.Public[:]}))
+			t.record(keyringv1connect.NewKeyringServiceClient(t.link.Client).Secret(ctx,
+				&keyringv1.SecretRequest{PublicKey: announced.Key.Public[:]}))
 		}
 	}
 }
@@ -83,10 +85,14 @@ func (t *tap) ask(ctx context.Context) {
 	survey, err := ledger.Survey(ctx, &ledgerv1.SurveyRequest{})
 	t.record(survey, err)
 	for _, head := range survey.GetHeads() {
-		t.record(ledger.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{Peer: head.GetPeer(), After: max(head.GetSegment(), 2) - 2}))
+		t.record(ledger.ReadRoute(ctx,
+			&ledgerv1.ReadRouteRequest{Peer: head.GetPeer(), After: max(head.GetSegment(), 2) - 2}))
 	}
 	for _, method := range methods() {
-		spec := connect.Spec{StreamType: connect.StreamTypeUnary, Schema: method, Procedure: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())}
+		spec := connect.Spec{
+			StreamType: connect.StreamTypeUnary, Schema: method,
+			Procedure: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()),
+		}
 		response := dynamicpb.NewMessage(method.Output())
 		limited, cancel := context.WithTimeout(ctx, time.Second)
 		err := t.link.CallUnary(limited, spec, dynamicpb.NewMessage(method.Input()), response)

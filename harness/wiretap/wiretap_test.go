@@ -35,12 +35,13 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	clitest.MainWith(m, map[string]contract.Contract{"desk": {Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
-		if len(call.Payload)%2 == 1 {
-			return nil, errors.New(marker + " is refused")
-		}
-		return []byte(marker + " is granted"), nil
-	}}})
+	clitest.MainWith(m,
+		map[string]contract.Contract{"desk": {Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
+			if len(call.Payload)%2 == 1 {
+				return nil, errors.New(marker + " is refused")
+			}
+			return []byte(marker + " is granted"), nil
+		}}})
 }
 
 func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
@@ -68,7 +69,8 @@ func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
 
 	// Both ends lose their keys at once, with calls in flight, so neither can read what the other has sent.
 	n.expectNewKey("customs", func() {
-		n.lose([]string{"bank.node0", "customs.node0", "customs.node1", "customs.node2", "customs.node3"}, n.Layout.DecryptionKeys)
+		n.lose([]string{"bank.node0", "customs.node0", "customs.node1", "customs.node2", "customs.node3"},
+			n.Layout.DecryptionKeys)
 	})
 
 	finish()
@@ -92,7 +94,9 @@ type network struct {
 func start(t *testing.T) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	n := &network{Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}, settled: map[string]*atomic.Uint64{}}
+	n := &network{
+		Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}, settled: map[string]*atomic.Uint64{},
+	}
 	t.Cleanup(n.LogOnFailure)
 	services := []netfile.Service{{Name: service, Contract: "desk", Callers: []string{"*"}}}
 	network, err := netfile.Generate(n.Layout, netfile.Plan{Name: "tapped", Relays: 1, Ledgers: []netfile.LedgerPlan{
@@ -116,7 +120,9 @@ func other(ledger string) string {
 	return map[string]string{"bank": "customs", "customs": "bank"}[ledger]
 }
 
-func (n *network) dial(connect func(rpc.ClientConfig) (*rpc.Client, error), node netfile.Node, keyFile string) *rpc.Client {
+func (n *network) dial(
+	connect func(rpc.ClientConfig) (*rpc.Client, error), node netfile.Node, keyFile string,
+) *rpc.Client {
 	key, err := identity.LoadKey(keyFile)
 	n.Must(err)
 	link, err := connect(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key})
@@ -130,7 +136,9 @@ func (n *network) wiretap(ctx context.Context, running *sync.WaitGroup) {
 	n.tape.answered = map[string]bool{}
 	for _, ledger := range n.Network().Ledgers {
 		for _, node := range ledger.Nodes {
-			t := &tap{&n.tape, n.dial(rpc.NewMuxClient, node, n.Layout.ProcessKey("relay-0")), []string{other(ledger.Name)}}
+			t := &tap{
+				&n.tape, n.dial(rpc.NewMuxClient, node, n.Layout.ProcessKey("relay-0")), []string{other(ledger.Name)},
+			}
 			for _, work := range []func(context.Context){t.listen, t.ask} {
 				running.Go(func() {
 					for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
@@ -155,7 +163,8 @@ func (n *network) load(ctx context.Context, running *sync.WaitGroup) {
 					}
 					call := client.Call{
 						From: from + "/" + service, To: other(from) + "/" + service, Lane: lane,
-						Key: fmt.Sprint(marker, lane, "-", index), Payload: append([]byte(marker), make([]byte, padding)...),
+						Key:     fmt.Sprint(marker, lane, "-", index),
+						Payload: append([]byte(marker), make([]byte, padding)...),
 					}
 					got, err := c.Call(n.ctx, call)
 					want := marker + []string{" is granted", " is refused"}[index%2]
@@ -214,7 +223,10 @@ func (n *network) expectNewKey(ledger string, change func()) {
 	var none, old, next envelope.Secret
 	n.until(ledger+" has one key", func() bool { old = n.key(ledger + ".node0"); return old != none })
 	change()
-	n.until(ledger+" has a new key", func() bool { next = n.key(ledger + ".node0"); return next != none && next != old })
+	n.until(ledger+" has a new key", func() bool {
+		next = n.key(ledger + ".node0")
+		return next != none && next != old
+	})
 	n.progress()
 }
 
@@ -229,7 +241,8 @@ func (n *network) lose(nodes []string, dirs ...func(node string) string) {
 }
 
 func (n *network) reorganise(ledger string) {
-	control := simv1connect.NewControlServiceClient(n.dial(rpc.NewClient, n.Network().Ledger(ledger).Nodes[0], n.Layout.AdminKey(ledger)).Client)
+	control := simv1connect.NewControlServiceClient(n.dial(rpc.NewClient, n.Network().Ledger(ledger).Nodes[0],
+		n.Layout.AdminKey(ledger)).Client)
 	n.until("a reorg drops transactions", func() bool {
 		response, err := control.Reorg(n.ctx, &simv1.ReorgRequest{Depth: 2, Drop: 0.5, Seed: 1})
 		n.Must(err)
@@ -249,7 +262,8 @@ func (n *network) checkEveryCallSettledOnce() {
 			saved, decided = saved+source[0].GetOutbound(), decided+destination[0].GetInbound()
 		}
 		if saved != settled.Load() || decided != saved {
-			n.Errorf("%s saved %d calls, its peer decided %d, and apps heard %d outcomes", from, saved, decided, settled.Load())
+			n.Errorf("%s saved %d calls, its peer decided %d, and apps heard %d outcomes", from, saved, decided,
+				settled.Load())
 		}
 	}
 }

@@ -79,7 +79,8 @@ func (s *store) commit(entries []Entry, next *ferryv1.Cursor) error {
 	if err != nil {
 		return err
 	}
-	frame, err := binary.Append(nil, binary.LittleEndian, header{uint32(len(cursor)), uint32(len(entries)), app.Sum(body)})
+	frame, err := binary.Append(nil, binary.LittleEndian,
+		header{uint32(len(cursor)), uint32(len(entries)), app.Sum(body)})
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,8 @@ func Serve(ctx context.Context, ferry *client.Client, service, dir string, ready
 		s.lastTicket = max(s.lastTicket, entry.Ticket)
 	}
 	ready()
-	if err = ferry.Work(ctx, client.Worker{Service: service, Cursor: cursor, Vote: s.vote, Commit: s.commit}); ctx.Err() != nil {
+	if err = ferry.Work(ctx,
+		client.Worker{Service: service, Cursor: cursor, Vote: s.vote, Commit: s.commit}); ctx.Err() != nil {
 		err = nil
 	}
 	return errors.Join(err, store.file.Close())
@@ -60,7 +61,8 @@ func (s *server) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, error
 			continue
 		}
 		s.lastTicket++
-		votes[i].Result = AppendTicket(app.AppendResult(nil, id, app.Sum(offer.Payload), spec.ResultBytes), s.lastTicket)
+		votes[i].Result = AppendTicket(app.AppendResult(nil, id, app.Sum(offer.Payload), spec.ResultBytes),
+			s.lastTicket)
 	}
 	return votes, nil
 }
@@ -70,7 +72,9 @@ func (s *server) commit(_ context.Context, decisions []*ferryv1.Decision, next *
 	for i, d := range decisions {
 		pair := contract.Pair{From: address(d.Pair.From), To: address(d.Pair.To), Lane: uint8(d.Pair.Lane)}
 		entry := &entries[i]
-		*entry = Entry{Tag: app.TagOf(pair), Index: uint32(d.Index), Height: uint32(d.Height), Reason: contract.Reason(d.Reason)}
+		*entry = Entry{
+			Tag: app.TagOf(pair), Index: uint32(d.Index), Height: uint32(d.Height), Reason: contract.Reason(d.Reason),
+		}
 		if d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED && len(d.Result) >= TicketBytes {
 			entry.ID, _, _ = app.ParsePayload(d.Payload) // The checker finds an ID of 0.
 			entry.PayloadSum, entry.ResultSum = app.Sum(d.Payload), app.Sum(d.Result)

@@ -55,7 +55,9 @@ func TestANodeThatGoesBackIsNotServedUntilItCatchesUp(t *testing.T) {
 	must(err)
 	node := &restored{Chain: running}
 	nodes := adaptertest.Start(t, spec, node).Nodes
-	client, err := ledger.Dial(ledger.Config{Network: spec.Network, Name: spec.Ledger, Nodes: nodes, Key: world.Gateway})
+	client, err := ledger.Dial(ledger.Config{
+		Network: spec.Network, Name: spec.Ledger, Nodes: nodes, Key: world.Gateway,
+	})
 	must(err)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

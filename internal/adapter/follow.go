@@ -169,7 +169,8 @@ func segmentsOf(block *chain.Block, after *broker.View) (segments []broker.Seale
 		}
 		segment, kept := after.Segment(seal.Destination, seal.Head.Segment)
 		if !kept || segment.Head != seal.Head {
-			return nil, fmt.Errorf("the state after block %d lacks the segment that it cut for %s", block.GetHeight(), seal.Destination)
+			return nil, fmt.Errorf("the state after block %d lacks the segment that it cut for %s", block.GetHeight(),
+				seal.Destination)
 		}
 		segments = append(segments, broker.Sealed{Seal: seal, Previous: segment.Previous, Body: segment.Body})
 	}

@@ -77,7 +77,8 @@ func (b blocks) Block(height uint64) (*chain.Block, error) {
 	case err != nil:
 		return nil, fmt.Errorf("read block %d from the chain: %w", height, err)
 	case block.GetHeight() != height || len(block.GetAttestation()) == 0:
-		return nil, fmt.Errorf("asked for block %d, the chain gave block %d or no attestation", height, block.GetHeight())
+		return nil, fmt.Errorf("asked for block %d, the chain gave block %d or no attestation", height,
+			block.GetHeight())
 	}
 	return block, nil
 }

@@ -8,7 +8,9 @@ import (
 )
 
 // SpecOf describes a ledger of a network file to its engine.
-func SpecOf(n *netfile.Network, l *netfile.Ledger, contracts map[string]contract.Contract, verifiers *broker.Verifiers) chain.Spec {
+func SpecOf(
+	n *netfile.Network, l *netfile.Ledger, contracts map[string]contract.Contract, verifiers *broker.Verifiers,
+) chain.Spec {
 	return chain.Spec{
 		Network: n.Name, Ledger: l.Name, Genesis: n.Genesis(l), Contracts: contracts, Verifiers: verifiers,
 		Interval: l.Interval(), EmptyBlocks: l.MakesEmptyBlocks(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),

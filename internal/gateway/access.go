@@ -127,7 +127,9 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	t := grantOf(ctx)
 	services := slices.Sorted(maps.Keys(g.access.Load().contracts))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
-	return &ferryv1.InfoResponse{Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs()}, nil
+	return &ferryv1.InfoResponse{
+		Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs(),
+	}, nil
 }
 
 type grantKey struct{}
@@ -166,7 +168,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
 		case body.stalled.Load():
 			return fail(unavailable(rpcserver.ErrStalled.Error()))
-		case isRPC && !rpcErr.IsRemote() && (rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
+		case isRPC && !rpcErr.IsRemote() &&
+			(rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
 			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))
 		default:

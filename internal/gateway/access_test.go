@@ -30,14 +30,16 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 	n.Check(err)
 	incoming := &ferryv1.Pair{From: "bank/desk", To: "port/clerk"}
 	for name, err := range map[string]error{
-		"call":          second(desk.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("b")})),
-		"key":           second(desk.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: "a"})),
-		"index":         second(desk.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "desk", Pair: theirs.Pair, Index: 1})),
-		"withdraw":      second(desk.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "b"})),
-		"cancel":        second(desk.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "a"})),
-		"prove":         second(desk.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "a"})),
-		"query":         second(desk.Query(n.Ctx, &ferryv1.QueryRequest{Service: "echo"})),
-		"outgoing pair": second(desk.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: "echo", To: "bank/desk"}}})),
+		"call": second(desk.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("b")})),
+		"key":  second(desk.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: "a"})),
+		"index": second(desk.Lookup(n.Ctx,
+			&ferryv1.LookupRequest{Service: "desk", Pair: theirs.Pair, Index: 1})),
+		"withdraw": second(desk.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "b"})),
+		"cancel":   second(desk.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "a"})),
+		"prove":    second(desk.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "a"})),
+		"query":    second(desk.Query(n.Ctx, &ferryv1.QueryRequest{Service: "echo"})),
+		"outgoing pair": second(desk.Pairs(n.Ctx,
+			&ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: "echo", To: "bank/desk"}}})),
 		"incoming pair": second(desk.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{incoming}})),
 		"vote":          second(desk.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{Pair: incoming}}})),
 		"outcomes":      drain(outcomes.Receive),
@@ -45,7 +47,8 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 		"verdicts":      drain(verdicts.Receive),
 	} {
 		t.Run(name, func(t *testing.T) {
-			wantFailure(t, err, connect.CodePermissionDenied, ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER)
+			wantFailure(t, err, connect.CodePermissionDenied, ferryv1.Cause_CAUSE_NOT_PERMITTED,
+				ferryv1.Retry_RETRY_NEVER)
 		})
 	}
 
@@ -57,7 +60,8 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 	if got := take(n, outcomes, 1)[0]; got.Key != "mine" || got.Pair.From != "port/desk" {
 		t.Errorf("first outcome: %v", got.Outcome)
 	}
-	if info, err := desk.Info(n.Ctx, &ferryv1.InfoRequest{}); err != nil || !slices.Equal(info.Services, []string{"desk"}) {
+	if info, err := desk.Info(n.Ctx, &ferryv1.InfoRequest{}); err != nil ||
+		!slices.Equal(info.Services, []string{"desk"}) {
 		t.Errorf("info: %v, %v", info, err)
 	}
 }

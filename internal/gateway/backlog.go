@@ -93,7 +93,8 @@ func (b *backlog) pull(ops []txn.Op, tickets []ticket, room, quantum int) ([]txn
 		ops, tickets = append(ops, l.ops[0]), append(tickets, l.tickets[0])
 		l.ops[0], l.tickets[0] = txn.Op{}, ticket{}
 		l.ops, l.tickets = l.ops[1:], l.tickets[1:]
-		room, b.weight, token.credit, service.credit = room-weight, b.weight-weight, token.credit-weight, service.credit-weight
+		room, b.weight, token.credit, service.credit = room-weight, b.weight-weight, token.credit-weight,
+			service.credit-weight
 		if len(l.ops) == 0 {
 			token.party.leave()
 		}

@@ -103,8 +103,10 @@ func (taken indices) take(index uint64) error {
 
 // wantEcho checks the record of the call that stream sent at a position.
 func (d *bed) wantEcho(position int, key string, index uint64, verdict ferryv1.Verdict, result []byte) error {
-	if key != strconv.Itoa(position) || index != uint64(position+1) || verdict != ferryv1.Verdict_VERDICT_EXECUTED || !bytes.Equal(result, d.payload) {
-		return fmt.Errorf("call %d has key %q, index %d, %v and a result of %d bytes", position, key, index, verdict, len(result))
+	if key != strconv.Itoa(position) || index != uint64(position+1) || verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
+		!bytes.Equal(result, d.payload) {
+		return fmt.Errorf("call %d has key %q, index %d, %v and a result of %d bytes", position, key, index,
+			verdict, len(result))
 	}
 	return nil
 }
@@ -141,7 +143,10 @@ func BenchmarkSingleJSONCall(b *testing.B) {
 		d.measure("port.gateway0", func() {
 			d.share(d.fit(2000, 16<<20), 1, func(i, _ int) error {
 				for {
-					res, err := link.Call(d.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(i), Text: text}})
+					res, err := link.Call(d.Ctx,
+						&ferryv1.CallRequest{Call: &ferryv1.Call{
+							From: "echo", To: "bank/echo", Key: strconv.Itoa(i), Text: text,
+						}})
 					if err == nil {
 						return taken.take(res.Index)
 					} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
@@ -160,7 +165,9 @@ func BenchmarkCallBatch(b *testing.B) {
 			d.share(32, d.fit(2000, 1<<20), func(first, count int) error {
 				calls := make([]*ferryv1.Call, count)
 				for i := range calls {
-					calls[i] = &ferryv1.Call{From: "echo", To: "bank/echo", Key: strconv.Itoa(first + i), Payload: d.payload}
+					calls[i] = &ferryv1.Call{
+						From: "echo", To: "bank/echo", Key: strconv.Itoa(first + i), Payload: d.payload,
+					}
 				}
 				for len(calls) > 0 {
 					res, err := d.port.CallBatch(d.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
@@ -265,7 +272,9 @@ func work(d *bed) {
 				},
 				Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
 					for _, decision := range decisions {
-						if done++; decision.Index != uint64(done) || decision.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || !bytes.Equal(decision.Payload, d.payload) {
+						if done++; decision.Index != uint64(done) ||
+							decision.Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
+							!bytes.Equal(decision.Payload, d.payload) {
 							return fmt.Errorf("decision %d is %v for index %d", done, decision.Verdict, decision.Index)
 						}
 					}

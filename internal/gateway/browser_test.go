@@ -44,7 +44,8 @@ func serveOrdinarily(t *testing.T, n *testnet.Net, origin string) *x509.Certific
 	old := n.Process("port.gateway0")
 	n.Check(old.Stop())
 	spec := old.Spec
-	spec.Args = append(spec.Args, "--certificate", write("CERTIFICATE", certificateDER), "--certificate-key", write("PRIVATE KEY", keyDER), "--allow-origin", origin)
+	spec.Args = append(spec.Args, "--certificate", write("CERTIFICATE", certificateDER),
+		"--certificate-key", write("PRIVATE KEY", keyDER), "--allow-origin", origin)
 	started, err := n.Start(spec)
 	n.Check(err)
 	n.Check(started.WaitReady(n.Ctx))
@@ -66,7 +67,9 @@ func TestEachClientGetsTheCertificateThatItTrusts(t *testing.T) {
 	authority := x509.NewCertPool()
 	authority.AddCert(serveOrdinarily(t, n, "https://app.example.com"))
 	gateway := n.Gateways("port")[0]
-	for address, trust := range map[string]*tls.Config{gateway.Address: trustGateway(n), byName(n): {RootCAs: authority}} {
+	for address, trust := range map[string]*tls.Config{
+		gateway.Address: trustGateway(n), byName(n): {RootCAs: authority},
+	} {
 		conn, err := tls.Dial("tcp", address, trust)
 		n.Check(err)
 		n.Check(conn.Close())
@@ -80,7 +83,8 @@ func TestEachClientGetsTheCertificateThatItTrusts(t *testing.T) {
 
 // callFromAPage makes a call as gRPC-Web, and leaves the answer or the error in the page's title.
 const callFromAPage = `<!doctype html><script>
-const message = new TextEncoder().encode('{"call": {"from": "echo", "to": "bank/echo", "key": "k", "text": "tea"}, "wait": true}');
+const message = new TextEncoder().encode(
+		'{"call": {"from": "echo", "to": "bank/echo", "key": "k", "text": "tea"}, "wait": true}');
 fetch("https://%s/ferry.v1.GatewayService/Call", {
 	method: "POST",
 	headers: {"Authorization": "Bearer %s", "Content-Type": "application/grpc-web+json", "X-Grpc-Web": "1"},
@@ -102,9 +106,10 @@ func TestABrowserCallsFromAnAllowedOriginOnly(t *testing.T) {
 	defer stranger.Close()
 	trusted := sha256.Sum256(serveOrdinarily(t, n, allowed.URL).RawSubjectPublicKeyInfo)
 
-	ctx, stop := chromedp.NewExecAllocator(n.Ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
-		chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(trusted[:])))...)
+	ctx, stop := chromedp.NewExecAllocator(n.Ctx,
+		append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
+			chromedp.Flag("disable-component-update", true),
+			chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(trusted[:])))...)
 	defer stop()
 	ctx, stop = chromedp.NewContext(ctx)
 	defer stop()

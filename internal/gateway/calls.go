@@ -40,7 +40,8 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	res.Outcome = &ferryv1.Outcome{Pair: res.Pair}
 	unseen := func() error {
 		return failKey(retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, fmt.Sprintf(
-			"the call is saved as index %d, but the wait for its outcome was cut short; send it again unchanged", r.index)), call.Key)
+			"the call is saved as index %d, but the wait for its outcome was cut short; send it again unchanged",
+			r.index)), call.Key)
 	}
 	if res.Duplicate {
 		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: service, Key: call.Key}, r.height)
@@ -49,7 +50,8 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		}
 		if status.Stage == ferryv1.Stage_STAGE_SETTLED {
 			o := res.Outcome
-			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight, status.Verdict, status.Reason, status.Waived
+			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight,
+				status.Verdict, status.Reason, status.Waived
 			o.Result, o.Text, o.Json = render(status.Result, encoding)
 			return res, nil
 		}

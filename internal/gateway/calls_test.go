@@ -29,23 +29,28 @@ func TestKeysR7(t *testing.T) {
 	}
 	first, err := call(echo("a"))
 	n.Check(err)
-	if first.Index != 1 || first.Duplicate || first.Outcome.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || string(first.Outcome.Result) != "a" {
+	if first.Index != 1 || first.Duplicate || first.Outcome.Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
+		string(first.Outcome.Result) != "a" {
 		t.Fatalf("first: %v", first)
 	}
 	again, err := call(echo("a"))
 	n.Check(err)
-	if again.Index != 1 || !again.Duplicate || again.Height != first.Height || !proto.Equal(again.Outcome, first.Outcome) {
+	if again.Index != 1 || !again.Duplicate || again.Height != first.Height ||
+		!proto.Equal(again.Outcome, first.Outcome) {
 		t.Errorf("resend: %v after %v", again, first)
 	}
 
 	other := echo("a")
 	other.Payload = nil
 	_, err = call(other)
-	if failure := wantFailure(t, err, connect.CodeAlreadyExists, ferryv1.Cause_CAUSE_CONFLICT, ferryv1.Retry_RETRY_NEW_KEY); failure.Key != "a" {
+	if failure := wantFailure(t, err, connect.CodeAlreadyExists, ferryv1.Cause_CAUSE_CONFLICT,
+		ferryv1.Retry_RETRY_NEW_KEY); failure.Key != "a" {
 		t.Errorf("conflict names key %q", failure.Key)
 	}
 
-	for key, stage := range map[string]ferryv1.Stage{"a": ferryv1.Stage_STAGE_SETTLED, "b": ferryv1.Stage_STAGE_WITHDRAWN} {
+	for key, stage := range map[string]ferryv1.Stage{
+		"a": ferryv1.Stage_STAGE_SETTLED, "b": ferryv1.Stage_STAGE_WITHDRAWN,
+	} {
 		res, err := port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: key})
 		if err != nil || res.Call.Stage != stage {
 			t.Errorf("withdraw %s: %v, %v", key, res, err)
@@ -66,43 +71,55 @@ func TestKeysR7(t *testing.T) {
 
 func TestCancelAndReadsR4(t *testing.T) {
 	n, port := start(t)
-	saved, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "port/desk", To: "bank/desk", Lane: 7, Key: "k", Text: `{"a":1}`}})
+	saved, err := port.Call(n.Ctx,
+		&ferryv1.CallRequest{Call: &ferryv1.Call{
+			From: "port/desk", To: "bank/desk", Lane: 7, Key: "k", Text: `{"a":1}`,
+		}})
 	n.Check(err)
-	if res, err := port.Query(n.Ctx, &ferryv1.QueryRequest{Service: "desk", Text: "last"}); err != nil || res.Text != `{"a":1}` {
+	if res, err := port.Query(n.Ctx, &ferryv1.QueryRequest{Service: "desk", Text: "last"}); err != nil ||
+		res.Text != `{"a":1}` {
 		t.Errorf("query: %v, %v", res, err)
 	}
 	prove := &ferryv1.ProveRequest{Service: "desk", Key: "k"}
 	_, err = port.Prove(n.Ctx, prove)
 	wantFailure(t, err, connect.CodeFailedPrecondition, ferryv1.Cause_CAUSE_NOT_SETTLED, ferryv1.Retry_RETRY_SAME_KEY)
 	for range 2 {
-		if res, err := port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "desk", Key: "k"}); err != nil || !res.Call.CancelSent {
+		if res, err := port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "desk", Key: "k"}); err != nil ||
+			!res.Call.CancelSent {
 			t.Fatalf("cancel: %v, %v", res, err)
 		}
 	}
 	found, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Pair: saved.Pair, Index: saved.Index, Wait: true})
-	if err != nil || found.Call.Key != "k" || found.Call.Stage != ferryv1.Stage_STAGE_SETTLED || found.Call.Reason != ferryv1.Reason_REASON_CANCELLED {
+	if err != nil || found.Call.Key != "k" || found.Call.Stage != ferryv1.Stage_STAGE_SETTLED ||
+		found.Call.Reason != ferryv1.Reason_REASON_CANCELLED {
 		t.Errorf("look-up: %v, %v", found, err)
 	}
 	exported, err := port.Prove(n.Ctx, prove)
 	n.Check(err)
 	var evidence proof.Proof
 	n.Check(json.Unmarshal([]byte(exported.Proof), &evidence))
-	trust := proof.Trust{Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root}
-	proven, err := proof.Verify(route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}), trust, &evidence)
+	trust := proof.Trust{
+		Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root,
+	}
+	proven, err := proof.Verify(route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		trust, &evidence)
 	if err != nil || proven.Key != "k" || proven.Reason != contract.Cancelled {
 		t.Errorf("proof: %+v, %v", proven, err)
 	}
 	pairs := &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{saved.Pair}}
-	if res, err := port.Pairs(n.Ctx, pairs); err != nil || res.Pairs[0].Outbound != 1 || res.Pairs[0].Callback != 1 || res.Pairs[0].Rollback != 1 {
+	if res, err := port.Pairs(n.Ctx, pairs); err != nil || res.Pairs[0].Outbound != 1 || res.Pairs[0].Callback != 1 ||
+		res.Pairs[0].Rollback != 1 {
 		t.Errorf("R1: source's counters: %v, %v", res, err)
 	}
-	if res, err := n.Link("bank", n.Token("bank")).Pairs(n.Ctx, pairs); err != nil || res.Pairs[0].Source || res.Pairs[0].Inbound != 1 {
+	if res, err := n.Link("bank", n.Token("bank")).Pairs(n.Ctx, pairs); err != nil || res.Pairs[0].Source ||
+		res.Pairs[0].Inbound != 1 {
 		t.Errorf("R1: destination's counters: %v, %v", res, err)
 	}
 
 	_, err = port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "desk", Key: "none"})
 	wantFailure(t, err, connect.CodeNotFound, ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER)
-	if res, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "desk", Key: "none", Wait: true}); err != nil || res.Call.Stage != ferryv1.Stage_STAGE_NOT_FOUND {
+	if res, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "desk", Key: "none", Wait: true}); err != nil ||
+		res.Call.Stage != ferryv1.Stage_STAGE_NOT_FOUND {
 		t.Errorf("look-up of no call: %v, %v", res, err)
 	}
 }
@@ -137,7 +154,8 @@ func TestEachBadCallIsRefusedAlone(t *testing.T) {
 	n.Check(err)
 	for i, c := range cases {
 		bad, good := res.Answers[2*i], res.Answers[2*i+1]
-		if bad.Fate != ferryv1.Fate_FATE_REFUSED || bad.Failure.Cause != c.cause || bad.Failure.Retry != ferryv1.Retry_RETRY_NEVER {
+		if bad.Fate != ferryv1.Fate_FATE_REFUSED || bad.Failure.Cause != c.cause ||
+			bad.Failure.Retry != ferryv1.Retry_RETRY_NEVER {
 			t.Errorf("case %d: %v", i, bad)
 		}
 		if good.Fate != ferryv1.Fate_FATE_SAVED || good.Index != uint64(i+1) || good.Height == 0 {
@@ -196,7 +214,9 @@ func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
 		call := &ferryv1.Call{From: "echo", To: "bank/desk", Key: strconv.Itoa(i), Text: text}
 		waiting.Go(func() { _, _ = port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true}) })
 	}
-	n.Until("the calls are saved", func() bool { return metric(n, gateway, `ferry_gateway_operations_total{answer="done"}`) == count })
+	n.Until("the calls are saved", func() bool {
+		return metric(n, gateway, `ferry_gateway_operations_total{answer="done"}`) == count
+	})
 	for range 2 { // pooled buffers last one collection
 		telemetry(n, gateway, "/debug/pprof/heap?gc=1")
 	}

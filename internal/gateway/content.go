@@ -108,7 +108,8 @@ func checkJSON(data []byte, maxDepth int) error {
 				i++
 			}
 			if number := data[start : i+1]; !fitsDouble(number) {
-				return fmt.Errorf("the number %.40s would not be stored as written; send it as a string, or the payload as text", number)
+				return fmt.Errorf("the number %.40s would not be stored as written; send it as a string, or the "+
+					"payload as text", number)
 			}
 		}
 	}

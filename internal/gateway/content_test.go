@@ -19,7 +19,8 @@ func TestEqualJSONGivesEqualPayloadsR7(t *testing.T) {
 	const want = `{"a":[1,2.5,null],"b":"<é>"}`
 	for _, text := range []string{want, `{ "b": "<\u00e9>", "a": [1.0, 25e-1, null] }`} {
 		call, err := decodeJSON(t, `{"json": `+text+`}`)
-		if body, failure := bodyOf(call.Payload, call.Text, call.Json); err != nil || failure != nil || string(body) != want {
+		if body, failure := bodyOf(call.Payload, call.Text, call.Json); err != nil || failure != nil ||
+			string(body) != want {
 			t.Errorf("%s gave %s, %v, %v", text, body, err, failure)
 		}
 	}
@@ -72,11 +73,14 @@ func TestNumbersAreStoredAsWrittenOrRefused(t *testing.T) {
 
 func TestRenderingLosesNothing(t *testing.T) {
 	for body, want := range map[string]string{
-		`{"a": 1}`: "json", `null`: "json", `plain`: "text", `{"id": 9007199254740993}`: "text", `{"a": 1, "a": 2}`: "text", "\"\xff\"": "bytes",
+		`{"a": 1}`: "json", `null`: "json", `plain`: "text", `{"id": 9007199254740993}`: "text",
+		`{"a": 1, "a": 2}`: "text", "\"\xff\"": "bytes",
 		`100000000000000000000000`: "text",
 	} {
 		raw, text, value := render([]byte(body), ferryv1.Encoding_ENCODING_JSON)
-		if got := map[string]bool{"bytes": string(raw) == body, "text": text == body, "json": value != nil}; !got[want] {
+		if got := map[string]bool{
+			"bytes": string(raw) == body, "text": text == body, "json": value != nil,
+		}; !got[want] {
 			t.Errorf("%q is not rendered as %s: %v", body, want, got)
 		}
 	}

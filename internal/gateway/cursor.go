@@ -25,7 +25,8 @@ func (g *gateway) mark(height uint64, timeMs int64) string {
 func (g *gateway) markPrefix() string { return g.network + "/" + g.name + "@" }
 
 func foreignCursor(format string, args ...any) error {
-	return fail(invalid("the cursor is not from this ledger's history: %s; if the ledger was made afresh, start with no cursor",
+	return fail(invalid("the cursor is not from this ledger's history: %s; if the ledger was made afresh, start "+
+		"with no cursor",
 		fmt.Sprintf(format, args...)))
 }
 
@@ -69,14 +70,16 @@ func (g *gateway) reach(ctx context.Context, height uint64, markMs int64) error 
 			return nil
 		// Block time never falls. With no mark, only a ledger that is seen to make blocks can tell its height.
 		case markMs != 0 && markMs < timeMs && tip > 0,
-			markMs == 0 && live && height > max(g.ledger.Highest(waiting), g.feed.height())+maxLagBlocks && waiting.Err() == nil:
+			markMs == 0 && live && height > max(g.ledger.Highest(waiting), g.feed.height())+maxLagBlocks &&
+				waiting.Err() == nil:
 			return foreignCursor("it has passed block %d, and the ledger is at block %d", height, tip)
 		}
 		if _, err := g.feed.await(waiting, tip+1); err != nil {
 			if ctx.Err() != nil || errors.Is(err, errLost) {
 				return err
 			}
-			return fail(unavailable(fmt.Sprintf("the cursor has passed block %d, and this gateway has only seen block %d", height, tip)))
+			return fail(unavailable(fmt.Sprintf("the cursor has passed block %d, and this gateway has only "+
+				"seen block %d", height, tip)))
 		}
 	}
 }

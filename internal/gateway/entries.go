@@ -74,7 +74,8 @@ func answersOf(replies []reply) []*ferryv1.Answer {
 	slab, answers := make([]ferryv1.Answer, len(replies)), make([]*ferryv1.Answer, len(replies))
 	for i := range replies {
 		r, a := &replies[i], &slab[i]
-		a.Position, a.Fate, a.Index, a.Height, a.Duplicate, a.Failure = r.position, r.fate(), r.index, r.height, r.code == event.Known, r.failure
+		a.Position, a.Fate, a.Index, a.Height, a.Duplicate, a.Failure = r.position, r.fate(), r.index, r.height,
+			r.code == event.Known, r.failure
 		answers[i] = a
 	}
 	return answers

@@ -40,21 +40,48 @@ var refusals = map[event.Code]struct {
 	retry ferryv1.Retry
 	text  string
 }{
-	event.Conflict:       {ferryv1.Cause_CAUSE_CONFLICT, ferryv1.Retry_RETRY_NEW_KEY, "a call with other content is saved under this key"},
-	event.Barred:         {ferryv1.Cause_CAUSE_WITHDRAWN, ferryv1.Retry_RETRY_NEW_KEY, "the key was withdrawn"},
-	event.AfterMissing:   {ferryv1.Cause_CAUSE_OUT_OF_ORDER, ferryv1.Retry_RETRY_SAME_KEY, "the call named by after is not saved on this pair"},
+	event.Conflict: {
+		ferryv1.Cause_CAUSE_CONFLICT, ferryv1.Retry_RETRY_NEW_KEY, "a call with other content is saved under this key",
+	},
+	event.Barred: {ferryv1.Cause_CAUSE_WITHDRAWN, ferryv1.Retry_RETRY_NEW_KEY, "the key was withdrawn"},
+	event.AfterMissing: {
+		ferryv1.Cause_CAUSE_OUT_OF_ORDER, ferryv1.Retry_RETRY_SAME_KEY,
+		"the call named by after is not saved on this pair",
+	},
 	event.UnknownService: {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "the service is not registered"},
-	event.UnknownPeer:    {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "the other ledger is not a registered peer"},
-	event.TooLarge:       {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is larger than the terms with the other ledger allow"},
-	event.Full:           {ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Retry_RETRY_SAME_KEY, "too many calls are unsettled"},
-	event.PeerFrozen:     {ferryv1.Cause_CAUSE_FROZEN, ferryv1.Retry_RETRY_NEVER, "the other ledger is frozen until an admin thaws it"},
-	event.PeerClosed:     {ferryv1.Cause_CAUSE_CLOSED, ferryv1.Retry_RETRY_NEVER, "the other ledger is suspended, or one of the two is leaving"},
-	event.Declined:       {ferryv1.Cause_CAUSE_CONTRACT, ferryv1.Retry_RETRY_NEVER, "the service's contract declined the call"},
-	event.NotFound:       {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "there is no such call"},
-	event.TooLate:        {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is too late"},
-	event.Forgotten:      {ferryv1.Cause_CAUSE_FORGOTTEN, ferryv1.Retry_RETRY_NEVER, "unknown: the key is older than the ledger's key window, and may have a call; look it up"},
-	event.Postdated:      {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "the key's date is over a minute ahead of the ledger's clock"},
-	event.Rejected:       {ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it"},
+	event.UnknownPeer: {
+		ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "the other ledger is not a registered peer",
+	},
+	event.TooLarge: {
+		ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER,
+		"it is larger than the terms with the other ledger allow",
+	},
+	event.Full: {
+		ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Retry_RETRY_SAME_KEY, "too many calls are unsettled",
+	},
+	event.PeerFrozen: {
+		ferryv1.Cause_CAUSE_FROZEN, ferryv1.Retry_RETRY_NEVER, "the other ledger is frozen until an admin thaws it",
+	},
+	event.PeerClosed: {
+		ferryv1.Cause_CAUSE_CLOSED, ferryv1.Retry_RETRY_NEVER,
+		"the other ledger is suspended, or one of the two is leaving",
+	},
+	event.Declined: {
+		ferryv1.Cause_CAUSE_CONTRACT, ferryv1.Retry_RETRY_NEVER, "the service's contract declined the call",
+	},
+	event.NotFound: {ferryv1.Cause_CAUSE_NOT_FOUND, ferryv1.Retry_RETRY_NEVER, "there is no such call"},
+	event.TooLate:  {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "it is too late"},
+	event.Forgotten: {
+		ferryv1.Cause_CAUSE_FORGOTTEN, ferryv1.Retry_RETRY_NEVER,
+		"unknown: the key is older than the ledger's key window, and may have a call; look it up",
+	},
+	event.Postdated: {
+		ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER,
+		"the key's date is over a minute ahead of the ledger's clock",
+	},
+	event.Rejected: {
+		ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it",
+	},
 }
 
 func refusalOf(result *event.Result) *ferryv1.Failure {
@@ -68,7 +95,10 @@ func refusalOf(result *event.Result) *ferryv1.Failure {
 }
 
 func final(cause ferryv1.Cause, format string, args ...any) *ferryv1.Failure {
-	return &ferryv1.Failure{Cause: cause, Retry: ferryv1.Retry_RETRY_NEVER, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "\uFFFD")}
+	return &ferryv1.Failure{
+		Cause: cause, Retry: ferryv1.Retry_RETRY_NEVER,
+		Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "\uFFFD"),
+	}
 }
 
 func invalid(format string, args ...any) *ferryv1.Failure {
@@ -76,7 +106,9 @@ func invalid(format string, args ...any) *ferryv1.Failure {
 }
 
 func retryable(cause ferryv1.Cause, after time.Duration, message string) *ferryv1.Failure {
-	return &ferryv1.Failure{Cause: cause, Retry: ferryv1.Retry_RETRY_SAME_KEY, RetryAfterMs: uint32(after.Milliseconds()), Message: message}
+	return &ferryv1.Failure{
+		Cause: cause, Retry: ferryv1.Retry_RETRY_SAME_KEY, RetryAfterMs: uint32(after.Milliseconds()), Message: message,
+	}
 }
 
 func unavailable(message string) *ferryv1.Failure {
@@ -85,11 +117,13 @@ func unavailable(message string) *ferryv1.Failure {
 
 // forgotten is for a key that neither the ledger's state nor its history has.
 func forgotten() *ferryv1.Failure {
-	return final(ferryv1.Cause_CAUSE_FORGOTTEN, "unknown: the key is older than the ledger's key window, and no outcome near its date has it")
+	return final(ferryv1.Cause_CAUSE_FORGOTTEN,
+		"unknown: the key is older than the ledger's key window, and no outcome near its date has it")
 }
 
 func unanswered(why string) *ferryv1.Failure {
-	return retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, "unknown: "+why+"; it may still take effect, so send it again unchanged")
+	return retryable(ferryv1.Cause_CAUSE_UNANSWERED,
+		0, "unknown: "+why+"; it may still take effect, so send it again unchanged")
 }
 
 // fail is a failure as an RPC error.

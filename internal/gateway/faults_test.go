@@ -26,7 +26,8 @@ func sendThrough(t *testing.T, n *testnet.Net, port *client.Link, faults ...func
 			res, err := stream.Receive()
 			n.Check(err)
 			for _, a := range res.Answers {
-				if answered++; a.Fate != ferryv1.Fate_FATE_SAVED || a.Duplicate || a.Index != uint64(answered) || a.Position+1 != a.Index {
+				if answered++; a.Fate != ferryv1.Fate_FATE_SAVED || a.Duplicate || a.Index != uint64(answered) ||
+					a.Position+1 != a.Index {
 					t.Fatalf("answer %d: %v", answered, a)
 				}
 			}
@@ -85,7 +86,9 @@ func TestBatchesSurviveTheLossOfEachValidatorInTurn(t *testing.T) {
 	})
 	var faults []func()
 	for _, node := range n.Network.Ledger("port").Nodes {
-		faults = append(faults, func() { n.Process(node.Name).Kill() }, func() {}, func() { n.Revive(node.Name) }, func() {})
+		faults = append(faults, func() {
+			n.Process(node.Name).Kill()
+		}, func() {}, func() { n.Revive(node.Name) }, func() {})
 	}
 	sendThrough(t, n, port, faults...)
 }
@@ -127,7 +130,9 @@ func TestFloodLeavesRoomForOthersR8(t *testing.T) {
 				continue
 			}
 			f := a.Failure
-			if a.Position == flood || a.Fate != ferryv1.Fate_FATE_REFUSED || f.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || f.Retry != ferryv1.Retry_RETRY_SAME_KEY || f.RetryAfterMs == 0 {
+			if a.Position == flood || a.Fate != ferryv1.Fate_FATE_REFUSED ||
+				f.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || f.Retry != ferryv1.Retry_RETRY_SAME_KEY ||
+				f.RetryAfterMs == 0 {
 				t.Fatalf("answer %v", a)
 			}
 			// Refusals come while the ledger makes no block.
@@ -174,11 +179,13 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(sent, "-"), 1)}))
 		return len(refusals) > 0
 	})
-	if a := <-refusals; a.Position == 0 || a.Fate != ferryv1.Fate_FATE_REFUSED || a.Failure.Cause != ferryv1.Cause_CAUSE_UNAVAILABLE {
+	if a := <-refusals; a.Position == 0 || a.Fate != ferryv1.Fate_FATE_REFUSED ||
+		a.Failure.Cause != ferryv1.Cause_CAUSE_UNAVAILABLE {
 		t.Errorf("first answer: %v", a)
 	}
 	// A stream that can get no more blocks ends, so that its app tries another gateway.
-	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Retry_RETRY_SAME_KEY)
+	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE,
+		ferryv1.Retry_RETRY_SAME_KEY)
 	n.Check(n.Process("port.gateway0").Stop())
 	wantFailure(t, <-ended, connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Retry_RETRY_SAME_KEY)
 }
@@ -191,9 +198,11 @@ func TestGatewayServesAgainWhenItsLedgerReturns(t *testing.T) {
 	_, err = outcomes.Receive()
 	n.Check(err)
 	n.Check(n.Process("port.node0").Signal(syscall.SIGSTOP))
-	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Retry_RETRY_SAME_KEY)
+	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE,
+		ferryv1.Retry_RETRY_SAME_KEY)
 	n.Check(n.Process("port.node0").Signal(syscall.SIGCONT))
-	if status, err := n.Client("port").Call(n.Ctx, client.Call{From: "echo", To: "bank/echo"}); err != nil || status.Index != 1 {
+	if status, err := n.Client("port").Call(n.Ctx, client.Call{From: "echo", To: "bank/echo"}); err != nil ||
+		status.Index != 1 {
 		t.Errorf("after the pause: %v, %v", status, err)
 	}
 }

@@ -110,7 +110,8 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 		case err == nil && res.GetHeight() >= minHeight:
 			return res, nil
 		case err == nil:
-			failure = unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name, res.GetHeight(), minHeight))
+			failure = unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,
+				res.GetHeight(), minHeight))
 		case ledger.Refusal(err):
 			return res, readRefusal(err)
 		}

@@ -25,7 +25,8 @@ func front(services *connect.Server, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		kind, known := kinds[r.URL.Path]
 		contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
-		compression := cmp.Or(r.Header.Get("Content-Encoding"), r.Header.Get("Connect-Content-Encoding"), r.Header.Get("Grpc-Encoding"), "identity")
+		compression := cmp.Or(r.Header.Get("Content-Encoding"), r.Header.Get("Connect-Content-Encoding"),
+			r.Header.Get("Grpc-Encoding"), "identity")
 		switch {
 		case !known:
 			next.ServeHTTP(w, r)
@@ -34,13 +35,17 @@ func front(services *connect.Server, next http.Handler) http.Handler {
 			refuse(w, http.StatusMethodNotAllowed, "send the request with POST")
 		case compression != "identity":
 			w.Header().Set("Grpc-Accept-Encoding", "identity")
-			_ = errorWriter.Write(w, r, failWith(connect.CodeUnimplemented, invalid("the request is compressed with %.40q; send it uncompressed", compression)))
+			_ = errorWriter.Write(w, r, failWith(connect.CodeUnimplemented,
+				invalid("the request is compressed with %.40q; send it uncompressed", compression)))
 		case kind == connect.StreamTypeServer && contentType == plainJSON:
 			serveLines(services, w, r)
 		case kind == connect.StreamTypeBidi && (r.ProtoMajor < 2 || contentType == plainJSON):
-			refuse(w, http.StatusUnsupportedMediaType, "this method needs a gRPC or Connect client and HTTP/2; others can use CallBatch")
+			refuse(w, http.StatusUnsupportedMediaType,
+				"this method needs a gRPC or Connect client and HTTP/2; others can use CallBatch")
 		case !accepts(kind, contentType):
-			refuse(w, http.StatusUnsupportedMediaType, fmt.Sprintf("the Content-Type is %.80q; send %s, or use a gRPC or Connect client", contentType, plainJSON))
+			refuse(w, http.StatusUnsupportedMediaType,
+				fmt.Sprintf("the Content-Type is %.80q; send %s, or use a gRPC or Connect client",
+					contentType, plainJSON))
 		default:
 			next.ServeHTTP(w, r)
 		}

@@ -17,7 +17,8 @@ func post(n *testnet.Net, http2 bool, method, body string, headers ...string) *h
 	url := "https://" + n.Gateways("port")[0].Address + "/ferry.v1.GatewayService/" + method
 	request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost, url, strings.NewReader(body))
 	n.Check(err)
-	headers = append([]string{"Authorization", "Bearer " + n.Token("port"), "Content-Type", "application/json"}, headers...)
+	headers = append([]string{"Authorization", "Bearer " + n.Token("port"), "Content-Type", "application/json"},
+		headers...)
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
@@ -55,8 +56,10 @@ func TestEveryWrongRequestIsExplained(t *testing.T) {
 			n.Check(err)
 			n.Check(response.Body.Close())
 			var got wireError
-			if json.Unmarshal(body, &got) != nil || response.StatusCode != test.status || !strings.Contains(got.Message, test.says) ||
-				len(got.Details) != 1 || response.Header.Get("Content-Type") != "application/json" || response.Header["Content-Encoding"] != nil {
+			if json.Unmarshal(body, &got) != nil || response.StatusCode != test.status ||
+				!strings.Contains(got.Message, test.says) ||
+				len(got.Details) != 1 || response.Header.Get("Content-Type") != "application/json" ||
+				response.Header["Content-Encoding"] != nil {
 				t.Errorf("%s with %q: %s, %v, %s", test.method, test.headers, response.Status, response.Header, body)
 			}
 		}

@@ -81,7 +81,8 @@ type gateway struct {
 	offering          offering
 }
 
-// Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is down.
+// Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is
+// down.
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
@@ -93,7 +94,9 @@ func Run(ctx context.Context, cfg Config) error {
 		Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
 	}
 	if cfg.CertificateFile != "" {
-		ordinary := &ordinaryCertificate{certificateFile: cfg.CertificateFile, keyFile: cfg.CertificateKeyFile, host: cfg.Host, log: log}
+		ordinary := &ordinaryCertificate{
+			certificateFile: cfg.CertificateFile, keyFile: cfg.CertificateKeyFile, host: cfg.Host, log: log,
+		}
 		if err := ordinary.load(); err != nil {
 			return err
 		}
@@ -108,7 +111,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
-	g := &gateway{network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}), feed: newFeed(), waiters: newWaiters(), lookups: newLookups()}
+	g := &gateway{
+		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}), feed: newFeed(),
+		waiters: newWaiters(), lookups: newLookups(),
+	}
 	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
 	standard := newStandard()
 	g.ready = func(ready bool) {
@@ -118,7 +124,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
 	g.metrics = newMetrics(g.queue, g.feed, cfg.Metrics)
-	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key, g.metrics, log)
+	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key,
+		g.metrics, log)
 
 	services := connect.NewServer(g.admit)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)

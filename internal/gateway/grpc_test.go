@@ -21,7 +21,8 @@ import (
 )
 
 func TestTheStandardGRPCClientWorks(t *testing.T) {
-	n := testnet.Start(t, testnet.Ledger("port", [2]string{"desk", "echo"}), testnet.Ledger("customs", [2]string{"desk", "echo"}))
+	n := testnet.Start(t, testnet.Ledger("port", [2]string{"desk", "echo"}),
+		testnet.Ledger("customs", [2]string{"desk", "echo"}))
 	trust, err := credentials.NewClientTLSFromFile(n.Layout.Certificate("port.gateway0"), "")
 	n.Check(err)
 	conn, err := grpc.NewClient(n.Gateways("port")[0].Address, grpc.WithTransportCredentials(trust))
@@ -32,7 +33,8 @@ func TestTheStandardGRPCClientWorks(t *testing.T) {
 
 	call := &ferryv1.Call{From: "port/desk", To: "customs/desk", Key: "one", Payload: []byte("tea")}
 	request, response := &ferryv1.CallRequest{Call: call, Wait: true}, new(ferryv1.CallResponse)
-	if err := conn.Invoke(n.Ctx, ferryv1connect.GatewayServiceCallProcedure, request, response); status.Code(err) != codes.Unauthenticated {
+	if err := conn.Invoke(n.Ctx, ferryv1connect.GatewayServiceCallProcedure, request,
+		response); status.Code(err) != codes.Unauthenticated {
 		t.Fatalf("with no token: %v", err)
 	}
 	ctx := metadata.AppendToOutgoingContext(n.Ctx, "authorization", "Bearer "+token)
@@ -45,7 +47,8 @@ func TestTheStandardGRPCClientWorks(t *testing.T) {
 func TestGRPCToolsFindTheAPIAndItsHealth(t *testing.T) {
 	t.Parallel()
 	n := testnet.Start(t, testnet.Ledger("port"))
-	conn, err := grpc.NewClient(n.Gateways("port")[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(trustGateway(n))))
+	conn, err := grpc.NewClient(n.Gateways("port")[0].Address,
+		grpc.WithTransportCredentials(credentials.NewTLS(trustGateway(n))))
 	n.Check(err)
 	defer conn.Close()
 
@@ -53,7 +56,9 @@ func TestGRPCToolsFindTheAPIAndItsHealth(t *testing.T) {
 	n.Check(err)
 	for want, request := range map[string]*reflectionv1.ServerReflectionRequest{
 		ferryv1connect.GatewayServiceName: {MessageRequest: &reflectionv1.ServerReflectionRequest_ListServices{}},
-		"CallBatchRequest":                {MessageRequest: &reflectionv1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: ferryv1connect.GatewayServiceName}},
+		"CallBatchRequest": {MessageRequest: &reflectionv1.ServerReflectionRequest_FileContainingSymbol{
+			FileContainingSymbol: ferryv1connect.GatewayServiceName,
+		}},
 	} {
 		n.Check(reflection.Send(request))
 		if response, err := reflection.Recv(); err != nil || !strings.Contains(response.String(), want) {
@@ -61,7 +66,8 @@ func TestGRPCToolsFindTheAPIAndItsHealth(t *testing.T) {
 		}
 	}
 
-	err = conn.Invoke(n.Ctx, ferryv1connect.GatewayServiceInfoProcedure, &ferryv1.InfoRequest{}, &ferryv1.InfoResponse{}, grpc.UseCompressor(gzip.Name))
+	err = conn.Invoke(n.Ctx, ferryv1connect.GatewayServiceInfoProcedure, &ferryv1.InfoRequest{},
+		&ferryv1.InfoResponse{}, grpc.UseCompressor(gzip.Name))
 	if status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), "send it uncompressed") {
 		t.Errorf("a compressed request: %v", err)
 	}

@@ -35,7 +35,9 @@ func TestHalfSentRequestsAreAnsweredAndClosed(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		deadline, _ := n.Ctx.Deadline()
 		n.Check(conn.SetDeadline(deadline))
-		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: 99\r\n\r\n{",
+		_, err = fmt.Fprintf(conn,
+			"POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Type: "+
+				"application/json\r\nContent-Length: 99\r\n\r\n{",
 			ferryv1connect.GatewayServiceCallProcedure, token)
 		n.Check(err)
 		return func() string {
@@ -58,7 +60,8 @@ func TestHalfSentRequestsAreAnsweredAndClosed(t *testing.T) {
 	}
 	_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("beside it")})
 	n.Check(err)
-	if answer := stalled(); !strings.Contains(answer, "did not arrive in time") || !strings.Contains(answer, "RETRY_SAME_KEY") {
+	if answer := stalled(); !strings.Contains(answer, "did not arrive in time") ||
+		!strings.Contains(answer, "RETRY_SAME_KEY") {
 		t.Errorf("the stalled request was answered with %s", answer)
 	}
 	n.Until("the request is over", func() bool { return open() == 0 })

@@ -15,7 +15,9 @@ import (
 
 // blocks passes finalized blocks from a height on to visit, until that fails or the request ends. Blocks
 // older than the feed's are left to old, which reads some from the ledger and says where to go on.
-func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error, old func(from, to uint64) (uint64, error)) error {
+func (g *gateway) blocks(
+	ctx context.Context, from uint64, visit func(*ledgerv1.Block) error, old func(from, to uint64) (uint64, error),
+) error {
 	for {
 		block, err := g.feed.await(ctx, from)
 		switch {
@@ -36,7 +38,9 @@ func (g *gateway) blocks(ctx context.Context, from uint64, visit func(*ledgerv1.
 
 // oldBlocks passes to visit the first of the blocks between two heights that may have wanted calls, with
 // the one section that those are in. It returns the height from which to go on.
-func (g *gateway) oldBlocks(ctx context.Context, wanted *ledgerv1.FindRequest, from, to uint64, visit func(*ledgerv1.Block) error) (uint64, error) {
+func (g *gateway) oldBlocks(
+	ctx context.Context, wanted *ledgerv1.FindRequest, from, to uint64, visit func(*ledgerv1.Block) error,
+) (uint64, error) {
 	wanted = proto.CloneOf(wanted)
 	wanted.From, wanted.To = from, to
 	found, failure := read(ctx, g, to, g.ledger.Find, wanted)
@@ -82,7 +86,8 @@ func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error)
 	case reads <- struct{}{}:
 		return func() { <-reads }, nil
 	case <-time.After(readWait):
-		return nil, fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, "too many of the token's requests are reading old blocks"))
+		return nil, fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter,
+			"too many of the token's requests are reading old blocks"))
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -46,7 +46,8 @@ const (
 	mempoolBlocks = 2
 	// turnSteps is how many small operations a service or token has in one turn of the backlog.
 	turnSteps = 8
-	// Services that have no backlog may exceed the window by this part of a block. One takes at most this part of their room at a time.
+	// Services that have no backlog may exceed the window by this part of a block. One takes at most this part of
+	// their room at a time.
 	passingParts, passerParts = 16, 4
 	// Past half of a block, the window of a backlog grows by this part of one.
 	growthParts = 8

@@ -73,7 +73,8 @@ func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
 	switch {
 	case !route.ValidName(p.service):
 		return invalid("service %.80q: a name is %s", p.service, route.NameRule)
-	case req.Peer != "" && (!route.ValidName(p.peer) || p.peer == p.name || qualified && !route.ValidName(p.peerService)):
+	case req.Peer != "" &&
+		(!route.ValidName(p.peer) || p.peer == p.name || qualified && !route.ValidName(p.peerService)):
 		return invalid("peer %.140q is neither another ledger nor its ledger/service", req.Peer)
 	case ferryv1.Verdict_name[int32(req.Verdict)] == "":
 		return invalid("there is no verdict %d", req.Verdict)
@@ -99,7 +100,8 @@ func (p *page) add(block *ledgerv1.Block) error {
 		if err != nil {
 			return fmt.Errorf("events of block %d: %w", block.Height, err)
 		}
-		if position++; block.Height == p.start.Height && position <= p.start.Position || block.TimeUnixMs < p.req.SinceUnixMs {
+		if position++; block.Height == p.start.Height && position <= p.start.Position ||
+			block.TimeUnixMs < p.req.SinceUnixMs {
 			continue
 		}
 		if call := p.pick(&ended); call != nil {
@@ -136,7 +138,8 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 		own, other = other, own
 	}
 	verdict, reason := verdictOf(ended.Reason)
-	if own != p.service || cmp.Or(p.peer, ended.Peer) != ended.Peer || cmp.Or(p.peerService, other) != other || cmp.Or(p.req.Verdict, verdict) != verdict {
+	if own != p.service || cmp.Or(p.peer, ended.Peer) != ended.Peer || cmp.Or(p.peerService, other) != other ||
+		cmp.Or(p.req.Verdict, verdict) != verdict {
 		return nil
 	}
 	pair := &ferryv1.Pair{From: p.name + "/" + own, To: ended.Peer + "/" + other, Lane: uint32(ended.Pair.Lane)}
@@ -145,7 +148,8 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	}
 	// The key shares the block's memory, which a page must not keep.
 	return &ferryv1.EndedCall{
-		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key), Waived: ended.Waived,
+		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
+		Waived: ended.Waived,
 		Parent: event.ParentOf(p.name, ended.Parent),
 	}
 }

@@ -29,7 +29,9 @@ func TestListCallsAtEitherEnd(t *testing.T) {
 	n, port := start(t)
 	bank := n.Link("bank", n.Token("bank"))
 	// Each round ends in later blocks than the one before. Nobody serves bank/none.
-	for _, round := range [][]*ferryv1.Call{echoes("a", 3), {{From: "echo", To: "bank/none", Key: "b"}}, echoes("c", 2)} {
+	for _, round := range [][]*ferryv1.Call{
+		echoes("a", 3), {{From: "echo", To: "bank/none", Key: "b"}}, echoes("c", 2),
+	} {
 		_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: round})
 		n.Check(err)
 		_, err = port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: round[len(round)-1].Key, Wait: true})
@@ -41,7 +43,8 @@ func TestListCallsAtEitherEnd(t *testing.T) {
 		return len(all) == 6 && len(listAll(n, bank, &ferryv1.ListCallsRequest{Service: "echo", Incoming: true})) == 5
 	})
 	refusedMs := all[3].TimeUnixMs
-	if all[3].Reason != ferryv1.Reason_REASON_UNKNOWN_SERVICE || all[3].Pair.To != "bank/none" || all[3].Height <= all[2].Height {
+	if all[3].Reason != ferryv1.Reason_REASON_UNKNOWN_SERVICE || all[3].Pair.To != "bank/none" ||
+		all[3].Height <= all[2].Height {
 		t.Errorf("the refused call is %v", all[3])
 	}
 	for want, req := range map[string]*ferryv1.ListCallsRequest{
@@ -66,7 +69,8 @@ func TestListCallsAtEitherEnd(t *testing.T) {
 	}
 	var incoming []string
 	for _, service := range []string{"none", "echo"} {
-		for _, call := range listAll(n, bank, &ferryv1.ListCallsRequest{Service: service, Incoming: true, Peer: "port/echo", Limit: 2}) {
+		for _, call := range listAll(n, bank,
+			&ferryv1.ListCallsRequest{Service: service, Incoming: true, Peer: "port/echo", Limit: 2}) {
 			incoming = append(incoming, fmt.Sprint(call.Pair.From, " ", call.Pair.To, " ", call.Index))
 		}
 	}
@@ -75,7 +79,8 @@ func TestListCallsAtEitherEnd(t *testing.T) {
 	}
 
 	for _, req := range []*ferryv1.ListCallsRequest{
-		{Peer: "port"}, {Peer: "bank/"}, {Verdict: 9}, {Limit: 10_001}, {SinceUnixMs: -1}, {SinceUnixMs: 2, UntilUnixMs: 1},
+		{Peer: "port"}, {Peer: "bank/"}, {Verdict: 9}, {Limit: 10_001}, {SinceUnixMs: -1},
+		{SinceUnixMs: 2, UntilUnixMs: 1},
 		{Cursor: &ferryv1.Cursor{Height: 2, Mark: "elsewhere"}},
 	} {
 		req.Service = "echo"

@@ -39,7 +39,9 @@ type sharedRead struct {
 func newLookups() *lookups { return &lookups{slots: make(chan struct{}, lookupReads)} }
 
 // lookup returns a call's record, and the height that it was read at.
-func (g *gateway) lookup(ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
+func (g *gateway) lookup(
+	ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64,
+) (*ferryv1.CallStatus, uint64, *ferryv1.Failure) {
 	var r *sharedRead
 	var place int
 	// What might fail or wait on its own account must not take others with it.
@@ -97,10 +99,11 @@ func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
 	}
 	l.mu.Unlock()
 	r.req.WithoutArchive = true
-	r.res, r.failure = read(ctx, g, 0, func(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
-		res, err := g.ledger.Lookup(ctx, req)
-		r.archived = connect.CodeOf(err) == connect.CodeOutOfRange
-		return res, err
-	}, &r.req)
+	r.res, r.failure = read(ctx, g, 0,
+		func(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+			res, err := g.ledger.Lookup(ctx, req)
+			r.archived = connect.CodeOf(err) == connect.CodeOutOfRange
+			return res, err
+		}, &r.req)
 	return r, 0
 }

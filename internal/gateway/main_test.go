@@ -39,7 +39,8 @@ func TestMain(m *testing.M) {
 	}})
 }
 
-// start runs the ledgers port and bank. Their desk declines to send "decline", is slow to send "slow", and is never ready.
+// start runs the ledgers port and bank. Their desk declines to send "decline", is slow to send "slow", and is never
+// ready.
 func start(t testing.TB, adjust ...func(*netfile.LedgerPlan)) (*testnet.Net, *client.Link) {
 	t.Helper()
 	var plans []netfile.LedgerPlan
@@ -68,7 +69,10 @@ func echoes(prefix string, count int) []*ferryv1.Call {
 
 // setToken registers a token at port, and returns when its gateway has seen that.
 func setToken(n *testnet.Net, token string, services ...string) {
-	height := n.Admin("port", registry.Change{SetToken: &registry.Token{Name: token, Hash: registry.Key(identity.HashToken(token)), Services: services}})
+	height := n.Admin("port",
+		registry.Change{SetToken: &registry.Token{
+			Name: token, Hash: registry.Key(identity.HashToken(token)), Services: services,
+		}})
 	link := n.Link("port", token)
 	n.Until("the gateway knows the token", func() bool {
 		info, err := link.Info(n.Ctx, &ferryv1.InfoRequest{})
@@ -76,7 +80,9 @@ func setToken(n *testnet.Net, token string, services ...string) {
 	})
 }
 
-func wantFailure(t *testing.T, err error, code connect.Code, cause ferryv1.Cause, retry ferryv1.Retry) *ferryv1.Failure {
+func wantFailure(
+	t *testing.T, err error, code connect.Code, cause ferryv1.Cause, retry ferryv1.Retry,
+) *ferryv1.Failure {
 	t.Helper()
 	rpcErr, ok := errors.AsType[*connect.Error](err)
 	if !ok || rpcErr.Code() != code || len(rpcErr.Details()) != 1 {

@@ -59,7 +59,8 @@ func TestOneTokensStalledHistoryReadersAreBounded(t *testing.T) {
 	for range readers {
 		n.Check(firstOutcome(n.Token("port")))
 	}
-	wantFailure(t, firstOutcome(n.Token("port")), connect.CodeResourceExhausted, ferryv1.Cause_CAUSE_GATEWAY_FULL, ferryv1.Retry_RETRY_SAME_KEY)
+	wantFailure(t, firstOutcome(n.Token("port")), connect.CodeResourceExhausted, ferryv1.Cause_CAUSE_GATEWAY_FULL,
+		ferryv1.Retry_RETRY_SAME_KEY)
 	n.Check(firstOutcome("other"))
 }
 
@@ -74,7 +75,9 @@ func TestAQuietServicePassesAFloodThatWaitsR9(t *testing.T) {
 	stream, err := port.CallStream(n.Ctx)
 	n.Check(err)
 	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
-	n.Until("the gateway holds every call", func() bool { return int(metric(n, "port.gateway0", "ferry_gateway_held_calls")) == len(calls) })
+	n.Until("the gateway holds every call", func() bool {
+		return int(metric(n, "port.gateway0", "ferry_gateway_held_calls")) == len(calls)
+	})
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
 	n.Check(err)
 

@@ -49,7 +49,9 @@ type offerStream struct {
 }
 
 // Offers implements the API.
-func (g *gateway) Offers(ctx context.Context, req *ferryv1.OffersRequest, stream ferryv1connect.GatewayServiceOffersServerStream) error {
+func (g *gateway) Offers(
+	ctx context.Context, req *ferryv1.OffersRequest, stream ferryv1connect.GatewayServiceOffersServerStream,
+) error {
 	service, failure := g.worker(grantOf(ctx), req.Service)
 	if failure != nil {
 		return fail(failure)
@@ -208,7 +210,8 @@ func (s *offerStream) list(ctx context.Context) error {
 	if !due {
 		return nil
 	}
-	res, failure := read(ctx, s.gateway, s.height, s.ledger.Held, &ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
+	res, failure := read(ctx, s.gateway, s.height, s.ledger.Held,
+		&ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
 	if failure != nil {
 		return fail(failure)
 	}
@@ -242,7 +245,9 @@ func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
 		o.age(now)
 		o.stale = false
 		req.Pairs = append(req.Pairs, &ledgerv1.InboxRead{
-			Pair:  &ferryv1.Pair{From: o.from.ledger + "/" + o.from.service, To: s.name + "/" + s.service, Lane: uint32(o.from.lane)},
+			Pair: &ferryv1.Pair{
+				From: o.from.ledger + "/" + o.from.service, To: s.name + "/" + s.service, Lane: uint32(o.from.lane),
+			},
 			Round: o.round, After: o.read, Limit: uint32(s.room(o)),
 		})
 	}
@@ -278,10 +283,13 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		}
 		o.read = max(o.read, inbox.Through)
 		if len(inbox.Calls) > 0 {
-			run := &ferryv1.Run{Pair: status.Pair, Round: s.shift.Round(o.round), Restart: !o.restarted, Height: res.Height}
+			run := &ferryv1.Run{
+				Pair: status.Pair, Round: s.shift.Round(o.round), Restart: !o.restarted, Height: res.Height,
+			}
 			offers := make([]ferryv1.Offer, len(inbox.Calls))
 			for i, call := range inbox.Calls {
-				offers[i].Index, offers[i].DeadlineUnixMs, offers[i].Payload = call.Index, call.DeadlineUnixMs, call.Payload
+				offers[i].Index, offers[i].DeadlineUnixMs, offers[i].Payload = call.Index,
+					call.DeadlineUnixMs, call.Payload
 				run.Offers = append(run.Offers, &offers[i])
 			}
 			if o.answered == o.sent {

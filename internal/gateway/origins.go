@@ -14,7 +14,8 @@ func checkOrigins(origins []string) error {
 		u, err := url.Parse(origin)
 		if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" || strings.Contains(u.Host, "*") ||
 			origin != strings.ToLower(u.Scheme+"://"+u.Host) {
-			return fmt.Errorf("%q is not an origin; write one in lower case and with no path, like https://app.example.com", origin)
+			return fmt.Errorf("%q is not an origin; write one in lower case and with no path, like "+
+				"https://app.example.com", origin)
 		}
 	}
 	return nil
@@ -36,11 +37,13 @@ func withOrigins(origins []string, next http.Handler) http.Handler {
 		case allowed:
 			header.Set("Access-Control-Allow-Methods", http.MethodPost)
 			header.Set("Access-Control-Allow-Headers",
-				"Authorization, Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms, Grpc-Timeout, X-Grpc-Web, X-User-Agent")
+				"Authorization, Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms, Grpc-Timeout, "+
+					"X-Grpc-Web, X-User-Agent")
 			header.Set("Access-Control-Max-Age", "7200")
 			w.WriteHeader(http.StatusNoContent)
 		default:
-			refuse(w, http.StatusForbidden, fmt.Sprintf("the gateway was not started with --allow-origin %.200q", origin))
+			refuse(w, http.StatusForbidden,
+				fmt.Sprintf("the gateway was not started with --allow-origin %.200q", origin))
 		}
 	})
 }

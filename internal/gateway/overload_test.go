@@ -36,7 +36,8 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 			}
 		}
 	}
-	if refusal.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || refusal.RetryAfterMs == 0 || !strings.Contains(refusal.Message, "overloaded") {
+	if refusal.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || refusal.RetryAfterMs == 0 ||
+		!strings.Contains(refusal.Message, "overloaded") {
 		t.Fatalf("the refusal is %v", refusal)
 	}
 	_, err = port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet"), Wait: true})
@@ -45,7 +46,8 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 	tries := 0
 	n.Until("a large batch is saved whole", func() bool {
 		tries++
-		res, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: echoes(fmt.Sprint("again", tries, "-"), 4*round)})
+		res, err := port.CallBatch(n.Ctx,
+			&ferryv1.CallBatchRequest{Calls: echoes(fmt.Sprint("again", tries, "-"), 4*round)})
 		n.Check(err)
 		return res.Answers[4*round-1].Fate == ferryv1.Fate_FATE_SAVED
 	})

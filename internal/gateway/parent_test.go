@@ -30,7 +30,9 @@ var forwarder = contract.Contract{
 }
 
 func forward(ctx contract.Context, handler string) error {
-	_, err := ctx.Send(contract.Request{To: contract.Address{Ledger: "bank", Service: "echo"}, Payload: []byte(handler)})
+	_, err := ctx.Send(contract.Request{
+		To: contract.Address{Ledger: "bank", Service: "echo"}, Payload: []byte(handler),
+	})
 	return err
 }
 
@@ -47,11 +49,14 @@ func exported(n *testnet.Net, response *ferryv1.ProveResponse, err error) (file 
 
 func TestAHandlersCallNamesItsParentAndItsProofOnlyIfAsked(t *testing.T) {
 	n, port := start(t, func(plan *netfile.LedgerPlan) {
-		plan.Services = append(plan.Services, netfile.Service{Name: "hub", Contract: "forwarder", Callers: []string{"*"}})
+		plan.Services = append(plan.Services,
+			netfile.Service{Name: "hub", Contract: "forwarder", Callers: []string{"*"}})
 	})
-	_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "hub", To: "bank/echo", Lane: 3, Key: "app"}})
+	_, err := port.Call(n.Ctx,
+		&ferryv1.CallRequest{Call: &ferryv1.Call{From: "hub", To: "bank/echo", Lane: 3, Key: "app"}})
 	n.Check(err)
-	_, err = n.Link("bank", n.Token("bank")).Call(n.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "port/hub", Key: "in"}})
+	_, err = n.Link("bank", n.Token("bank")).Call(n.Ctx,
+		&ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "port/hub", Key: "in"}})
 	n.Check(err)
 	made := &ferryv1.Parent{Pair: &ferryv1.Pair{From: "port/hub", To: "bank/echo", Lane: 3}, Index: 1}
 	taken := &ferryv1.Parent{Pair: &ferryv1.Pair{From: "bank/echo", To: "port/hub"}, Index: 1}
@@ -124,7 +129,8 @@ func TestTheDestinationProvesItsOwnVerdict(t *testing.T) {
 	file := exported(n, response, err)
 	proven, err := proof.VerifyVerdict(attest.NewVerifiers(), trustOf(n, "bank"), file)
 	n.Check(err)
-	if proven.Peer != "port" || proven.Index != 2 || proven.Reason != contract.Executed || proven.Time.UnixMilli() != call.TimeUnixMs {
+	if proven.Peer != "port" || proven.Index != 2 || proven.Reason != contract.Executed ||
+		proven.Time.UnixMilli() != call.TimeUnixMs {
 		t.Errorf("%v is proven as %+v", call, proven)
 	}
 	for part, data := range [][]byte{file.Verdicts, file.Salt, file.Record, file.Path} {
@@ -140,7 +146,8 @@ func TestTheDestinationProvesItsOwnVerdict(t *testing.T) {
 	_, err = port.Prove(n.Ctx, request)
 	wantFailure(t, err, connect.CodeInvalidArgument, ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER)
 	setToken(n, "desk-token", "desk")
-	_, err = n.Link("port", "desk-token").Prove(n.Ctx, &ferryv1.ProveRequest{Pair: &ferryv1.Pair{From: "bank/echo", To: "echo"}, Index: 1, Height: 1})
+	_, err = n.Link("port", "desk-token").Prove(n.Ctx,
+		&ferryv1.ProveRequest{Pair: &ferryv1.Pair{From: "bank/echo", To: "echo"}, Index: 1, Height: 1})
 	wantFailure(t, err, connect.CodePermissionDenied, ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER)
 	request.Index = 4
 	_, err = bank.Prove(n.Ctx, request)

@@ -23,7 +23,8 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 	case err != nil:
 		return nil, err
 	case unsettled(found.Call):
-		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter, proof.ErrNotSettled.Error()), req.Key)
+		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter,
+			proof.ErrNotSettled.Error()), req.Key)
 	case found.Call.Stage == ferryv1.Stage_STAGE_FORGOTTEN:
 		return nil, failKey(forgotten(), req.Key)
 	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
@@ -40,26 +41,33 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 
 func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
 	if req.Pair == nil || req.Index == 0 || req.Height == 0 || req.Service != "" || req.Key != "" || req.WithParent {
-		return nil, fail(invalid("name an outcome by its service and key, or else a verdict by only its pair, index and height"))
+		return nil, fail(invalid("name an outcome by its service and key, or else a verdict by only its pair, " +
+			"index and height"))
 	}
 	pair, service, source, failure := g.ends(grantOf(ctx), req.Pair)
 	switch {
 	case failure != nil:
 		return nil, fail(failure)
 	case source:
-		return nil, fail(invalid("a verdict is on its destination; ask a gateway of ledger %s, or give the call's key", addressOf(pair.To).Ledger))
+		return nil, fail(invalid("a verdict is on its destination; ask a gateway of ledger %s, or give the call's key",
+			addressOf(pair.To).Ledger))
 	case req.Height > g.feed.height():
 		return nil, fail(unavailable(fmt.Sprintf("this gateway has not seen block %d yet", req.Height)))
 	}
 	caller := addressOf(pair.From)
-	call := event.Place{Peer: caller.Ledger, Pair: route.Pair{From: caller.Service, To: service, Lane: uint8(pair.Lane)}, Index: req.Index}
+	call := event.Place{
+		Peer: caller.Ledger, Pair: route.Pair{From: caller.Service, To: service, Lane: uint8(pair.Lane)},
+		Index: req.Index,
+	}
 	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
 		return proof.ExportVerdict(ctx, g.ledger, call, req.Height)
 	})
 }
 
 // export reads a proof from a finalized block, in one of the token's turns at the history.
-func (g *gateway) export(ctx context.Context, prove func(context.Context) (*proof.Proof, error)) (*ferryv1.ProveResponse, error) {
+func (g *gateway) export(
+	ctx context.Context, prove func(context.Context) (*proof.Proof, error),
+) (*ferryv1.ProveResponse, error) {
 	done, err := g.beginHistoryRead(ctx)
 	if err != nil {
 		return nil, err

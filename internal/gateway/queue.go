@@ -53,7 +53,10 @@ type queue struct {
 }
 
 func newQueue(limits Limits) *queue {
-	q := &queue{limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{}, throttle: throttle{interval: limits.Interval, finality: limits.Finality}}
+	q := &queue{
+		limits: limits, alarm: time.NewTimer(0), shares: map[string]*usage{},
+		throttle: throttle{interval: limits.Interval, finality: limits.Finality},
+	}
 	q.alarm.Stop()
 	return q
 }
@@ -172,12 +175,14 @@ func (q *queue) tell() *ferryv1.Plan {
 // A token of many services meets a bound of its own first, so that other tokens have room too.
 func (q *queue) room(own, token usage, size int) bool {
 	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
-	return own.calls+1 <= left(q.limits.Calls-q.held.calls, token.calls) && own.bytes+size <= left(q.limits.Bytes-q.held.bytes, token.bytes)
+	return own.calls+1 <= left(q.limits.Calls-q.held.calls, token.calls) &&
+		own.bytes+size <= left(q.limits.Bytes-q.held.bytes, token.bytes)
 }
 
 func (q *queue) full() *ferryv1.Failure {
 	return retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, q.limits.RetryAfter, fmt.Sprintf(
-		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block", q.limits.Calls, q.limits.Bytes))
+		"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
+		q.limits.Calls, q.limits.Bytes))
 }
 
 func (q *queue) behind() *ferryv1.Failure {

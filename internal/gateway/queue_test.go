@@ -17,7 +17,10 @@ import (
 func sends(service string, count, payloadBytes int) []entry {
 	entries := make([]entry, count)
 	for i := range entries {
-		entries[i].op = txn.Op{Kind: txn.Send, Service: service, Key: "k", Peer: contract.Address{Ledger: "b", Service: "s"}, Body: make([]byte, payloadBytes)}
+		entries[i].op = txn.Op{
+			Kind: txn.Send, Service: service, Key: "k", Peer: contract.Address{Ledger: "b", Service: "s"},
+			Body: make([]byte, payloadBytes),
+		}
 	}
 	return entries
 }
@@ -30,7 +33,9 @@ func testQueue(limits Limits) *queue {
 
 func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
 	size := sends("a", 1, 1000)[0].op.MaxSize()
-	for name, limits := range map[string]Limits{"calls": {Calls: 64, Bytes: 1 << 30}, "bytes": {Calls: 1 << 20, Bytes: 64 * size}} {
+	for name, limits := range map[string]Limits{
+		"calls": {Calls: 64, Bytes: 1 << 30}, "bytes": {Calls: 1 << 20, Bytes: 64 * size},
+	} {
 		q, box := testQueue(limits), newMailbox(new(usage))
 		for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 0} {
 			if got := 100 - q.add(newMailbox(new(usage)), 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
@@ -65,7 +70,9 @@ type plannedLedger struct {
 
 func (l *plannedLedger) Move() {}
 
-func (l *plannedLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+func (l *plannedLedger) SubmitWithin(
+	_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest,
+) (*ledgerv1.SubmitResponse, error) {
 	time.Sleep(l.delay)
 	defer time.Sleep(l.delay)
 	now := time.Since(l.start)
@@ -94,7 +101,8 @@ func (l *plannedLedger) SubmitWithin(_ context.Context, _ time.Duration, req *le
 func runSubmitter(t *testing.T, l *plannedLedger) *queue {
 	l.start, l.next, l.sessions = time.Now(), 1, map[txn.Session]bool{}
 	q := testQueue(Limits{Calls: 1 << 20, Bytes: 1 << 30})
-	go newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil), slog.New(slog.DiscardHandler)).run(t.Context())
+	go newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
+		slog.New(slog.DiscardHandler)).run(t.Context())
 	return q
 }
 

@@ -11,7 +11,8 @@ import (
 )
 
 // ends resolves a pair that has one end here to that service, and writes the pair in full.
-func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, service string, source bool, failure *ferryv1.Failure) {
+func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, service string, source bool,
+	failure *ferryv1.Failure) {
 	full = &ferryv1.Pair{From: pair.GetFrom(), To: pair.GetTo(), Lane: pair.GetLane()}
 	local, remote := &full.From, addressOf(full.To)
 	if from := addressOf(full.From); from.Service != "" && from.Ledger != g.name {
@@ -20,14 +21,18 @@ func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, servic
 	if service, failure = t.service(*local); failure != nil {
 		return nil, "", false, failure
 	}
-	if !route.ValidName(service) || !route.ValidName(remote.Ledger) || !route.ValidName(remote.Service) || remote.Ledger == g.name || full.Lane > math.MaxUint8 {
-		return nil, "", false, invalid("a pair is a service of ledger %s, a ledger/service elsewhere, and a lane from 0 to 255", g.name)
+	if !route.ValidName(service) || !route.ValidName(remote.Ledger) || !route.ValidName(remote.Service) ||
+		remote.Ledger == g.name || full.Lane > math.MaxUint8 {
+		return nil, "", false,
+			invalid("a pair is a service of ledger %s, a ledger/service elsewhere, and a lane from 0 to 255", g.name)
 	}
 	*local = g.name + "/" + service
 	return full, service, local == &full.From, nil
 }
 
-func (g *gateway) refOf(t *grant, req *ferryv1.LookupRequest) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
+func (g *gateway) refOf(
+	t *grant, req *ferryv1.LookupRequest,
+) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
 	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= txn.MaxKeyBytes {
 		if service, failure = t.service(req.Service); failure == nil && !route.ValidName(service) {
 			failure = invalid("service %.80q: a name is %s", service, route.NameRule)
@@ -35,7 +40,8 @@ func (g *gateway) refOf(t *grant, req *ferryv1.LookupRequest) (ref *ledgerv1.Cal
 		return &ledgerv1.CallRef{Service: service, Key: req.Key}, service, failure
 	}
 	if req.Pair == nil || req.Index == 0 || req.Key != "" {
-		return nil, "", invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
+		return nil, "",
+			invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
 	}
 	pair, service, source, failure := g.ends(t, req.Pair)
 	if failure == nil && !source {
@@ -114,7 +120,8 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	if len(input) > txn.MaxPayloadBytes {
 		return nil, fail(invalid("%d bytes is over the limit of %d for a query", len(input), txn.MaxPayloadBytes))
 	}
-	answer, failure := read(ctx, g, 0, g.ledger.Query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
+	answer, failure := read(ctx, g, 0, g.ledger.Query,
+		&ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
 	if failure != nil {
 		return nil, fail(failure)
 	}

@@ -32,7 +32,9 @@ type standard struct {
 }
 
 func newStandard() *standard {
-	s := &standard{Server: grpc.NewServer(), health: health.NewServer(), slots: make(chan struct{}, maxStandardRequests)}
+	s := &standard{
+		Server: grpc.NewServer(), health: health.NewServer(), slots: make(chan struct{}, maxStandardRequests),
+	}
 	grpc_health_v1.RegisterHealthServer(s, s.health)
 	reflection.Register(s)
 	s.setServing(false)
@@ -66,7 +68,8 @@ func (s *standard) before(next http.Handler) http.Handler {
 		case s.slots <- struct{}{}:
 			defer func() { <-s.slots }()
 		default:
-			_ = errorWriter.Write(w, r, connect.Errorf(connect.CodeResourceExhausted, "%d health and reflection requests are in progress", maxStandardRequests))
+			_ = errorWriter.Write(w, r, connect.Errorf(connect.CodeResourceExhausted,
+				"%d health and reflection requests are in progress", maxStandardRequests))
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), standardLife)

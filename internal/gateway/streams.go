@@ -126,7 +126,9 @@ func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding
 }
 
 // Outcomes implements the API.
-func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream) error {
+func (g *gateway) Outcomes(
+	ctx context.Context, req *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream,
+) error {
 	t := grantOf(ctx)
 	// services is empty if all are wanted.
 	services := map[string]bool{}
@@ -164,21 +166,26 @@ func (g *gateway) Outcomes(ctx context.Context, req *ferryv1.OutcomesRequest, st
 				return nil, 0
 			}
 			item := items.next()
-			item.pair.From, item.pair.To, item.pair.Lane = items.name(g.name, e.Pair.From), items.name(e.Peer, e.Pair.To), uint32(e.Pair.Lane)
+			item.pair.From, item.pair.To, item.pair.Lane = items.name(g.name, e.Pair.From),
+				items.name(e.Peer, e.Pair.To), uint32(e.Pair.Lane)
 			item.outcome.Pair, item.outcome.Position = &item.pair, position
 			fillOutcome(&item.outcome, &e, req.Encoding)
 			item.outcome.Parent = event.ParentOf(g.name, e.Parent)
 			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result)
 		},
 		send: func(b *ledgerv1.Block, outcomes []*ferryv1.Outcome, next *ferryv1.Cursor) error {
-			return stream.Send(&ferryv1.OutcomesResponse{Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Outcomes: outcomes, Cursor: next})
+			return stream.Send(&ferryv1.OutcomesResponse{
+				Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Outcomes: outcomes, Cursor: next,
+			})
 		},
 	}
 	return s.run(ctx, g, from)
 }
 
 // Verdicts implements the API.
-func (g *gateway) Verdicts(ctx context.Context, req *ferryv1.VerdictsRequest, stream ferryv1connect.GatewayServiceVerdictsServerStream) error {
+func (g *gateway) Verdicts(
+	ctx context.Context, req *ferryv1.VerdictsRequest, stream ferryv1connect.GatewayServiceVerdictsServerStream,
+) error {
 	service, failure := g.worker(grantOf(ctx), req.Service)
 	if failure != nil {
 		return fail(failure)
@@ -208,7 +215,9 @@ func (g *gateway) Verdicts(ctx context.Context, req *ferryv1.VerdictsRequest, st
 			for _, d := range decisions {
 				d.Height = b.Height
 			}
-			return stream.Send(&ferryv1.VerdictsResponse{Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Decisions: decisions, Cursor: next})
+			return stream.Send(&ferryv1.VerdictsResponse{
+				Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Decisions: decisions, Cursor: next,
+			})
 		},
 	}
 	return s.run(ctx, g, req.Cursor)

@@ -45,7 +45,8 @@ func TestOutcomesResumeFromEveryCursor(t *testing.T) {
 
 	resume := func() {
 		for i, o := range all[:count-1] {
-			stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Cursor: &ferryv1.Cursor{Height: o.height, Position: o.Position + 1}})
+			stream, err := port.Outcomes(n.Ctx,
+				&ferryv1.OutcomesRequest{Cursor: &ferryv1.Cursor{Height: o.height, Position: o.Position + 1}})
 			n.Check(err)
 			for j, got := range take(n, stream, count-1-i) {
 				if want := all[i+1+j]; got.Index != uint64(i+j+2) || !proto.Equal(got.Outcome, want.Outcome) {
@@ -122,7 +123,8 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 		return err == nil && res.Pairs[0].Received == 3
 	})
 
-	offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
+	offers, err := bank.Offers(n.Ctx,
+		&ferryv1.OffersRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
 	n.Check(err)
 	nextRun := func() *ferryv1.Run {
 		for {
@@ -134,7 +136,8 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 		}
 	}
 	vote := func(round uint64, votes ...*ferryv1.Vote) uint32 {
-		res, err := bank.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{Pair: pair, Round: round, Votes: votes}}})
+		res, err := bank.Vote(n.Ctx,
+			&ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{Pair: pair, Round: round, Votes: votes}}})
 		n.Check(err)
 		return res.Void
 	}
@@ -156,7 +159,8 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 	}
 	vote(second.Round, &ferryv1.Vote{Index: 2, Text: "yes"}, &ferryv1.Vote{Index: 3, Refuse: true, Text: "no"})
 
-	verdicts, err := bank.Verdicts(n.Ctx, &ferryv1.VerdictsRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
+	verdicts, err := bank.Verdicts(n.Ctx,
+		&ferryv1.VerdictsRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
 	n.Check(err)
 	var got []*ferryv1.Decision
 	for len(got) < 3 {
@@ -165,7 +169,8 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 		got = append(got, res.Decisions...)
 	}
 	if got[0].Reason != ferryv1.Reason_REASON_CANCELLED || got[1].Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
-		got[1].Text != "k1" || got[1].ResultText != "yes" || got[2].Reason != ferryv1.Reason_REASON_REFUSED || got[2].ResultText != "no" {
+		got[1].Text != "k1" || got[1].ResultText != "yes" || got[2].Reason != ferryv1.Reason_REASON_REFUSED ||
+		got[2].ResultText != "no" {
 		t.Errorf("verdicts: %v", got)
 	}
 }

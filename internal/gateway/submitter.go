@@ -68,8 +68,13 @@ type submitter struct {
 	progress time.Time
 }
 
-func newSubmitter(ledger mempool, q *queue, target txn.Target, key ed25519.PrivateKey, m *metrics, log *slog.Logger) *submitter {
-	s := &submitter{ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log, prompted: make(chan struct{}, 1), taken: make(chan handover, 1)}
+func newSubmitter(
+	ledger mempool, q *queue, target txn.Target, key ed25519.PrivateKey, m *metrics, log *slog.Logger,
+) *submitter {
+	s := &submitter{
+		ledger: ledger, queue: q, target: target, key: key, metrics: m, log: log, prompted: make(chan struct{}, 1),
+		taken: make(chan handover, 1),
+	}
 	s.newSession()
 	return s
 }
@@ -270,7 +275,9 @@ func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 	}()
 	var replies []reply
 	height := block.Height
-	p := pulse{at: time.Now(), busy: time.Duration(block.BusyUs) * time.Microsecond, stepsPerSecond: float64(block.StepsPerS)}
+	p := pulse{
+		at: time.Now(), busy: time.Duration(block.BusyUs) * time.Microsecond, stepsPerSecond: float64(block.StepsPerS),
+	}
 	s.busy.Store(int64(p.busy))
 	for results, err := range event.Results(section) {
 		if err != nil {
@@ -323,7 +330,8 @@ func (s *submitter) oldest() (age time.Duration) {
 func (s *submitter) close(results *event.BatchResult) (closed batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if results.Session != s.session || results.Sequence != s.first || len(s.open) == 0 || len(results.Results) != len(s.open[0].tickets) {
+	if results.Session != s.session || results.Sequence != s.first || len(s.open) == 0 ||
+		len(results.Results) != len(s.open[0].tickets) {
 		return batch{}
 	}
 	closed, s.open[0] = s.open[0], batch{}

@@ -103,7 +103,9 @@ func TestWhatALedgerCanAbsorbIsNotRefused(t *testing.T) {
 func TestLateBlocksOfAnIdleLedgerDoNotThrottle(t *testing.T) {
 	gate := throttle{interval: time.Second, finality: time.Second}
 	for late := range time.Duration(30) {
-		gate.observe(pulse{at: time.Now().Add(late * time.Second), busy: time.Millisecond, operations: 1, oldest: late * time.Second})
+		gate.observe(pulse{
+			at: time.Now().Add(late * time.Second), busy: time.Millisecond, operations: 1, oldest: late * time.Second,
+		})
 		if gate.calls != 0 {
 			t.Fatalf("a wait of %d s set the limit to %d", late, gate.calls)
 		}
@@ -117,7 +119,8 @@ func TestTheThrottleSparesQuietServicesAndOldWorkR8(t *testing.T) {
 	if refused := q.add(box, 0, sends("busy", limit+5, 1)); refused != 5 {
 		t.Fatalf("%d of %d calls were refused at a limit of %d", refused, limit+5, limit)
 	}
-	if f := box.take()[0].failure; f.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || f.RetryAfterMs != 1000 || !strings.Contains(f.Message, "35000 calls") {
+	if f := box.take()[0].failure; f.Cause != ferryv1.Cause_CAUSE_GATEWAY_FULL || f.RetryAfterMs != 1000 ||
+		!strings.Contains(f.Message, "35000 calls") {
 		t.Errorf("the refusal is %v", f)
 	}
 	if refused := q.add(box, 0, sends("quiet", limit/4, 1)); refused > 0 {

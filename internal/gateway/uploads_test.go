@@ -21,7 +21,8 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 	// upload sends all but the end of a request, which it returns. The answer goes to answers.
 	upload := func(token string, answers chan<- string) *io.PipeWriter {
 		rest, end := io.Pipe()
-		request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost, url, io.MultiReader(strings.NewReader("{}"), bytes.NewReader(padding), rest))
+		request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost, url,
+			io.MultiReader(strings.NewReader("{}"), bytes.NewReader(padding), rest))
 		n.Check(err)
 		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
 		go func() {
@@ -50,7 +51,8 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 		for range flood.uploads {
 			unfinished = append(unfinished, upload(flood.token, own))
 		}
-		if answer := <-own; !strings.Contains(answer, "resource_exhausted") || !strings.Contains(answer, "on their way in") {
+		if answer := <-own; !strings.Contains(answer, "resource_exhausted") ||
+			!strings.Contains(answer, "on their way in") {
 			t.Fatalf("an upload of the %s token was answered with %s", flood.token, answer)
 		}
 	}

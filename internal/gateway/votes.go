@@ -52,7 +52,8 @@ func (o *offering) add(s *offerStream) (remove func()) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		// The list is copied, since answered may be reading it.
-		o.streams[s.service] = slices.DeleteFunc(slices.Clone(o.streams[s.service]), func(open *offerStream) bool { return open == s })
+		o.streams[s.service] = slices.DeleteFunc(slices.Clone(o.streams[s.service]),
+			func(open *offerStream) bool { return open == s })
 	}
 }
 

@@ -25,7 +25,8 @@ type slotLedger struct {
 	unplanned                  bool
 	// roundTrip, if set, is the blocks after which a call's receipt takes a step of the capacity too.
 	roundTrip int
-	// ran counts the calls of each block, and receipts those that wait. gaveWay says that they had the whole of the last block.
+	// ran counts the calls of each block, and receipts those that wait. gaveWay says that they had the whole of the
+	// last block.
 	ran      map[int]int
 	receipts int
 	gaveWay  bool
@@ -49,7 +50,9 @@ type arrival struct {
 
 func (l *slotLedger) Move() {}
 
-func (l *slotLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+func (l *slotLedger) SubmitWithin(
+	_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest,
+) (*ledgerv1.SubmitResponse, error) {
 	time.Sleep(200 * time.Microsecond)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -61,7 +64,10 @@ func (l *slotLedger) SubmitWithin(_ context.Context, _ time.Duration, req *ledge
 		}
 		l.pool = append(l.pool, arrival{tx.Batch, now + l.forwarding})
 	}
-	res := &ledgerv1.SubmitResponse{Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, WaitingSequence: l.waiting, NextSequence: l.waiting + uint64(len(l.pool))}
+	res := &ledgerv1.SubmitResponse{
+		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, WaitingSequence: l.waiting,
+		NextSequence: l.waiting + uint64(len(l.pool)),
+	}
 	if cut := time.Second - now%time.Second; !l.unplanned {
 		res.CutsInUs = []int64{cut.Microseconds(), (cut + time.Second).Microseconds()}
 	}
@@ -94,7 +100,8 @@ func (l *slotLedger) block(height int, s *submitter) {
 	l.pool, l.waiting = l.pool[taken:], l.waiting+uint64(taken)
 	l.mu.Unlock()
 	time.AfterFunc(l.finality, func() {
-		_ = s.settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds(), StepsPerS: 1 << 20}, results)
+		_ = s.settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds(), StepsPerS: 1 << 20},
+			results)
 	})
 }
 
@@ -117,7 +124,8 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 	l.start, l.waiting, l.late, l.ran = time.Now(), 1, map[string][]int{}, map[int]int{}
 	q := newQueue(LimitsFor(modelSteps, modelSteps<<10, time.Second, l.finality))
 	q.fit(modelSteps/20, maxBatchBytes)
-	s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil), slog.New(slog.DiscardHandler))
+	s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
+		slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(t.Context())
 	go s.run(ctx)
 	go func() {
@@ -185,7 +193,8 @@ func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 					}
 				}
 				if quiet := len(l.late["quiet"]); quiet < 19*blocks || total < l.capacity*blocks*9/10 {
-					t.Errorf("%d blocks of %d ran %d calls, %d of them the quiet service's", blocks, l.capacity, total, quiet)
+					t.Errorf("%d blocks of %d ran %d calls, %d of them the quiet service's", blocks, l.capacity,
+						total, quiet)
 				}
 			})
 		})
@@ -206,8 +215,10 @@ func TestAFloodsFirstReceiptsCostAQuietServiceOneBlockAtMostR9(t *testing.T) {
 						send(other, "quiet", 1)
 					}
 				})
-				if worst, saved := slices.Max(l.late["quiet"]), len(l.late["flood"]); worst > 1 || saved < 20*modelSteps/2*9/10 {
-					t.Errorf("with receipts after %d blocks a quiet call was %d late, and the flood saved %d", roundTrip, worst, saved)
+				if worst, saved := slices.Max(l.late["quiet"]), len(l.late["flood"]); worst > 1 ||
+					saved < 20*modelSteps/2*9/10 {
+					t.Errorf("with receipts after %d blocks a quiet call was %d late, and the flood saved %d",
+						roundTrip, worst, saved)
 				}
 			})
 		}
@@ -219,7 +230,10 @@ func TestOneCrowdedBlockDelaysOnlyTheCallsThatItLeaves(t *testing.T) {
 	for _, room := range []int{0, 100, 300, 500} {
 		t.Run(strconv.Itoa(room), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				l := &slotLedger{capacity: modelSteps, busy: 20 * time.Millisecond, finality: 500 * time.Millisecond, crowded: map[int]int{8: room}}
+				l := &slotLedger{
+					capacity: modelSteps, busy: 20 * time.Millisecond, finality: 500 * time.Millisecond,
+					crowded: map[int]int{8: room},
+				}
 				box := newMailbox(new(usage))
 				l.run(t, 5, 15, func(tick int, send func(*mailbox, string, int)) {
 					if tick%5 == 0 {
@@ -239,7 +253,9 @@ func TestOneCrowdedBlockDelaysOnlyTheCallsThatItLeaves(t *testing.T) {
 }
 
 func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
-	for _, forwarding := range []time.Duration{0, 15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond} {
+	for _, forwarding := range []time.Duration{
+		0, 15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, box := &slotLedger{capacity: modelSteps, forwarding: forwarding}, newMailbox(new(usage))
 			l.run(t, 10, 20, func(_ int, send func(*mailbox, string, int)) { send(box, "a", 1) })
@@ -248,7 +264,8 @@ func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
 				missed += max(late, 0)
 			}
 			if missed > len(l.late["a"])/200 {
-				t.Errorf("%v from the proposer, holding cost %d of %d calls their block", forwarding, missed, len(l.late["a"]))
+				t.Errorf("%v from the proposer, holding cost %d of %d calls their block", forwarding, missed,
+					len(l.late["a"]))
 			}
 		})
 	}
@@ -259,7 +276,8 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 	push := func(box *mailbox, service string, count, weight int) {
 		share := new(usage)
 		for i := range count {
-			b.push([]txn.Op{{Service: service, Index: uint64(i)}}, []ticket{{box: box, share: share, weight: weight}}, 0)
+			b.push([]txn.Op{{Service: service, Index: uint64(i)}},
+				[]ticket{{box: box, share: share, weight: weight}}, 0)
 		}
 	}
 	many, one := newMailbox(new(usage)), newMailbox(new(usage))
@@ -279,7 +297,8 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
 		}
 	}
-	if rest, _ := b.pull(nil, nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 || len(b.tokens.byUsage) != 0 {
+	if rest, _ := b.pull(nil, nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 ||
+		len(b.tokens.byUsage) != 0 {
 		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
 	}
 }

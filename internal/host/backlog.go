@@ -25,7 +25,9 @@ const (
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
 // after the segment, if the peer has acked the next one, which is then pruned, or if it has announced no key.
-func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+func (s service) ReadRoute(
+	ctx context.Context, request *ledgerv1.ReadRouteRequest,
+) (*ledgerv1.ReadRouteResponse, error) {
 	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
 		if err := s.admitAnnouncement(announcement); err != nil {
 			return nil, err
@@ -35,7 +37,8 @@ func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteReque
 		peers := p.Registry().Peers
 		at := slices.IndexFunc(peers, func(peer registry.Peer) bool { return peer.Name == request.GetPeer() })
 		if at < 0 {
-			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a peer of ledger %s", request.GetPeer(), s.config.Ledger)
+			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a peer of ledger %s", request.GetPeer(),
+				s.config.Ledger)
 		}
 		response := &ledgerv1.ReadRouteResponse{Head: p.head(request.GetPeer())}
 		after := request.GetAfter()
@@ -57,7 +60,9 @@ func (s service) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteReque
 
 // rebuild makes one envelope of the segments that follow after, up to last at most, and says how many
 // it holds.
-func (h *Host) rebuild(ctx context.Context, p reading, peer *registry.Peer, after, last uint64) (delivery []byte, segments uint64, err error) {
+func (h *Host) rebuild(
+	ctx context.Context, p reading, peer *registry.Peer, after, last uint64,
+) (delivery []byte, segments uint64, err error) {
 	var (
 		start  route.Hash
 		bodies [][]byte
@@ -86,7 +91,9 @@ func (h *Host) rebuild(ctx context.Context, p reading, peer *registry.Peer, afte
 		return nil, 0, err
 	}
 	if end.Position >= len(block.GetStatements()) {
-		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s", end.Height, h.config.Ledger, after+segments, peer.Name)
+		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s",
+			end.Height, h.config.Ledger, after+segments, peer.Name)
 	}
-	return h.encrypt(peer.Name, start, bodies, route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
+	return h.encrypt(peer.Name, start, bodies,
+		route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
 }

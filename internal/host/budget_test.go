@@ -28,8 +28,10 @@ func TestBlocksAreFittedToTheNodesSpeed(t *testing.T) {
 		{"yet more", 1, time.Minute, leastSteps},
 	} {
 		record := &ledgerv1.Block{Steps: step.steps}
-		if h.Took(record, step.took); h.budget.steps != step.want || record.BusyUs != step.took.Microseconds() || record.StepsPerS == 0 {
-			t.Errorf("after %s the budget is %d, not %d, and the record %v", step.name, h.budget.steps, step.want, record)
+		if h.Took(record, step.took); h.budget.steps != step.want || record.BusyUs != step.took.Microseconds() ||
+			record.StepsPerS == 0 {
+			t.Errorf("after %s the budget is %d, not %d, and the record %v", step.name, h.budget.steps,
+				step.want, record)
 		}
 	}
 }

@@ -39,7 +39,9 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		return err
 	}
 	defer s.closeStream(stream)
-	c := &carry{Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{}}
+	c := &carry{
+		Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{},
+	}
 	defer s.prompter.join(stream.key, c.outbox)()
 	defer s.announceTo(c.outbox)()
 	s.readers.Go(func() {
@@ -107,7 +109,8 @@ func refusalOf(err error) error {
 }
 
 func (c *carry) handle(request *ledgerv1.CarryRequest) error {
-	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+len(request.GetAttestations())+len(request.GetAnnouncements()), maxRequestTransactions); err != nil {
+	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+
+		len(request.GetAttestations())+len(request.GetAnnouncements()), maxRequestTransactions); err != nil {
 		return err
 	}
 	for _, raw := range request.GetAnnouncements() {
@@ -136,7 +139,8 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 			break
 		}
 		if len(raw) > 0 && raw[0] == txn.BatchTag {
-			return connect.NewError(connect.CodeInvalidArgument, "Carry takes deliveries; a member sends batches by Submit")
+			return connect.NewError(connect.CodeInvalidArgument,
+				"Carry takes deliveries; a member sends batches by Submit")
 		}
 		c.counts.deliveries[c.admitEnvelope(raw, from).Admission].Add(1)
 	}

@@ -20,7 +20,8 @@ func (h *Host) diskLow() bool {
 	low := free < reserve
 	switch was := h.disk.low.Swap(low); {
 	case low && !was:
-		h.config.Logger.Error("the disk is nearly full, so this node's blocks refuse new calls: free some space", "free_bytes", free, "reserve_bytes", reserve)
+		h.config.Logger.Error("the disk is nearly full, so this node's blocks refuse new calls: free some space",
+			"free_bytes", free, "reserve_bytes", reserve)
 	case was && !low:
 		h.config.Logger.Info("the disk has room again, and new calls are taken", "free_bytes", free)
 	}

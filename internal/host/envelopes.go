@@ -37,7 +37,8 @@ func (h *Host) encrypt(peer string, start route.Hash, bodies [][]byte, proof rou
 	}
 	encrypted, err := sender.Encrypt(start, bodies, proof)
 	if err != nil {
-		h.config.Logger.Warn("the peer announced an unfit encryption key; its admin must replace it", "peer", peer, "error", err)
+		h.config.Logger.Warn("the peer announced an unfit encryption key; its admin must replace it", "peer", peer,
+			"error", err)
 		h.senders.set(peer, route.PublicKey{})
 	}
 	return encrypted
@@ -54,7 +55,9 @@ func (h *Host) admitEnvelope(encoded []byte, from origin) *mempool.Candidate {
 	if err == nil {
 		return h.admit(delivery, from)
 	}
-	refusal := &mempool.Candidate{Admission: mempool.Invalid, Detail: err.Error(), Peer: sealed.Seal.Source, Offered: sealed.Seal.Head.Segment}
+	refusal := &mempool.Candidate{
+		Admission: mempool.Invalid, Detail: err.Error(), Peer: sealed.Seal.Source, Offered: sealed.Seal.Head.Segment,
+	}
 	if errors.Is(err, envelope.ErrOtherKey) {
 		// An honest relay meets this when a key is replaced. It reads the segments again, as after any gap.
 		refusal.Admission = mempool.Gap

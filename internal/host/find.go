@@ -11,7 +11,8 @@ import (
 // Find reads only the index, so it answers while the archive is down.
 func (s service) Find(_ context.Context, request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
 	if request.GetFrom() == 0 || request.GetTo() < request.GetFrom() {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "there are no blocks from %d to %d", request.GetFrom(), request.GetTo())
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "there are no blocks from %d to %d", request.GetFrom(),
+			request.GetTo())
 	}
 	if err := checkCount("services", len(request.GetServices()), maxReadItems); err != nil {
 		return nil, err
@@ -21,7 +22,8 @@ func (s service) Find(_ context.Context, request *ledgerv1.FindRequest) (*ledger
 	response, err := s.history.Find(request)
 	if err != nil {
 		s.config.Logger.Error("cannot read the index of the history", "error", err)
-		return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read its index", s.config.Ledger)
+		return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read its index",
+			s.config.Ledger)
 	}
 	response.Height = height
 	return response, nil

@@ -90,7 +90,9 @@ func (f *fixture) watch(client *ledger.Client) *ledger.Carry {
 }
 
 // exchange sends a request and returns all that the ledger had to say up to its answers.
-func (f *fixture) exchange(stream *ledger.Carry, request *ledgerv1.CarryRequest) (heads []*ledgerv1.Head, cursors []*ledgerv1.Cursor) {
+func (f *fixture) exchange(
+	stream *ledger.Carry, request *ledgerv1.CarryRequest,
+) (heads []*ledgerv1.Head, cursors []*ledgerv1.Cursor) {
 	f.t.Helper()
 	request.Echo = 1
 	f.must(stream.Send(request))

@@ -15,7 +15,9 @@ import (
 
 // Follow queues nothing: a slow follower falls behind and reads the history. One that asks for a height
 // which this node has not reached waits for it.
-func (s service) Follow(ctx context.Context, request *ledgerv1.FollowRequest, link ledgerv1connect.LedgerServiceFollowServerStream) error {
+func (s service) Follow(
+	ctx context.Context, request *ledgerv1.FollowRequest, link ledgerv1connect.LedgerServiceFollowServerStream,
+) error {
 	stream, err := s.openStream(ctx, Member)
 	if err != nil {
 		return err
@@ -82,7 +84,8 @@ func (h *Host) continues(ctx context.Context, latest *Publication, height uint64
 	if own := block.GetTimeUnixMs(); own > timeMs || nearest == height && own != timeMs {
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"the history has changed: block %d was made at %s, but this node's block %d at %s",
-			height, time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), nearest, time.UnixMilli(own).UTC().Format(time.RFC3339Nano))
+			height, time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), nearest,
+			time.UnixMilli(own).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }
@@ -123,14 +126,16 @@ func (h *Host) record(ctx context.Context, p *Publication, height uint64) (*ledg
 	case errors.Is(err, history.ErrOutOfReach):
 		return nil, connect.Errorf(connect.CodeOutOfRange, "block %d is %v", height, history.ErrOutOfReach)
 	}
-	return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read block %d", h.config.Ledger, height)
+	return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read block %d",
+		h.config.Ledger, height)
 }
 
 type sections [ledgerv1.Section_SECTION_PROOF + 1]bool
 
 func sectionsOf(request *ledgerv1.FollowRequest) (wanted sections, err error) {
 	if request.GetTo() != 0 && request.GetTo() < request.GetFrom() {
-		return wanted, connect.Errorf(connect.CodeInvalidArgument, "the last height, %d, is before the first, %d", request.GetTo(), request.GetFrom())
+		return wanted, connect.Errorf(connect.CodeInvalidArgument, "the last height, %d, is before the first, %d",
+			request.GetTo(), request.GetFrom())
 	}
 	for _, section := range request.GetSections() {
 		if section <= 0 || int(section) >= len(wanted) {

@@ -52,7 +52,8 @@ func (f *feed) forecast(pushes []push, final time.Time) {
 
 func tellForecasts(forecasts []forecast) (told []*ledgerv1.Forecast) {
 	for _, f := range forecasts {
-		told = append(told, &ledgerv1.Forecast{Peer: f.peer, Segment: f.segment, FinalInUs: time.Until(f.final).Microseconds()})
+		told = append(told,
+			&ledgerv1.Forecast{Peer: f.peer, Segment: f.segment, FinalInUs: time.Until(f.final).Microseconds()})
 	}
 	return told
 }
@@ -66,7 +67,9 @@ func (c *carry) expect(forecasts []*ledgerv1.Forecast) error {
 	c.intake.with(func(pool *mempool.Pool) {
 		for _, f := range forecasts {
 			if route, registered := pool.Route(f.GetPeer()); registered {
-				c.intake.expected[route.Peer] = forecast{route.Peer, f.GetSegment(), now.Add(time.Duration(f.GetFinalInUs()) * time.Microsecond)}
+				c.intake.expected[route.Peer] = forecast{
+					route.Peer, f.GetSegment(), now.Add(time.Duration(f.GetFinalInUs()) * time.Microsecond),
+				}
 			}
 		}
 	})

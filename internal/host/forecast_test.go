@@ -25,13 +25,16 @@ func TestCarriersHearWhenASegmentWillBeFinal(t *testing.T) {
 	}
 	told := response.GetForecasts()[0]
 	left := time.Duration(told.GetFinalInUs()) * time.Microsecond
-	if told.GetPeer() != peerName || told.GetSegment() != 1 || left > time.Hour || left < time.Until(planned)-time.Microsecond {
+	if told.GetPeer() != peerName || told.GetSegment() != 1 || left > time.Hour ||
+		left < time.Until(planned)-time.Microsecond {
 		t.Errorf("the forecast is %v", told)
 	}
 }
 
 func forecastOf(peer string, segment uint64, in time.Duration) *ledgerv1.CarryRequest {
-	return &ledgerv1.CarryRequest{Forecasts: []*ledgerv1.Forecast{{Peer: peer, Segment: segment, FinalInUs: in.Microseconds()}}}
+	return &ledgerv1.CarryRequest{Forecasts: []*ledgerv1.Forecast{{
+		Peer: peer, Segment: segment, FinalInUs: in.Microseconds(),
+	}}}
 }
 
 func TestABlockWaitsForAForecastDelivery(t *testing.T) {

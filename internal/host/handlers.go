@@ -57,7 +57,8 @@ func (h *handlers) Panicked(cause any) {
 	defer h.mu.Unlock()
 	if time.Since(h.panicLogged) >= logPanicsEvery {
 		h.panicLogged = time.Now()
-		h.logger.Warn("a handler panicked", "handler", h.run.String(), "cause", fmt.Sprintf("%.256v", cause), "stack", string(debug.Stack()))
+		h.logger.Warn("a handler panicked", "handler", h.run.String(), "cause", fmt.Sprintf("%.256v", cause),
+			"stack", string(debug.Stack()))
 	}
 }
 
@@ -88,7 +89,8 @@ func (h *handlers) look() {
 	case warnAfterLooks:
 		h.logger.Warn("a handler is taking long, and the ledger waits for it", "handler", h.run.String())
 	case stuckAfterLooks:
-		h.logger.Error("a handler has not returned, and this node makes no block until it does", "handler", h.run.String())
+		h.logger.Error("a handler has not returned, and this node makes no block until it does",
+			"handler", h.run.String())
 		h.tell(h.run.String())
 	}
 	h.watchdog.Reset(lookEvery)

@@ -121,7 +121,8 @@ type Host struct {
 
 // New returns a host, which answers Unavailable until Start.
 func New(config Config) (*Host, error) {
-	if config.Broker == nil || config.Verifiers == nil || config.Blocks == nil || config.BlockSteps <= 0 || config.BlockBytes <= 0 {
+	if config.Broker == nil || config.Verifiers == nil || config.Blocks == nil || config.BlockSteps <= 0 ||
+		config.BlockBytes <= 0 {
 		return nil, errors.New("a host needs a broker, verifiers, a history and a block capacity")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -151,7 +152,9 @@ func New(config Config) (*Host, error) {
 	if config.Stuck == nil {
 		config.Stuck = func(string) {}
 	}
-	h.handlers = handlers{share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, timings: map[broker.Work]*timing{}}
+	h.handlers = handlers{
+		share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, timings: map[broker.Work]*timing{},
+	}
 	config.Broker.Watch(&h.handlers)
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {

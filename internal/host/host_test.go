@@ -23,7 +23,10 @@ func TestNothingShowsBeforePublish_R11(t *testing.T) {
 
 	read, err := f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName})
 	f.must(err)
-	heads, _ := f.exchange(stream, &ledgerv1.CarryRequest{Outgoing: []*ledgerv1.Watch{{Peer: peerName, Interest: ledgerv1.Interest_INTEREST_DELIVERIES}}})
+	heads, _ := f.exchange(stream,
+		&ledgerv1.CarryRequest{Outgoing: []*ledgerv1.Watch{{
+			Peer: peerName, Interest: ledgerv1.Interest_INTEREST_DELIVERIES,
+		}}})
 	if f.height() != 0 || len(read.GetDeliveries()) > 0 || len(heads) != 1 || heads[0].GetSegment() != 0 {
 		t.Errorf("a prepared block shows: height %d, read %v, heads %v", f.height(), read, heads)
 	}
@@ -31,7 +34,8 @@ func TestNothingShowsBeforePublish_R11(t *testing.T) {
 	f.Host.Publish(prepared)
 	read, err = f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName})
 	f.must(err)
-	if heads, _ = f.news(stream); len(heads) != 1 || len(read.GetDeliveries()) != 1 || !bytes.Equal(f.peer.Open(heads[0].GetDelivery()), f.peer.Open(read.GetDeliveries()[0])) {
+	if heads, _ = f.news(stream); len(heads) != 1 || len(read.GetDeliveries()) != 1 ||
+		!bytes.Equal(f.peer.Open(heads[0].GetDelivery()), f.peer.Open(read.GetDeliveries()[0])) {
 		t.Errorf("after Publish the push is %v and the read %v, want the same delivery", heads, read)
 	}
 }
@@ -55,7 +59,8 @@ func TestWatchersHearACursorFallBack_R12(t *testing.T) {
 					t.Errorf("after the loss a relay heard %v, want cursor 0", cursors)
 				}
 			}
-			if _, answers := f.exchange(owner, request); answers[1].GetAdmission() != ledgerv1.Admission_ADMISSION_ACCEPTED {
+			if _, answers := f.exchange(owner,
+				request); answers[1].GetAdmission() != ledgerv1.Admission_ADMISSION_ACCEPTED {
 				t.Errorf("sent again, the deliveries got %v", answers)
 			}
 		})
@@ -89,18 +94,22 @@ func TestAPausedRelayHoldsUpNobody(t *testing.T) {
 		heads, _ := f.news(live)
 		for _, head := range heads {
 			if pushed++; head.GetSegment() != uint64(pushed) || head.GetDelivery() == nil {
-				t.Fatalf("push %d to the live relay is of segment %d, with %d bytes", pushed, head.GetSegment(), len(head.GetDelivery()))
+				t.Fatalf("push %d to the live relay is of segment %d, with %d bytes", pushed, head.GetSegment(),
+					len(head.GetDelivery()))
 			}
 		}
 	}
 	heads, _ := f.news(paused)
-	if last := heads[len(heads)-1].GetSegment(); pushed != blocks*perBlock || last != uint64(pushed) || len(heads) >= pushed || f.metric("pushes_shed_total") == 0 {
-		t.Errorf("of %d pushes the paused relay got %d, the last for segment %d; want fewer, and the head", pushed, len(heads), last)
+	if last := heads[len(heads)-1].GetSegment(); pushed != blocks*perBlock || last != uint64(pushed) ||
+		len(heads) >= pushed || f.metric("pushes_shed_total") == 0 {
+		t.Errorf("of %d pushes the paused relay got %d, the last for segment %d; want fewer, and the head", pushed,
+			len(heads), last)
 	}
 
 	// What it lost comes back in reads of a bounded size.
 	for reads := 0; f.peer.Receiver().Cursor.Segment < uint64(pushed); reads++ {
-		response, err := f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName, After: f.peer.Receiver().Cursor.Segment})
+		response, err := f.relay.ReadRoute(f.ctx,
+			&ledgerv1.ReadRouteRequest{Peer: peerName, After: f.peer.Receiver().Cursor.Segment})
 		f.must(err)
 		if size := len(bytes.Join(response.GetDeliveries(), nil)); size == 0 || size > 4<<20 || reads > blocks {
 			t.Fatalf("read %d brought %d bytes", reads, size)
@@ -121,13 +130,17 @@ func TestABlockLargerThanAMessageCanBeFollowed(t *testing.T) {
 	f.Step()
 	f.Step()
 	var got []*ledgerv1.Block
-	request := &ledgerv1.FollowRequest{From: 1, To: 2, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_LOGS}}
+	request := &ledgerv1.FollowRequest{
+		From: 1, To: 2, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_LOGS},
+	}
 	f.must(f.gateway.Follow(f.ctx, request, func(response *ledgerv1.FollowResponse) error {
 		got = append(got, response.GetBlock())
 		return nil
 	}))
-	if !bytes.Equal(got[0].GetOutcomes(), block.Outcomes) || len(got[0].GetLogs()) != 4<<20 || len(got[1].GetOutcomes()) != 0 {
-		t.Errorf("the blocks came with %d and %d bytes of outcomes", len(got[0].GetOutcomes()), len(got[1].GetOutcomes()))
+	if !bytes.Equal(got[0].GetOutcomes(), block.Outcomes) || len(got[0].GetLogs()) != 4<<20 ||
+		len(got[1].GetOutcomes()) != 0 {
+		t.Errorf("the blocks came with %d and %d bytes of outcomes", len(got[0].GetOutcomes()),
+			len(got[1].GetOutcomes()))
 	}
 }
 

@@ -11,13 +11,15 @@ import (
 func TestAnotherNodeCannotSpoilNoticesWithACarriersName(t *testing.T) {
 	f := newFixture(t)
 	stream := f.watch(f.relay)
-	if admission, detail := f.Host.Offer(f.peer.Call("echo", "a"), "\xff"); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+	if admission, detail := f.Host.Offer(f.peer.Call("echo", "a"),
+		"\xff"); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
 		t.Fatalf("the delivery is %s: %s", admission, detail)
 	}
 	if _, err := f.relay.Survey(f.ctx, &ledgerv1.SurveyRequest{}); err != nil {
 		t.Errorf("survey: %v", err)
 	}
-	if _, cursors := f.news(stream); len(cursors) != 1 || cursors[0].GetPending() != 1 || cursors[0].GetCarrier() != "" {
+	if _, cursors := f.news(stream); len(cursors) != 1 || cursors[0].GetPending() != 1 ||
+		cursors[0].GetCarrier() != "" {
 		t.Errorf("a watcher heard %v", cursors)
 	}
 }
@@ -31,7 +33,9 @@ func TestAPreviewOfManySegmentsIsNotKept(t *testing.T) {
 		seal.Head = seal.Head.Next(route.Commit(nil).Root())
 	}
 	proof := route.Commit([][]byte{seal.Statement()}).Prove(0, make([]byte, 100))
-	f.exchange(sender, &ledgerv1.CarryRequest{Previews: [][]byte{f.envelope(route.EncodeDelivery(route.Hash{}, make([][]byte, route.MaxDeliverySegments), proof))}})
+	f.exchange(sender,
+		&ledgerv1.CarryRequest{Previews: [][]byte{f.envelope(route.EncodeDelivery(route.Hash{},
+			make([][]byte, route.MaxDeliverySegments), proof))}})
 	if _, cursors := f.news(watcher); len(cursors) > 0 {
 		t.Errorf("a watcher heard %v", cursors)
 	}

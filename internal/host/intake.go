@@ -268,14 +268,18 @@ func (in *intake) watch(box *outbox, watch *ledgerv1.Watch) {
 
 func cursorOf(r mempool.Route) *ledgerv1.Cursor {
 	link := r.Pending.Link
-	return &ledgerv1.Cursor{Peer: r.Peer, Pending: r.Pending.Segment, PendingLink: link[:], Included: r.Included, Frozen: r.Frozen, Full: r.Full}
+	return &ledgerv1.Cursor{
+		Peer: r.Peer, Pending: r.Pending.Segment, PendingLink: link[:], Included: r.Included, Frozen: r.Frozen,
+		Full: r.Full,
+	}
 }
 
 // copyCursor is for changing a notice, which several streams may share.
 func copyCursor(c *ledgerv1.Cursor) *ledgerv1.Cursor {
 	return &ledgerv1.Cursor{
 		Peer: c.Peer, Pending: c.Pending, PendingLink: c.PendingLink, Included: c.Included, TrustRoot: c.TrustRoot,
-		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission, Detail: c.Detail,
+		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission,
+		Detail:    c.Detail,
 		Previewed: c.Previewed,
 	}
 }

@@ -142,7 +142,8 @@ func (h *handlers) limits(services []registry.Service, height uint64) []byte {
 }
 
 // Overrun is for a block that is running under these limits and could still be replaced. Once its slow runs have
-// taken the tolerated time, it names the services that the limits do not hold. Limits then goes by their slow runs alone.
+// taken the tolerated time, it names the services that the limits do not hold. Limits then goes by their slow runs
+// alone.
 func (h *Host) Overrun(height uint64, limits []byte, tolerated time.Duration) (services []string) {
 	latest := h.chain.latest.Load()
 	if latest == nil {
@@ -151,7 +152,9 @@ func (h *Host) Overrun(height uint64, limits []byte, tolerated time.Duration) (s
 	return h.handlers.overrun(latest.roles.registry.Services, height, limits, tolerated)
 }
 
-func (h *handlers) overrun(services []registry.Service, height uint64, limits []byte, tolerated time.Duration) (names []string) {
+func (h *handlers) overrun(
+	services []registry.Service, height uint64, limits []byte, tolerated time.Duration,
+) (names []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var inHand *timing

@@ -38,7 +38,8 @@ func (h timed) expect(height uint64, why string, runs ...uint64) {
 
 func (h timed) blames(height uint64, limits []uint64, want ...string) {
 	h.Helper()
-	if got := h.overrun(timedServices, height, broker.EncodeLimits(limits), 750*time.Millisecond); !slices.Equal(got, want) {
+	if got := h.overrun(timedServices, height, broker.EncodeLimits(limits),
+		750*time.Millisecond); !slices.Equal(got, want) {
 		h.Errorf("block %d is overrun by %v, want %v", height, got, want)
 	}
 }

@@ -15,7 +15,9 @@ import (
 // memberService serves the records of the members that the ledger has approved (R20).
 type memberService struct{ *Host }
 
-func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
+func (s memberService) Exchange(
+	ctx context.Context, request *memberv1.ExchangeRequest,
+) (_ *memberv1.ExchangeResponse, err error) {
 	defer s.catchUnreadable(&err)
 	if s.streams.paused.Load() {
 		return nil, s.unavailable()
@@ -59,7 +61,9 @@ func (s memberService) Exchange(ctx context.Context, request *memberv1.ExchangeR
 	})
 }
 
-func (s memberService) OpenPairs(ctx context.Context, request *memberv1.OpenPairsRequest) (*memberv1.OpenPairsResponse, error) {
+func (s memberService) OpenPairs(
+	ctx context.Context, request *memberv1.OpenPairsRequest,
+) (*memberv1.OpenPairsResponse, error) {
 	if err := s.Authorize(ctx, Member); err != nil {
 		return nil, err
 	}
@@ -69,12 +73,15 @@ func (s memberService) OpenPairs(ctx context.Context, request *memberv1.OpenPair
 	})
 }
 
-func (s memberService) Validators(ctx context.Context, _ *memberv1.ValidatorsRequest) (*memberv1.ValidatorsResponse, error) {
+func (s memberService) Validators(
+	ctx context.Context, _ *memberv1.ValidatorsRequest,
+) (*memberv1.ValidatorsResponse, error) {
 	if err := s.Authorize(ctx, Admin); err != nil {
 		return nil, err
 	}
 	if s.config.Validators == nil {
-		return nil, connect.Errorf(connect.CodeUnimplemented, "the one node of ledger %s holds all its validator keys", s.config.Ledger)
+		return nil, connect.Errorf(connect.CodeUnimplemented, "the one node of ledger %s holds all its validator keys",
+			s.config.Ledger)
 	}
 	keys, err := s.config.Validators()
 	return &memberv1.ValidatorsResponse{Keys: keys}, err

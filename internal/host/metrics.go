@@ -61,9 +61,12 @@ func (c collector) collectTraffic(emit emitter) {
 	total("mempool_dropped_total", "Admitted transactions that a block turned down.", &c.counts.dropped)
 	total("pushes_shed_total", "Deliveries not pushed because the relay was not reading.", &c.counts.shed)
 	for admission := mempool.Accepted; admission <= mempool.Frozen; admission++ {
-		labels := prometheus.Labels{"admission": strings.ToLower(strings.TrimPrefix(ledgerv1.Admission(admission).String(), "ADMISSION_"))}
-		emit("deliveries_total", "Deliveries that relays submitted.", float64(c.counts.deliveries[admission].Load()), labels)
-		emit("announcements_total", "Peers' encryption keys that relays brought.", float64(c.counts.announcements[admission].Load()), labels)
+		name := strings.TrimPrefix(ledgerv1.Admission(admission).String(), "ADMISSION_")
+		labels := prometheus.Labels{"admission": strings.ToLower(name)}
+		emit("deliveries_total", "Deliveries that relays submitted.",
+			float64(c.counts.deliveries[admission].Load()), labels)
+		emit("announcements_total", "Peers' encryption keys that relays brought.",
+			float64(c.counts.announcements[admission].Load()), labels)
 		emit("batches_total", "Batches that members submitted.", float64(c.counts.batches[admission].Load()), labels)
 	}
 
@@ -76,14 +79,16 @@ func (c collector) collectTraffic(emit emitter) {
 	open := len(c.streams.open)
 	c.streams.mu.Unlock()
 	emit("streams", "Open Carry and Follow streams.", float64(open), nil)
-	emit("serving", "0 while the node refuses requests because it is catching up.", oneIf(!c.streams.paused.Load()), nil)
+	emit("serving", "0 while the node refuses requests because it is catching up.",
+		oneIf(!c.streams.paused.Load()), nil)
 }
 
 func (c collector) collectState(p reading, emit emitter) {
 	emit("height", "The last finalized block.", float64(p.block.GetHeight()), nil)
 	emit("block_time_seconds", "The last finalized block's own time.", float64(p.block.GetTimeUnixMs())/1e3, nil)
 	emit("block_steps_limit", "The steps that one block holds.", float64(c.config.BlockSteps), nil)
-	emit("encryption_key_time_seconds", "The block time at which the ledger adopted its encryption key.", float64(p.key.Number)/1e3, nil)
+	emit("encryption_key_time_seconds", "The block time at which the ledger adopted its encryption key.",
+		float64(p.key.Number)/1e3, nil)
 	held := slices.ContainsFunc(c.ring.Keys(), func(key *envelope.Key) bool { return key.Public == p.key.Public })
 	emit("decryption_key_held", "1 while this node can open deliveries.", oneIf(held), nil)
 	collectHeld(p, emit)
@@ -93,13 +98,19 @@ func (c collector) collectState(p reading, emit emitter) {
 		if cut := status.GetOldestUnackedUnixMs(); cut != 0 {
 			oldest = float64(p.block.GetTimeUnixMs()-cut) / 1e3
 		}
-		emit("unsettled_calls", "Calls to the peer that await their receipt.", float64(status.GetOutbound().GetCalls()), peer)
-		emit("unsealed_messages", "Messages to the peer that wait to be cut into a segment.", float64(status.GetUnsealed()), peer)
+		emit("unsettled_calls", "Calls to the peer that await their receipt.",
+			float64(status.GetOutbound().GetCalls()), peer)
+		emit("unsealed_messages", "Messages to the peer that wait to be cut into a segment.",
+			float64(status.GetUnsealed()), peer)
 		emit("undecided_calls", "Calls from the peer that wait in inboxes.", float64(status.GetUndecided()), peer)
-		emit("unacked_segments", "Segments that the peer has not acked.", float64(status.GetHead()-status.GetAcked()), peer)
-		emit("oldest_unacked_seconds", "Age of the oldest such segment. Acks ride on traffic, so it also grows on a quiet route.", oldest, peer)
+		emit("unacked_segments", "Segments that the peer has not acked.",
+			float64(status.GetHead()-status.GetAcked()), peer)
+		emit("oldest_unacked_seconds",
+			"Age of the oldest such segment. Acks ride on traffic, so it also grows on a quiet route.", oldest, peer)
 		receiver, _, _ := p.Receiver(status.GetPeer())
-		emit("peer_key_time_seconds", "When the peer adopted the key that this ledger encrypts to; 0 while it awaits one.", float64(receiver.Key.Number)/1e3, peer)
+		emit("peer_key_time_seconds",
+			"When the peer adopted the key that this ledger encrypts to; 0 while it awaits one.",
+			float64(receiver.Key.Number)/1e3, peer)
 		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
 	}
 }
@@ -118,8 +129,10 @@ func collectHeld(p reading, emit emitter) {
 		}
 	}
 	emit("held_pairs", "Pairs whose head cannot move.", float64(total), nil)
-	emit("oldest_held_seconds", "The longest that one of the first 1,000 held pairs has been held.", float64(now-oldest)/1e3, nil)
-	emit("failing_handlers", "Those of the first 1,000 held pairs whose callback or rollback handler fails.", float64(failing), nil)
+	emit("oldest_held_seconds", "The longest that one of the first 1,000 held pairs has been held.",
+		float64(now-oldest)/1e3, nil)
+	emit("failing_handlers", "Those of the first 1,000 held pairs whose callback or rollback handler fails.",
+		float64(failing), nil)
 }
 
 func oneIf(condition bool) float64 {

@@ -53,7 +53,8 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.heads = append(b.heads, head)
-	if b.bodyBytes += len(head.GetDelivery()); b.bodyBytes <= maxQueuedBytes && len(b.heads) <= b.keptHeads+queuedNotices {
+	if b.bodyBytes += len(head.GetDelivery()); b.bodyBytes <= maxQueuedBytes &&
+		len(b.heads) <= b.keptHeads+queuedNotices {
 		return
 	}
 	// Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if not.
@@ -65,7 +66,8 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 			b.shed++
 		}
 		if latest[h.GetPeer()] == i {
-			kept = append(kept, &ledgerv1.Head{Peer: h.GetPeer(), Segment: h.GetSegment(), Link: h.GetLink(), Bytes: h.GetBytes()})
+			kept = append(kept,
+				&ledgerv1.Head{Peer: h.GetPeer(), Segment: h.GetSegment(), Link: h.GetLink(), Bytes: h.GetBytes()})
 		}
 	}
 	b.heads, b.keptHeads, b.bodyBytes = kept, len(kept), 0
@@ -141,7 +143,8 @@ func (b *outbox) congested() bool {
 func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil {
+	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep &&
+		b.announcement == nil {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
@@ -153,7 +156,8 @@ func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
 	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)
-	b.bodyBytes, b.keptHeads, b.keptCursors = b.bodyBytes-size, min(b.keptHeads, len(b.heads)), min(b.keptCursors, len(b.cursors))
+	b.bodyBytes, b.keptHeads, b.keptCursors = b.bodyBytes-size, min(b.keptHeads, len(b.heads)),
+		min(b.keptCursors, len(b.cursors))
 	if b.heads == nil && b.cursors == nil {
 		response.Echo, b.echo = b.echo, 0
 	}

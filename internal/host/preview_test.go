@@ -19,7 +19,8 @@ func (f *fixture) attestationIn(delivery []byte) []byte {
 }
 
 func (f *fixture) watchPreviews(stream *ledger.Carry, interest ledgerv1.Interest) []*ledgerv1.Head {
-	heads, _ := f.exchange(stream, &ledgerv1.CarryRequest{Outgoing: []*ledgerv1.Watch{{Peer: peerName, Interest: interest, Previews: true}}})
+	heads, _ := f.exchange(stream,
+		&ledgerv1.CarryRequest{Outgoing: []*ledgerv1.Watch{{Peer: peerName, Interest: interest, Previews: true}}})
 	return heads[1:]
 }
 
@@ -37,7 +38,8 @@ func TestAPreviewAndItsAttestationMakeTheDelivery(t *testing.T) {
 	if heads, _ := f.news(plain); len(heads) != 0 {
 		t.Errorf("a stream that did not ask for previews got %d", len(heads))
 	}
-	if heads, _ := f.news(standby); len(heads) != 1 || heads[0].GetUpcoming() != 1 || heads[0].GetSegment() != 0 || heads[0].GetDelivery() != nil {
+	if heads, _ := f.news(standby); len(heads) != 1 || heads[0].GetUpcoming() != 1 || heads[0].GetSegment() != 0 ||
+		heads[0].GetDelivery() != nil {
 		t.Fatalf("the standby heard %v", heads)
 	}
 	previews := f.watchPreviews(standby, ledgerv1.Interest_INTEREST_DELIVERIES)
@@ -70,7 +72,8 @@ func TestOnlyAnAttestedPreviewIsAdmitted(t *testing.T) {
 	forged[len(forged)-1]++
 
 	f.exchange(carrier, &ledgerv1.CarryRequest{Previews: [][]byte{preview}})
-	if _, cursors := f.news(other); len(cursors) != 1 || cursors[0].GetPreviewed() != 1 || cursors[0].GetPending() != 0 {
+	if _, cursors := f.news(other); len(cursors) != 1 || cursors[0].GetPreviewed() != 1 ||
+		cursors[0].GetPending() != 0 {
 		t.Fatalf("a watcher heard %v", cursors)
 	}
 	for _, c := range []struct {
@@ -114,7 +117,8 @@ func TestThePreviewOfALostBlockIsReplaced(t *testing.T) {
 	f.submit(1, 10)
 	f.Step()
 	heads, _ := f.news(carrier)
-	if len(lost) != 1 || len(heads) != 2 || lost[0].GetUpcoming() != 1 || heads[0].GetUpcoming() != 1 || heads[1].GetSegment() != 1 {
+	if len(lost) != 1 || len(heads) != 2 || lost[0].GetUpcoming() != 1 || heads[0].GetUpcoming() != 1 ||
+		heads[1].GetSegment() != 1 {
 		t.Fatalf("the carrier heard %d notices before the reorg and %d after it", len(lost), len(heads))
 	}
 	for i, preview := range [][]byte{lost[0].GetDelivery(), heads[0].GetDelivery()} {

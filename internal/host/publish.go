@@ -48,7 +48,10 @@ func (h *Host) newPush(segment broker.Sealed, proof route.Proof, preview []byte)
 	if preview == nil {
 		p = push{delivery: h.encrypt(seal.Destination, segment.Previous, [][]byte{segment.Body}, proof)}
 	}
-	p.bare = &ledgerv1.Head{Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]), Bytes: uint32(len(p.delivery))}
+	p.bare = &ledgerv1.Head{
+		Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]),
+		Bytes: uint32(len(p.delivery)),
+	}
 	return p
 }
 
@@ -86,9 +89,11 @@ func (h *Host) newPublication(final Final) *Publication {
 // it, for each height in turn; it may run several blocks ahead of Publish.
 func (h *Host) Prepare(final Final) (*Publication, error) {
 	last := h.chain.prepared
-	if height := final.Block.GetHeight(); last == nil || height != last.block.GetHeight()+1 || len(final.Segments) > len(final.Block.GetStatements()) {
+	if height := final.Block.GetHeight(); last == nil || height != last.block.GetHeight()+1 ||
+		len(final.Segments) > len(final.Block.GetStatements()) {
 		final.State.Release()
-		return nil, fmt.Errorf("ledger %s: block %d does not follow the last prepared, or lacks its seals", h.config.Ledger, height)
+		return nil, fmt.Errorf("ledger %s: block %d does not follow the last prepared, or lacks its seals",
+			h.config.Ledger, height)
 	}
 	p := h.newPublication(final)
 	p.heads = last.heads
@@ -157,7 +162,9 @@ func headsIn(view *broker.View) map[string]*ledgerv1.Head {
 	heads := map[string]*ledgerv1.Head{}
 	for _, status := range view.Routes() {
 		if status.GetHead() > 0 {
-			heads[status.GetPeer()] = &ledgerv1.Head{Peer: status.GetPeer(), Segment: status.GetHead(), Link: status.GetHeadLink()}
+			heads[status.GetPeer()] = &ledgerv1.Head{
+				Peer: status.GetPeer(), Segment: status.GetHead(), Link: status.GetHeadLink(),
+			}
 		}
 	}
 	return heads

@@ -83,7 +83,9 @@ func each[Item, Answer any](what string, items []Item, answer func(Item) (Answer
 			return nil, refuseRead(err)
 		}
 		if answers[i], total = got, total+size; total > maxReadBytes {
-			return nil, connect.Errorf(connect.CodeResourceExhausted, "the answers to %d %s are over %d bytes; ask for %d or fewer", len(items), what, maxReadBytes, max(i, 1))
+			return nil, connect.Errorf(connect.CodeResourceExhausted,
+				"the answers to %d %s are over %d bytes; ask for %d or fewer", len(items), what,
+				maxReadBytes, max(i, 1))
 		}
 	}
 	return answers, nil
@@ -132,22 +134,25 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 		ctx = history.WithoutArchive(ctx)
 	}
 	return read(s, func(r reading) (*ledgerv1.LookupResponse, error) {
-		calls, err := each("calls", request.GetCalls(), func(ref *ledgerv1.CallRef) (status *ferryv1.CallStatus, size int, err error) {
-			if ref.GetPair() != nil {
-				status, err = r.LookupIndex(ref.GetPair(), ref.GetIndex())
-			} else {
-				status = r.LookupKey(ref.GetService(), ref.GetKey())
-			}
-			if err == nil {
-				status, err = s.recall(ctx, r, ref.GetService(), status)
-			}
-			return status, len(status.GetResult()), err
-		})
+		calls, err := each("calls", request.GetCalls(),
+			func(ref *ledgerv1.CallRef) (status *ferryv1.CallStatus, size int, err error) {
+				if ref.GetPair() != nil {
+					status, err = r.LookupIndex(ref.GetPair(), ref.GetIndex())
+				} else {
+					status = r.LookupKey(ref.GetService(), ref.GetKey())
+				}
+				if err == nil {
+					status, err = s.recall(ctx, r, ref.GetService(), status)
+				}
+				return status, len(status.GetResult()), err
+			})
 		return &ledgerv1.LookupResponse{Height: r.height, Calls: calls}, err
 	})
 }
 
-func (s service) recall(ctx context.Context, r reading, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+func (s service) recall(
+	ctx context.Context, r reading, service string, status *ferryv1.CallStatus,
+) (*ferryv1.CallStatus, error) {
 	blocks := func(height uint64) (*ledgerv1.Block, error) { return s.record(ctx, r.Publication, height) }
 	status, err := s.recalled.Complete(blocks, r.height, service, status)
 	if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
@@ -224,7 +229,9 @@ func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 
 func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RegistryResponse, error) {
-		return &ledgerv1.RegistryResponse{Height: r.height, Registry: r.Registry().Encode(), Build: s.config.Broker.Build().Encode()}, nil
+		return &ledgerv1.RegistryResponse{
+			Height: r.height, Registry: r.Registry().Encode(), Build: s.config.Broker.Build().Encode(),
+		}, nil
 	})
 }
 
@@ -242,7 +249,8 @@ func (s service) Evidence(_ context.Context, request *ledgerv1.EvidenceRequest) 
 	return read(s, func(r reading) (*ledgerv1.EvidenceResponse, error) {
 		kept, found := r.Evidence(request.GetPeer())
 		if !found {
-			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a frozen peer, and never was", request.GetPeer())
+			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a frozen peer, and never was",
+				request.GetPeer())
 		}
 		return &ledgerv1.EvidenceResponse{
 			Height: kept.Height, Delivery: kept.Delivery, AttestedUnixMs: kept.AttestedMs,

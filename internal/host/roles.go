@@ -62,7 +62,9 @@ type roles struct {
 }
 
 func newRoles(current *registry.Registry) *roles {
-	r := &roles{registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key]string{}}
+	r := &roles{
+		registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key]string{},
+	}
 	r.recordIDs = sync.OnceValue(func() (ids []uint64) {
 		for _, record := range current.Members {
 			ids = append(ids, record.ID())
@@ -83,7 +85,8 @@ func newRoles(current *registry.Registry) *roles {
 func (h *Host) Authorize(ctx context.Context, allowed Role) error {
 	key, ok := rpcserver.Caller(ctx)
 	if !ok {
-		return connect.Errorf(connect.CodeUnauthenticated, "ledger %s knows its callers by a TLS client key, and this one showed none", h.config.Ledger)
+		return connect.Errorf(connect.CodeUnauthenticated,
+			"ledger %s knows its callers by a TLS client key, and this one showed none", h.config.Ledger)
 	}
 	return h.permit(registry.Key(key), allowed)
 }
@@ -95,15 +98,18 @@ func (h *Host) permit(key registry.Key, allowed Role) error {
 	}
 	switch role := latest.roles.byKey[key]; {
 	case role == 0:
-		return connect.Errorf(connect.CodePermissionDenied, "key %s is not registered on ledger %s; its admin can add it", key, h.config.Ledger)
+		return connect.Errorf(connect.CodePermissionDenied,
+			"key %s is not registered on ledger %s; its admin can add it", key, h.config.Ledger)
 	case role&allowed == 0:
-		return connect.Errorf(connect.CodePermissionDenied, "on ledger %s this request is for %s, and key %s is that of %s", h.config.Ledger, allowed, key, role)
+		return connect.Errorf(connect.CodePermissionDenied,
+			"on ledger %s this request is for %s, and key %s is that of %s", h.config.Ledger, allowed, key, role)
 	}
 	return nil
 }
 
 func (h *Host) unavailable() error {
-	return connect.Errorf(connect.CodeUnavailable, "this node of ledger %s is starting, catching up or stopping", h.config.Ledger)
+	return connect.Errorf(connect.CodeUnavailable, "this node of ledger %s is starting, catching up or stopping",
+		h.config.Ledger)
 }
 
 // streams is the open streams, which must stay authorized.

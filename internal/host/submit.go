@@ -51,7 +51,8 @@ func sessionOf(request *ledgerv1.SubmitRequest) (first txn.Session, err error) {
 			first = session
 		}
 		if err != nil || session != first {
-			return first, connect.Errorf(connect.CodeInvalidArgument, "transaction %d is not a batch of the request's one session", i)
+			return first, connect.Errorf(connect.CodeInvalidArgument,
+				"transaction %d is not a batch of the request's one session", i)
 		}
 	}
 	return first, nil

@@ -38,7 +38,9 @@ func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*
 func (h *Host) brief(p *Publication) *ledgerv1.Brief {
 	peers := p.roles.registry.Peers
 	list := func() []uint64 { return make([]uint64, len(peers)) }
-	brief := &ledgerv1.Brief{Heads: list(), HeadLinks: list(), Cursors: list(), CursorLinks: list(), Open: make([]bool, len(peers))}
+	brief := &ledgerv1.Brief{
+		Heads: list(), HeadLinks: list(), Cursors: list(), CursorLinks: list(), Open: make([]bool, len(peers)),
+	}
 	var names strings.Builder
 	for i := range peers {
 		names.WriteString(peers[i].Name)

@@ -9,7 +9,8 @@ func (t *track) announce() {
 	if t.from == nil || t.to == nil {
 		return
 	}
-	if latest := t.to.announced.Load(); latest != t.announced && latest != nil && t.from.offer(offer{kind: announcementOffer, bytes: *latest}) {
+	if latest := t.to.announced.Load(); latest != t.announced && latest != nil &&
+		t.from.offer(offer{kind: announcementOffer, bytes: *latest}) {
 		t.announced = latest
 	}
 }

@@ -51,7 +51,8 @@ func (s *stream) forecast(source string, told *ledgerv1.Forecast) {
 
 func (s *stream) takeForecasts() (told []*ledgerv1.Forecast) {
 	for _, f := range s.forecasts {
-		told = append(told, &ledgerv1.Forecast{Peer: f.source, Segment: f.segment, FinalInUs: (f.final - s.now()).Microseconds()})
+		told = append(told,
+			&ledgerv1.Forecast{Peer: f.source, Segment: f.segment, FinalInUs: (f.final - s.now()).Microseconds()})
 	}
 	s.forecasts = nil
 	return told

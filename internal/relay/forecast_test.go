@@ -28,7 +28,8 @@ func TestOnlyForecastsThatCouldDecideABlockArePassedOn(t *testing.T) {
 		sent := s.take().GetForecasts()
 		if (len(sent) == 1) != c.want {
 			t.Errorf("%s: sent %v", c.name, sent)
-		} else if c.want && (sent[0].GetPeer() != "port" || sent[0].GetSegment() != 7 || sent[0].GetFinalInUs() != c.finalIn.Microseconds()) {
+		} else if c.want && (sent[0].GetPeer() != "port" || sent[0].GetSegment() != 7 ||
+			sent[0].GetFinalInUs() != c.finalIn.Microseconds()) {
 			t.Errorf("%s: the forecast became %v", c.name, sent[0])
 		}
 	}

@@ -119,7 +119,8 @@ func (l *link) serve(reached func()) error {
 		defer close(written)
 		s.write(carry)
 	}()
-	greeting := time.AfterFunc(greetingTimeout+silenceStrains*l.relay.strained(l.relay.now()), func() { cancel(errSilent) })
+	greeting := time.AfterFunc(greetingTimeout+silenceStrains*l.relay.strained(l.relay.now()),
+		func() { cancel(errSilent) })
 	defer func() {
 		greeting.Stop()
 		cancel(nil)

@@ -50,10 +50,12 @@ func newMetrics(r *relay) *metrics {
 		return prometheus.NewDesc(prefix+name, help, []string{label}, nil)
 	}
 
-	deliveries := counters("deliveries_total", "Deliveries, by the destination's answer or the reason that they were not sent.", "result")
+	deliveries := counters("deliveries_total",
+		"Deliveries, by the destination's answer or the reason that they were not sent.", "result")
 	for number, name := range ledgerv1.Admission_name {
 		if number != 0 {
-			m.answers[ledgerv1.Admission(number)] = deliveries.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "ADMISSION_")))
+			m.answers[ledgerv1.Admission(number)] = deliveries.WithLabelValues(strings.ToLower(strings.TrimPrefix(name,
+				"ADMISSION_")))
 		}
 	}
 	m.unverified, m.unqueued = deliveries.WithLabelValues("unverified"), deliveries.WithLabelValues("unqueued")
@@ -67,11 +69,13 @@ func newMetrics(r *relay) *metrics {
 	m.handovers = counter("handovers_total", "Times that this relay left a route to another.")
 	m.sweeps = counter("sweeps_total", "Rounds of the sweep.")
 	m.neglected = counter("neglected_routes_total", "Routes that a sweep found neglected.")
-	m.comparisons = counter("node_comparisons_total", "Times that this relay doubted a ledger's node, and compared it with the others.")
+	m.comparisons = counter("node_comparisons_total",
+		"Times that this relay doubted a ledger's node, and compared it with the others.")
 
 	m.watched = gauge("watched_routes", "Routes that this relay follows.", "role")
 	m.carried = gauge("carried_routes", "Routes on which this relay delivers without waiting.", "role")
-	m.backlog = gauge("backlog_segments", "Segments that a ledger lacks, on the routes into it that this relay carries.", "ledger")
+	m.backlog = gauge("backlog_segments",
+		"Segments that a ledger lacks, on the routes into it that this relay carries.", "ledger")
 	m.up = gauge("ledger_up", "Whether the stream to a ledger is open.", "ledger")
 	m.roundTrip = gauge("round_trip_seconds", "The estimated round trip to a ledger.", "ledger")
 	return m

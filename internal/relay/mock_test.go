@@ -66,13 +66,18 @@ func (n *network) addLedger(t *testing.T, name string) {
 		net: n, name: name,
 		key:      envelope.NewKey(envelope.NewSecret()),
 		outgoing: map[string][]*ledgerv1.Head{}, incoming: map[string][]route.Receiver{}, carrier: map[string]string{},
-		streams: map[*mockStream]bool{}, answers: map[ledgerv1.Admission]int{}, frozen: map[string]bool{}, mute: map[string]bool{},
+		streams: map[*mockStream]bool{}, answers: map[ledgerv1.Admission]int{}, frozen: map[string]bool{},
+		mute: map[string]bool{},
 	}
 	l.newValidator()
 	n.do(func() {
 		for _, peer := range n.ledgers {
-			l.incoming[peer.name] = []route.Receiver{{Network: networkName, Source: peer.name, Destination: name, Root: peer.root}}
-			peer.incoming[name] = []route.Receiver{{Network: networkName, Source: name, Destination: peer.name, Root: l.root}}
+			l.incoming[peer.name] = []route.Receiver{{
+				Network: networkName, Source: peer.name, Destination: name, Root: peer.root,
+			}}
+			peer.incoming[name] = []route.Receiver{{
+				Network: networkName, Source: name, Destination: peer.name, Root: l.root,
+			}}
 		}
 		n.ledgers[name] = l
 	})
@@ -96,15 +101,18 @@ func (l *mockLedger) seal(peer string, message []byte) {
 	messages, _, err := new(merkle.Builder).HashRecords(body)
 	seal := route.Seal{Network: networkName, Source: l.name, Destination: peer, Head: start.Next(messages)}
 	block := route.Commit([][]byte{seal.Statement()})
-	attestation, attestErr := quorum.Attest(l.root, []ed25519.PrivateKey{l.validator}, quorum.Header{Height: seal.Head.Segment, Commitment: block.Root()})
+	attestation, attestErr := quorum.Attest(l.root, []ed25519.PrivateKey{l.validator},
+		quorum.Header{Height: seal.Head.Segment, Commitment: block.Root()})
 	if err := errors.Join(err, attestErr); err != nil {
 		panic(err)
 	}
-	delivery, err := envelope.NewSender(l.net.ledgers[peer].key.Public).Encrypt(start.Link, [][]byte{body}, block.Prove(0, attestation))
+	delivery, err := envelope.NewSender(l.net.ledgers[peer].key.Public).Encrypt(start.Link, [][]byte{body},
+		block.Prove(0, attestation))
 	if err != nil {
 		panic(err)
 	}
-	l.outgoing[peer] = append(l.outgoing[peer], &ledgerv1.Head{Segment: seal.Head.Segment, Link: seal.Head.Link[:], Delivery: delivery})
+	l.outgoing[peer] = append(l.outgoing[peer],
+		&ledgerv1.Head{Segment: seal.Head.Segment, Link: seal.Head.Link[:], Delivery: delivery})
 }
 
 // rotate seals a new trust root on the route, and signs with it from then on (R14).
@@ -162,7 +170,8 @@ func (l *mockLedger) prepare(peer string) (publish func(spoil func(attestation [
 	l.outgoing[peer] = sealed[:len(sealed)-1]
 	full.Attestation = slices.Clone(attestationIn(preview))
 	clear(attestationIn(preview))
-	l.tell(&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment(), Delivery: preview}, &ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment()})
+	l.tell(&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment(), Delivery: preview},
+		&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment()})
 	return func(spoil func([]byte)) {
 		if l.outgoing[peer] = sealed; spoil != nil {
 			spoil(full.GetAttestation())
@@ -333,7 +342,9 @@ func (l *mockLedger) read(ctx context.Context, body func()) error {
 	return nil
 }
 
-func (l *mockLedger) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+func (l *mockLedger) ReadRoute(
+	ctx context.Context, request *ledgerv1.ReadRouteRequest,
+) (*ledgerv1.ReadRouteResponse, error) {
 	response := &ledgerv1.ReadRouteResponse{}
 	return response, l.read(ctx, func() {
 		response.Head = l.head(request.GetPeer())
@@ -356,7 +367,8 @@ func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*le
 			var link route.Hash
 			copy(link[:], head.GetLink())
 			brief.Peers += peer + " "
-			brief.Heads, brief.HeadLinks = append(brief.Heads, head.GetSegment()), append(brief.HeadLinks, sweep.ShortLink(link))
+			brief.Heads, brief.HeadLinks = append(brief.Heads, head.GetSegment()),
+				append(brief.HeadLinks, sweep.ShortLink(link))
 			brief.Cursors = append(brief.Cursors, cursor.GetPending())
 			brief.CursorLinks = append(brief.CursorLinks, sweep.ShortLink(route.Hash(cursor.GetPendingLink())))
 			brief.Open = append(brief.Open, !cursor.GetFull() && !cursor.GetFrozen())

@@ -86,10 +86,14 @@ func (n *network) start(name string) *runningRelay {
 	n.do(func() { n.relays[identity.Public(key)] = name })
 	ctx, cancel := context.WithCancel(n.t.Context())
 	ready, stopped := make(chan struct{}), make(chan struct{})
-	r := &runningRelay{stop: func() { cancel(); <-stopped }, changes: make(chan relay.Topology), metrics: prometheus.NewPedanticRegistry()}
+	r := &runningRelay{
+		stop: func() { cancel(); <-stopped }, changes: make(chan relay.Topology),
+		metrics: prometheus.NewPedanticRegistry(),
+	}
 	config := relay.Config{
 		Network: networkName, Name: name, Key: key, Verifiers: n.verifiers,
-		Ready: func() { close(ready) }, Topology: n.topology(), Changes: r.changes, Logger: n.logger.With("relay", name), Metrics: r.metrics,
+		Ready: func() { close(ready) }, Topology: n.topology(), Changes: r.changes,
+		Logger: n.logger.With("relay", name), Metrics: r.metrics,
 	}
 	n.running.Go(func() {
 		defer close(stopped)
@@ -154,7 +158,8 @@ func (n *network) arrive(source, destination string) (carrier string) {
 	n.t.Helper()
 	n.await(source+" to "+destination+" is carried", func() bool {
 		carrier = n.ledgers[destination].carrier[source]
-		return n.ledgers[destination].receiver(source).Cursor.Segment == n.ledgers[source].head(destination).GetSegment()
+		return n.ledgers[destination].receiver(source).Cursor.Segment ==
+			n.ledgers[source].head(destination).GetSegment()
 	})
 	return carrier
 }

@@ -38,11 +38,14 @@ func (l *mockLedger) addNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	key, server := identity.NewKey(), connect.NewServer()
-	l.nodes = append(l.nodes, ledger.Node{Name: fmt.Sprint(l.name, len(l.nodes)), Address: listener.Addr().String(), Key: identity.Public(key)})
+	l.nodes = append(l.nodes, ledger.Node{
+		Name: fmt.Sprint(l.name, len(l.nodes)), Address: listener.Addr().String(), Key: identity.Public(key),
+	})
 	ledgerv1connect.RegisterLedgerServiceHandler(server, l)
 	ctx := context.WithValue(t.Context(), nodeKey{}, &mockNode{})
 	l.net.running.Go(func() {
-		if err := rpcserver.Serve(ctx, listener, server, rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
+		if err := rpcserver.Serve(ctx, listener, server,
+			rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
 			t.Error(err)
 		}
 	})

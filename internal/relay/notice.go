@@ -14,7 +14,10 @@ func (t *track) head(notice *ledgerv1.Head) {
 		t.step(func(now time.Duration) { t.upcoming(now, notice) })
 		return
 	}
-	head := decide.Head{Segment: notice.GetSegment(), Size: int(notice.GetBytes()), Busy: time.Duration(notice.GetBusyMs()) * time.Millisecond}
+	head := decide.Head{
+		Segment: notice.GetSegment(), Size: int(notice.GetBytes()),
+		Busy: time.Duration(notice.GetBusyMs()) * time.Millisecond,
+	}
 	copy(head.Link[:], notice.GetLink())
 	if len(notice.GetDelivery()) > 0 {
 		head.Delivery = notice.GetDelivery()

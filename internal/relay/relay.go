@@ -232,7 +232,8 @@ func (r *relay) apply(ctx context.Context, topology Topology) error {
 		r.workers.Go(l.run)
 	}
 	if len(fresh) > 0 || len(next.links) != len(old.links) || !next.roster.Equal(old.roster) {
-		r.config.Logger.Info("relaying", "ledgers", len(next.links), "relays", next.roster.Len(), "routes", len(r.allTracks()))
+		r.config.Logger.Info("relaying", "ledgers", len(next.links), "relays", next.roster.Len(),
+			"routes", len(r.allTracks()))
 	}
 	return nil
 }

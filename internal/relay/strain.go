@@ -36,7 +36,8 @@ func (d *delay) faded(now time.Duration) time.Duration {
 }
 
 func (r *relay) strained(now time.Duration) time.Duration {
-	if at := r.strain.measuredAt.Load(); now-time.Duration(at) >= strainEvery && r.strain.measuredAt.CompareAndSwap(at, int64(now)) {
+	if at := r.strain.measuredAt.Load(); now-time.Duration(at) >= strainEvery &&
+		r.strain.measuredAt.CompareAndSwap(at, int64(now)) {
 		var delays []time.Duration
 		if v := r.view.Load(); v != nil {
 			for _, l := range v.links {

@@ -79,7 +79,10 @@ type stream struct {
 	clock    roundTripClock
 }
 
-func newStream(ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration, strain func(time.Duration) time.Duration, doubt func()) *stream {
+func newStream(
+	ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration,
+	strain func(time.Duration) time.Duration, doubt func(),
+) *stream {
 	return &stream{
 		ctx: ctx, abort: abort, now: now, strain: strain, doubt: doubt, wake: make(chan struct{}, 1),
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
@@ -195,12 +198,15 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		return nil
 	}
 	s.probing = false
-	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now())}
+	request := &ledgerv1.CarryRequest{
+		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now()),
+	}
 	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
 		return request // In a large request they would arrive late, and so tell a later time.
 	}
 	count, bytes, last := 0, 0, announcementOffer
-	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes && s.offers[count].kind >= last; count++ {
+	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes &&
+		s.offers[count].kind >= last; count++ {
 		o := s.offers[count]
 		bytes, last = bytes+len(o.bytes), o.kind
 		switch o.kind {
@@ -209,7 +215,8 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		case previewOffer:
 			request.Previews = append(request.Previews, o.bytes)
 		case attestationOffer:
-			request.Attestations = append(request.Attestations, &ledgerv1.Attestation{Peer: o.source, Segment: o.segment, Attestation: o.bytes})
+			request.Attestations = append(request.Attestations,
+				&ledgerv1.Attestation{Peer: o.source, Segment: o.segment, Attestation: o.bytes})
 		case deliveryOffer:
 			request.Deliveries = append(request.Deliveries, o.bytes)
 		}

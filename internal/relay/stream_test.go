@@ -9,7 +9,8 @@ import (
 func idleStream(t *testing.T) *stream {
 	ctx, abort := context.WithCancelCause(t.Context())
 	t.Cleanup(func() { abort(nil) })
-	return newStream(ctx, abort, func() time.Duration { return 1 }, func(time.Duration) time.Duration { return 0 }, func() {})
+	return newStream(ctx, abort, func() time.Duration { return 1 },
+		func(time.Duration) time.Duration { return 0 }, func() {})
 }
 
 // R9: a destination that does not read fills a bounded queue, and a backlog leaves room for live routes.
@@ -29,7 +30,9 @@ func TestQueueIsBounded(t *testing.T) {
 // R12: a ledger takes a request's kinds in a fixed order, so no request may reorder a route's offers.
 func TestRequestsKeepTheOrderOfOffers(t *testing.T) {
 	s := idleStream(t)
-	for i, kind := range []offerKind{previewOffer, deliveryOffer, attestationOffer, deliveryOffer, previewOffer, attestationOffer} {
+	for i, kind := range []offerKind{
+		previewOffer, deliveryOffer, attestationOffer, deliveryOffer, previewOffer, attestationOffer,
+	} {
 		s.offer(offer{kind: kind, bytes: []byte{'a' + byte(i)}})
 	}
 	var got []byte

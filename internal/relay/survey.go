@@ -206,7 +206,9 @@ func (l *link) survey() (survey sweep.Survey, height uint64, ok bool) {
 
 func readBrief(brief *ledgerv1.Brief) (sweep.Survey, error) {
 	count := len(brief.GetOpen())
-	lengths := []int{len(brief.GetHeads()), len(brief.GetHeadLinks()), len(brief.GetCursors()), len(brief.GetCursorLinks())}
+	lengths := []int{
+		len(brief.GetHeads()), len(brief.GetHeadLinks()), len(brief.GetCursors()), len(brief.GetCursorLinks()),
+	}
 	if slices.Min(lengths) != count || slices.Max(lengths) != count {
 		return nil, errors.New("its lists differ in length")
 	}
@@ -215,7 +217,8 @@ func readBrief(brief *ledgerv1.Brief) (sweep.Survey, error) {
 		var peer string
 		peer, peers, _ = strings.Cut(peers, " ")
 		survey[peer] = sweep.Ends{
-			Head: brief.Heads[i], HeadLink: brief.HeadLinks[i], Cursor: brief.Cursors[i], CursorLink: brief.CursorLinks[i], Open: brief.Open[i],
+			Head: brief.Heads[i], HeadLink: brief.HeadLinks[i], Cursor: brief.Cursors[i],
+			CursorLink: brief.CursorLinks[i], Open: brief.Open[i],
 		}
 	}
 	return survey, nil

@@ -189,7 +189,9 @@ func (t *track) decode(encoded []byte) (*envelope.Envelope, error) {
 	if err != nil {
 		return nil, err
 	}
-	receiver := route.Receiver{Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name, Cursor: delivery.Start}
+	receiver := route.Receiver{
+		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name, Cursor: delivery.Start,
+	}
 	return delivery, receiver.Place(&delivery.Heading)
 }
 
@@ -231,7 +233,8 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 		if err != nil {
 			return nil, err
 		}
-		parcels = append(parcels, decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
+		parcels = append(parcels,
+			decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
 	}
 	return parcels, nil
 }
@@ -255,7 +258,8 @@ func (t *track) noteRole(carrying bool) {
 	}
 	t.carrying = carrying
 	rank := t.core.Status().Rank
-	t.relay.config.Logger.Debug("role changed", "source", t.source.name, "destination", t.destination.name, "rank", rank, "carrying", carrying)
+	t.relay.config.Logger.Debug("role changed", "source", t.source.name, "destination", t.destination.name,
+		"rank", rank, "carrying", carrying)
 	if !carrying {
 		t.relay.metrics.handovers.Inc()
 		return

@@ -18,7 +18,10 @@ var (
 // blocks and one relay. Run it once, with -benchtime 1x.
 func BenchmarkTransfers(b *testing.B) {
 	const warmUp, tick = 10 * time.Second, 10 * time.Millisecond
-	plan := netfile.Plan{Name: "speed", Relays: 1, Ledgers: []netfile.LedgerPlan{exampleChain("a", 1, 1000, nil), exampleChain("b", 1, 1000, nil)}}
+	plan := netfile.Plan{
+		Name: "speed", Relays: 1,
+		Ledgers: []netfile.LedgerPlan{exampleChain("a", 1, 1000, nil), exampleChain("b", 1, 1000, nil)},
+	}
 	for i := range plan.Ledgers {
 		plan.Ledgers[i].BlockSteps = 100_000
 	}

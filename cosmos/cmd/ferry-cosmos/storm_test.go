@@ -21,8 +21,9 @@ import (
 )
 
 var (
-	stormRounds = flag.Int("storm-rounds", 1, "how many times the storm kills each process, before and after its partition")
-	stormRate   = flag.Int("storm-rate", 50, "transfers a second in each direction of the storm")
+	stormRounds = flag.Int("storm-rounds", 1,
+		"how many times the storm kills each process, before and after its partition")
+	stormRate = flag.Int("storm-rate", 50, "transfers a second in each direction of the storm")
 )
 
 // storm has two chains that pay each other. Of the bank's nodes, 0 and 1 are its validators, 2 and 3 take
@@ -91,7 +92,10 @@ func TestStorm(t *testing.T) {
 
 func newStorm(t *testing.T) *storm {
 	pruned := map[string]string{local.SettingKeep: "100"}
-	plan := netfile.Plan{Name: "storm", Relays: 2, Ledgers: []netfile.LedgerPlan{exampleChain("bank", 5, 100, pruned), exampleChain("shop", 1, 100, pruned)}}
+	plan := netfile.Plan{
+		Name: "storm", Relays: 2,
+		Ledgers: []netfile.LedgerPlan{exampleChain("bank", 5, 100, pruned), exampleChain("shop", 1, 100, pruned)},
+	}
 	s := &storm{network: generate(t, plan)}
 	bank := s.Ledger("bank")
 	for _, node := range bank.Nodes {

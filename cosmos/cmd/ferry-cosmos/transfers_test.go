@@ -112,7 +112,8 @@ func (n *network) checkCoins(node *link.Node, paidOut, paidIn int64) {
 		account sdk.AccAddress
 		coins   int64
 	}{
-		"payee": {payee, paidOut}, "recipient": {recipient, paidIn}, "till": {payment.Till, local.Funds - paidOut - paidIn},
+		"payee": {payee, paidOut}, "recipient": {recipient, paidIn},
+		"till": {payment.Till, local.Funds - paidOut - paidIn},
 	} {
 		if held, err := local.Coins(n.ctx, node, want.account); err != nil || held != want.coins {
 			n.Errorf("the %s holds %d coins, want %d: %v", name, held, want.coins, err)

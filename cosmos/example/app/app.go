@@ -69,9 +69,11 @@ var moduleAccounts = map[string][]string{
 
 // New loads the app from its database.
 func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.BaseApp)) (*App, error) {
-	accountCodec, operatorCodec := address.NewBech32Codec(sdk.Bech32PrefixAccAddr), address.NewBech32Codec(sdk.Bech32PrefixValAddr)
+	accountCodec, operatorCodec := address.NewBech32Codec(sdk.Bech32PrefixAccAddr),
+		address.NewBech32Codec(sdk.Bech32PrefixValAddr)
 	interfaces, err := codectypes.NewInterfaceRegistryWithOptions(codectypes.InterfaceRegistryOptions{
-		ProtoFiles: proto.HybridResolver, SigningOptions: signing.Options{AddressCodec: accountCodec, ValidatorAddressCodec: operatorCodec},
+		ProtoFiles:     proto.HybridResolver,
+		SigningOptions: signing.Options{AddressCodec: accountCodec, ValidatorAddressCodec: operatorCodec},
 	})
 	if err != nil {
 		return nil, err
@@ -82,7 +84,8 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 	a.SetInterfaceRegistry(interfaces)
 	a.SetTxEncoder(a.TxConfig.TxEncoder())
 
-	keys := storetypes.NewKVStoreKeys(authtypes.StoreKey, banktypes.StoreKey, stakingtypes.StoreKey, consensustypes.StoreKey, ferry.ModuleName)
+	keys := storetypes.NewKVStoreKeys(authtypes.StoreKey, banktypes.StoreKey, stakingtypes.StoreKey,
+		consensustypes.StoreKey, ferry.ModuleName)
 	transient := storetypes.NewTransientStoreKey(ferry.TransientName)
 	a.MountKVStores(keys)
 	a.MountStores(transient)
@@ -91,14 +94,19 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 	for name := range moduleAccounts {
 		blocked[authtypes.NewModuleAddress(name).String()] = true
 	}
-	parameters := consensuskeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys[consensustypes.StoreKey]), authority, runtime.EventService{})
-	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys[authtypes.StoreKey]), authtypes.ProtoBaseAccount,
+	parameters := consensuskeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys[consensustypes.StoreKey]), authority,
+		runtime.EventService{})
+	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys[authtypes.StoreKey]),
+		authtypes.ProtoBaseAccount,
 		moduleAccounts, accountCodec, sdk.Bech32PrefixAccAddr, authority, authkeeper.WithUnorderedTransactions(true))
-	a.Bank = bankkeeper.NewBaseKeeper(cdc, runtime.NewKVStoreService(keys[banktypes.StoreKey]), accounts, blocked, authority, logger)
-	a.Staking = stakingkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys[stakingtypes.StoreKey]), accounts, a.Bank, authority,
+	a.Bank = bankkeeper.NewBaseKeeper(cdc, runtime.NewKVStoreService(keys[banktypes.StoreKey]), accounts, blocked,
+		authority, logger)
+	a.Staking = stakingkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys[stakingtypes.StoreKey]), accounts,
+		a.Bank, authority,
 		operatorCodec, address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
 	a.Ferry = ferry.NewKeeper(ferry.Config{
-		Store: keys[ferry.ModuleName], Transient: transient, Staking: a.Staking, Authority: authority, Contracts: config.Contracts,
+		Store: keys[ferry.ModuleName], Transient: transient, Staking: a.Staking, Authority: authority,
+		Contracts: config.Contracts,
 	})
 	payments := payment.NewKeeper(a.Ferry, a.Bank, sdk.Bech32PrefixAccAddr)
 	a.SetParamStore(parameters.ParamsStore)
@@ -116,11 +124,14 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 	msgservice.RegisterMsgServiceDesc(interfaces, &paymentv1.Msg_serviceDesc)
 	interfaces.RegisterImplementations((*sdk.Msg)(nil), &paymentv1.MsgPay{})
 	paymentv1.RegisterMsgServer(a.MsgServiceRouter(), payments)
-	if err := a.Modules.RegisterServices(module.NewConfigurator(cdc, a.MsgServiceRouter(), a.GRPCQueryRouter())); err != nil {
+	if err := a.Modules.RegisterServices(module.NewConfigurator(cdc, a.MsgServiceRouter(),
+		a.GRPCQueryRouter())); err != nil {
 		return nil, err
 	}
 
-	checks, err := ante.NewAnteHandler(ante.HandlerOptions{AccountKeeper: accounts, BankKeeper: a.Bank, SignModeHandler: a.TxConfig.SignModeHandler()})
+	checks, err := ante.NewAnteHandler(ante.HandlerOptions{
+		AccountKeeper: accounts, BankKeeper: a.Bank, SignModeHandler: a.TxConfig.SignModeHandler(),
+	})
 	if err != nil {
 		return nil, err
 	}

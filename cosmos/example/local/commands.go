@@ -39,11 +39,13 @@ func Commands() []*cobra.Command {
 			GroupID: cli.GroupRun, Args: cli.Arguments(0, 0), RunE: runExample,
 		},
 		adapter.OnLedger(&cobra.Command{
-			Use: "pay LEDGER TO AMOUNT", Short: "Pay the shop from the admin's account, if a call to the service TO is executed",
+			Use:     "pay LEDGER TO AMOUNT",
+			Short:   "Pay the shop from the admin's account, if a call to the service TO is executed",
 			Example: "  ferry-cosmos pay bank customs/echo 25", GroupID: cli.GroupInspect, Args: cli.Arguments(3, 3),
 		}, pay),
 		adapter.OnLedger(&cobra.Command{
-			Use: "coins LEDGER", Short: "Show who holds the example chain's coins", GroupID: cli.GroupInspect, Args: cli.Arguments(1, 1),
+			Use: "coins LEDGER", Short: "Show who holds the example chain's coins", GroupID: cli.GroupInspect,
+			Args: cli.Arguments(1, 1),
 		}, showCoins),
 	}
 }
@@ -56,7 +58,8 @@ func runExample(command *cobra.Command, _ []string) error {
 		return netfile.LedgerPlan{Ledger: netfile.Ledger{Name: name, Engine: engine, BlockMS: 500, Services: services}}
 	}
 	plan := netfile.Plan{Name: "example", Relays: 2, Ledgers: []netfile.LedgerPlan{
-		ledger("bank", adapter.Name, echo, pay), ledger("port", netfile.Sim, echo), ledger("customs", netfile.Comet, echo),
+		ledger("bank", adapter.Name, echo, pay), ledger("port", netfile.Sim, echo),
+		ledger("customs", netfile.Comet, echo),
 	}}
 	ownadapter.Plan(&plan, []chain.Engine{Engine()})
 	if _, err := netfile.Generate(cli.Layout(command), plan); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -91,7 +94,9 @@ func pay(ctx context.Context, s adapter.Session, args []string) error {
 	if err != nil {
 		return err
 	}
-	msg := &paymentv1.MsgPay{Payer: account.Address, Payee: Shop.String(), Amount: amount, To: args[0], Recipient: Shop.String()}
+	msg := &paymentv1.MsgPay{
+		Payer: account.Address, Payee: Shop.String(), Amount: amount, To: args[0], Recipient: Shop.String(),
+	}
 	// The mempool takes a transaction without running its messages, so a mistake would show nowhere else.
 	if err := account.Simulate(ctx, msg); err != nil {
 		return err

@@ -36,7 +36,8 @@ const (
 func Root(chainID string, validators []ed25519.PublicKey, unbonding time.Duration) broker.TrustRoot {
 	root := attestation.Root{ChainID: chainID, ExpiresMs: time.Now().Add(ferry.TrustingPeriod(unbonding)).UnixMilli()}
 	for _, key := range validators {
-		root.Validators = append(root.Validators, attestation.Validator{Key: [ed25519.PublicKeySize]byte(key), Power: Power})
+		root.Validators = append(root.Validators,
+			attestation.Validator{Key: [ed25519.PublicKeySize]byte(key), Power: Power})
 	}
 	return root.TrustRoot()
 }
@@ -53,10 +54,13 @@ func Genesis(a *app.App, spec chain.Spec, nodes []chain.Node, unbonding time.Dur
 	}
 	holders, adapters := []sdk.AccAddress{payment.Till, link.AddressOf(spec.Genesis.Admin[:])}, []string{}
 	for _, node := range nodes {
-		holders, adapters = append(holders, link.AddressOf(node.Key)), append(adapters, link.AddressOf(node.Key).String())
+		holders, adapters = append(holders, link.AddressOf(node.Key)),
+			append(adapters, link.AddressOf(node.Key).String())
 	}
 	bank, accounts := banktypes.DefaultGenesisState(), authtypes.GenesisAccounts{}
-	bank.Balances = []banktypes.Balance{{Address: authtypes.NewModuleAddress(stakingtypes.BondedPoolName).String(), Coins: sdk.Coins{bonded}}}
+	bank.Balances = []banktypes.Balance{{
+		Address: authtypes.NewModuleAddress(stakingtypes.BondedPoolName).String(), Coins: sdk.Coins{bonded},
+	}}
 	for i, holder := range holders {
 		coins := sdk.NewCoins(sdk.NewInt64Coin(payment.Denom, Funds), sdk.NewInt64Coin(sdk.DefaultBondDenom, Funds))
 		bank.Balances = append(bank.Balances, banktypes.Balance{Address: holder.String(), Coins: coins})
@@ -65,7 +69,8 @@ func Genesis(a *app.App, spec chain.Spec, nodes []chain.Node, unbonding time.Dur
 	ledger := &modulev1.GenesisState{Params: adapter.ParamsOf(spec, adapters), Registry: spec.Genesis.Encode()}
 
 	state := module.NewBasicManagerFromManager(a.Modules, nil).DefaultGenesis(a.Codec)
-	state[authtypes.ModuleName] = a.Codec.MustMarshalJSON(authtypes.NewGenesisState(authtypes.DefaultParams(), accounts))
+	state[authtypes.ModuleName] = a.Codec.MustMarshalJSON(authtypes.NewGenesisState(authtypes.DefaultParams(),
+		accounts))
 	state[banktypes.ModuleName] = a.Codec.MustMarshalJSON(bank)
 	state[stakingtypes.ModuleName] = a.Codec.MustMarshalJSON(staking)
 	state[ferry.ModuleName] = a.Codec.MustMarshalJSON(ledger)
@@ -81,19 +86,24 @@ func Genesis(a *app.App, spec chain.Spec, nodes []chain.Node, unbonding time.Dur
 }
 
 // stakingGenesis makes each key a validator, its own operator and its only delegator.
-func stakingGenesis(validators []attestation.Validator, unbonding time.Duration) (*stakingtypes.GenesisState, sdk.Coin, error) {
+func stakingGenesis(
+	validators []attestation.Validator, unbonding time.Duration,
+) (*stakingtypes.GenesisState, sdk.Coin, error) {
 	genesis, bonded := stakingtypes.DefaultGenesisState(), sdk.NewInt64Coin(sdk.DefaultBondDenom, 0)
 	genesis.Params.UnbondingTime = unbonding
 	for _, each := range validators {
 		account := link.AddressOf(each.Key[:])
-		validator, err := stakingtypes.NewValidator(sdk.ValAddress(account).String(), &sdked25519.PubKey{Key: each.Key[:]}, stakingtypes.Description{})
+		validator, err := stakingtypes.NewValidator(sdk.ValAddress(account).String(),
+			&sdked25519.PubKey{Key: each.Key[:]}, stakingtypes.Description{})
 		if err != nil {
 			return nil, bonded, err
 		}
-		validator.Status, validator.Tokens = stakingtypes.Bonded, sdk.TokensFromConsensusPower(each.Power, sdk.DefaultPowerReduction)
+		validator.Status, validator.Tokens = stakingtypes.Bonded,
+			sdk.TokensFromConsensusPower(each.Power, sdk.DefaultPowerReduction)
 		validator.DelegatorShares = math.LegacyNewDecFromInt(validator.Tokens)
 		genesis.Validators = append(genesis.Validators, validator)
-		genesis.Delegations = append(genesis.Delegations, stakingtypes.NewDelegation(account.String(), validator.OperatorAddress, validator.DelegatorShares))
+		genesis.Delegations = append(genesis.Delegations,
+			stakingtypes.NewDelegation(account.String(), validator.OperatorAddress, validator.DelegatorShares))
 		bonded = bonded.AddAmount(validator.Tokens)
 	}
 	return genesis, bonded, nil

@@ -80,7 +80,8 @@ func Start(config chain.Config) (n *Node, err error) {
 	contracts := maps.Clone(config.Contracts)
 	delete(contracts, payment.Name) // The program lists it for its adapter, and the app has its handlers.
 	logger := sdkslog.NewCustomLogger(slog.New(warnings{config.Logger.Handler()}))
-	n.App, err = app.New(app.Config{Authority: link.AddressOf(config.Genesis.Admin[:]), Contracts: contracts}, logger, db,
+	n.App, err = app.New(app.Config{Authority: link.AddressOf(config.Genesis.Admin[:]), Contracts: contracts}, logger,
+		db,
 		baseapp.SetChainID(root.ChainID), baseapp.SetMinGasPrices(GasPrice), baseapp.SetMinRetainBlocks(keep),
 		baseapp.SetIAVLDisableFastNode(true), baseapp.SetIAVLCacheSize(cachedNodes),
 		baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(cmp.Or(keep, keptStates), pruneEvery)))
@@ -101,8 +102,10 @@ func Start(config chain.Config) (n *Node, err error) {
 		return n, err
 	}
 	n.consensus, err = cmtnode.NewNode(consensus, signer, &p2p.NodeKey{PrivKey: cmted25519.PrivKey(config.Key)},
-		proxy.NewLocalClientCreator(server.NewCometABCIWrapper(n.App)), func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
-		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(consensus.Instrumentation), servercmtlog.CometLoggerWrapper{Logger: logger})
+		proxy.NewLocalClientCreator(server.NewCometABCIWrapper(n.App)),
+		func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
+		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(consensus.Instrumentation),
+		servercmtlog.CometLoggerWrapper{Logger: logger})
 	if err != nil {
 		return n, err
 	}
@@ -120,10 +123,12 @@ func Start(config chain.Config) (n *Node, err error) {
 // serve offers the gRPC services that the SDK's own start command does.
 func (n *Node) serve(listener net.Listener) {
 	a, interfaces := n.App, n.App.Codec.InterfaceRegistry()
-	clients := client.Context{}.WithCodec(a.Codec).WithInterfaceRegistry(interfaces).WithTxConfig(a.TxConfig).WithClient(cmtlocal.New(n.consensus))
+	clients := client.Context{}.WithCodec(a.Codec).WithInterfaceRegistry(interfaces).
+		WithTxConfig(a.TxConfig).WithClient(cmtlocal.New(n.consensus))
 	authtx.RegisterTxService(a.GRPCQueryRouter(), clients, a.Simulate, interfaces)
 	cmtservice.RegisterTendermintService(clients, a.GRPCQueryRouter(), interfaces, a.Query)
-	n.queries = grpc.NewServer(grpc.ForceServerCodec(codec.NewProtoCodec(interfaces).GRPCCodec()), grpc.WaitForHandlers(true))
+	n.queries = grpc.NewServer(grpc.ForceServerCodec(codec.NewProtoCodec(interfaces).GRPCCodec()),
+		grpc.WaitForHandlers(true))
 	a.RegisterGRPCServer(n.queries)
 	go n.queries.Serve(listener) //nolint:errcheck // It returns when Stop closes the listener.
 }
@@ -151,7 +156,8 @@ func consensusConfig(config chain.Config) *cmtconfig.Config {
 	c.P2P.AddrBook = "addresses.json"
 	c.P2P.FlushThrottleTimeout, c.Consensus.PeerGossipSleepDuration = 10*time.Millisecond, 10*time.Millisecond
 	c.Consensus.TimeoutCommit, c.Consensus.TimeoutPropose = config.Interval, config.Interval+time.Second/2
-	// Nothing here searches for transactions or events, and an index of each transfer's would cost more than the transfer.
+	// Nothing here searches for transactions or events, and an index of each transfer's would cost more than the
+	// transfer.
 	c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "null", true
 	return c
 }
@@ -165,7 +171,8 @@ func openSigner(config chain.Config, height int64) (*privval.FilePV, error) {
 	signer := privval.LoadFilePV(keyFile, stateFile)
 	// The app may be one block behind the node, which may have signed the next.
 	if signed := signer.LastSignState.Height; signed > height+2 && len(config.Nodes) == 1 {
-		return nil, fmt.Errorf("the chain's only node has signed block %d, and its data ends at block %d", signed, height)
+		return nil, fmt.Errorf("the chain's only node has signed block %d, and its data ends at block %d",
+			signed, height)
 	}
 	return signer, nil
 }

@@ -83,7 +83,9 @@ func NewKeeper(broker *ferry.Keeper, bank Bank, prefix string) *Keeper {
 
 // Pay implements paymentv1.MsgServer. The coins move at the end of the block, when the call is saved.
 func (k *Keeper) Pay(ctx context.Context, msg *paymentv1.MsgPay) (*paymentv1.MsgPayResponse, error) {
-	payload, err := json.Marshal(Order{Amount: msg.Amount, Payer: msg.Payer, Payee: msg.Payee, Recipient: msg.Recipient})
+	payload, err := json.Marshal(Order{
+		Amount: msg.Amount, Payer: msg.Payer, Payee: msg.Payee, Recipient: msg.Recipient,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +170,8 @@ func (k *Keeper) release(ctx sdk.Context, key string, to func(*paymentv1.Held) [
 // account does not use the SDK's parser, which makes a system call for each address to find its configuration.
 func (k *Keeper) account(role, text string) (sdk.AccAddress, error) {
 	prefix, account, err := bech32.DecodeAndConvert(text)
-	if err != nil || prefix != k.prefix || len(account) == 0 || len(account) > address.MaxAddrLen || k.bank.BlockedAddr(account) {
+	if err != nil || prefix != k.prefix || len(account) == 0 || len(account) > address.MaxAddrLen ||
+		k.bank.BlockedAddr(account) {
 		return nil, fmt.Errorf("the %s is not an account that may hold coins", role)
 	}
 	return account, nil

@@ -34,7 +34,8 @@ func Stand(ctx context.Context, node *link.Node, key ed25519.PrivateKey) error {
 	}
 	public, none := key.Public().(ed25519.PublicKey), math.LegacyZeroDec()
 	msg, err := stakingtypes.NewMsgCreateValidator(operator(public), &sdked25519.PubKey{Key: public}, worth(1),
-		stakingtypes.Description{Moniker: "candidate"}, stakingtypes.NewCommissionRates(none, none, none), math.OneInt())
+		stakingtypes.Description{Moniker: "candidate"}, stakingtypes.NewCommissionRates(none, none, none),
+		math.OneInt())
 	if err != nil {
 		return err
 	}
@@ -42,7 +43,8 @@ func Stand(ctx context.Context, node *link.Node, key ed25519.PrivateKey) error {
 		return err
 	}
 	return await(ctx, "the candidate", func() error {
-		_, err := stakingtypes.NewQueryClient(node.GRPC).Validator(ctx, &stakingtypes.QueryValidatorRequest{ValidatorAddr: operator(public)})
+		_, err := stakingtypes.NewQueryClient(node.GRPC).Validator(ctx,
+			&stakingtypes.QueryValidatorRequest{ValidatorAddr: operator(public)})
 		return err
 	})
 }
@@ -55,7 +57,8 @@ func Seats(ctx context.Context, node *link.Node, authority *link.Account, seats 
 		return err
 	}
 	present.Params.MaxValidators = seats
-	if _, err := authority.Send(ctx, gas, &stakingtypes.MsgUpdateParams{Authority: authority.Address, Params: present.Params}); err != nil {
+	if _, err := authority.Send(ctx, gas,
+		&stakingtypes.MsgUpdateParams{Authority: authority.Address, Params: present.Params}); err != nil {
 		return err
 	}
 	return await(ctx, "the number of seats", func() error {

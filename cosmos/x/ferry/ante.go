@@ -209,7 +209,8 @@ func (a *admission) placeProof(tx *txn.Tx) error {
 	return nil
 }
 
-// extend returns the receiver after a delivery. Evidence of a fork, which belongs in a block, gives route.ErrFork (R15).
+// extend returns the receiver after a delivery. Evidence of a fork, which belongs in a block, gives route.ErrFork
+// (R15).
 func (a *admission) extend(pending route.Receiver, included route.Cursor, tx *txn.Tx) (route.Receiver, error) {
 	seal, against := &tx.Delivery.Seal, pending
 	if last := seal.Head.Segment; last <= included.Segment && last < pending.Cursor.Segment {

@@ -30,7 +30,9 @@ import (
 
 // anchor proves the last block with a header whose validators have these keys and equal power. They all sign it.
 func (f *fixture) anchor(chainID string, keys ...ed25519.PrivateKey) []byte {
-	request := &abci.RequestQuery{Path: "/store/ferry/key", Data: []byte(attestation.HeadKey), Height: f.LastBlockHeight(), Prove: true}
+	request := &abci.RequestQuery{
+		Path: "/store/ferry/key", Data: []byte(attestation.HeadKey), Height: f.LastBlockHeight(), Prove: true,
+	}
 	proven, err := f.Query(f.Context(), request)
 	must(f.T, err)
 	var inStore, inChain ics23.CommitmentProof
@@ -45,12 +47,19 @@ func (f *fixture) anchor(chainID string, keys ...ed25519.PrivateKey) []byte {
 	}
 	set, now := types.NewValidatorSet(list), time.Now().UTC()
 	header := &types.Header{
-		Version: cmtversion.Consensus{Block: version.BlockProtocol}, ChainID: chainID, Height: f.LastBlockHeight() + 1, Time: now,
+		Version: cmtversion.Consensus{Block: version.BlockProtocol}, ChainID: chainID,
+		Height: f.LastBlockHeight() + 1, Time: now,
 		ValidatorsHash: set.Hash(), AppHash: f.LastCommitID().Hash, ProposerAddress: list[0].Address,
 	}
-	commit := &types.Commit{Height: header.Height, BlockID: types.BlockID{Hash: header.Hash(), PartSetHeader: types.PartSetHeader{Total: 1, Hash: header.Hash()}}}
+	commit := &types.Commit{
+		Height: header.Height, BlockID: types.BlockID{
+			Hash: header.Hash(), PartSetHeader: types.PartSetHeader{Total: 1, Hash: header.Hash()},
+		},
+	}
 	for _, validator := range set.Validators {
-		vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: header.Height, BlockID: commit.BlockID.ToProto(), Timestamp: now}
+		vote := &cmtproto.Vote{
+			Type: cmtproto.PrecommitType, Height: header.Height, BlockID: commit.BlockID.ToProto(), Timestamp: now,
+		}
 		commit.Signatures = append(commit.Signatures, types.CommitSig{
 			BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: validator.Address, Timestamp: now,
 			Signature: ed25519.Sign(signers[validator.Address.String()], types.VoteSignBytes(chainID, vote)),
@@ -58,7 +67,10 @@ func (f *fixture) anchor(chainID string, keys ...ed25519.PrivateKey) []byte {
 	}
 	validators, err := attestation.ValidatorsOf(list)
 	must(f.T, err)
-	anchor := attestation.Anchor{Signed: types.SignedHeader{Header: header, Commit: commit}, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist()}
+	anchor := attestation.Anchor{
+		Signed: types.SignedHeader{Header: header, Commit: commit}, Validators: validators, InStore: inStore.GetExist(),
+		InChain: inChain.GetExist(),
+	}
 	encoded, err := anchor.Encode()
 	must(f.T, err)
 	return encoded
@@ -84,9 +96,12 @@ func (f *fixture) Get(key []byte) []byte {
 
 // delivery is one segment of the route to the peer, under the latest header.
 func (f *fixture) delivery(number uint64) []byte {
-	view := broker.New(broker.Config{Network: f.world.Network, Ledger: f.world.Ledger, Verifier: f.world.Verifiers}).View(f)
+	view := broker.New(broker.Config{
+		Network: f.world.Network, Ledger: f.world.Ledger, Verifier: f.world.Verifiers,
+	}).View(f)
 	segment, _ := view.Segment("peer", number)
-	proof := route.Commit(f.record(segment.Height).GetStatements()).Prove(segment.Position, f.attest(segment.Height, f.anchor(chainID, f.validators...)))
+	proof := route.Commit(f.record(segment.Height).GetStatements()).Prove(segment.Position,
+		f.attest(segment.Height, f.anchor(chainID, f.validators...)))
 	return route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, proof)
 }
 
@@ -96,7 +111,8 @@ func TestPaymentsEnd(t *testing.T) {
 	before := f.balance(f.admin, payment.Denom)
 	f.want(f.block(f.pay(5, "peer/echo"), f.pay(7, "peer/missing")), nil, nil)
 	f.want(f.block(f.submit(f.peer.Block(f.delivery(1))[0])), nil)
-	spent, paid, held := before-f.balance(f.admin, payment.Denom), f.balance(shop, payment.Denom), f.balance(payment.Escrow, payment.Denom)
+	spent, paid, held := before-f.balance(f.admin, payment.Denom), f.balance(shop, payment.Denom),
+		f.balance(payment.Escrow, payment.Denom)
 	if spent != 5 || paid != 5 || held != 0 {
 		t.Errorf("the payer spent %d, the shop has %d and the escrow %d; want 5, 5 and 0", spent, paid, held)
 	}
@@ -176,7 +192,8 @@ func TestRootFollowsStaking(t *testing.T) {
 	status := f.status()
 	next, err := attestation.DecodeRoot(status.Root)
 	must(t, err)
-	if !slices.ContainsFunc(next.Validators, func(v attestation.Validator) bool { return v.Power == 301 }) || len(status.Unkept) != 1 {
+	if !slices.ContainsFunc(next.Validators, func(v attestation.Validator) bool { return v.Power == 301 }) ||
+		len(status.Unkept) != 1 {
 		t.Fatalf("the root is %+v, with %d rotations to prove", next, len(status.Unkept))
 	}
 
@@ -185,7 +202,8 @@ func TestRootFollowsStaking(t *testing.T) {
 		t.Error("the peer has not followed the rotation")
 	}
 	keep := func(anchor []byte) []byte {
-		return f.sign(ampleGas, &modulev1.MsgKeepAnchor{Sender: f.admin.String(), Height: status.Height, Anchor: anchor})
+		return f.sign(ampleGas,
+			&modulev1.MsgKeepAnchor{Sender: f.admin.String(), Height: status.Height, Anchor: anchor})
 	}
 	sound := f.anchor(chainID, f.validators...)
 	f.want(f.block(keep(early), keep(f.anchor(chainID, identity.NewKey())), keep(sound), keep(sound)),

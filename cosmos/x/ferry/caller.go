@@ -50,7 +50,9 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 		return "", err
 	}
 	registered := c.keeper.broker(params).View(brokerReader{s}).Registry()
-	if !slices.ContainsFunc(registered.Services, func(s registry.Service) bool { return s.Name == service && s.Contract == c.contract }) {
+	if !slices.ContainsFunc(registered.Services, func(s registry.Service) bool {
+		return s.Name == service && s.Contract == c.contract
+	}) {
 		return "", ErrInvalid.Wrapf("the ledger has no service %.80q with contract %s", service, c.contract)
 	}
 	if !slices.ContainsFunc(registered.Peers, func(p registry.Peer) bool { return p.Name == request.To.Ledger }) {
@@ -76,7 +78,8 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 	return call.Key, nil
 }
 
-// newKey returns a dated key (R7). Its hash covers the ledger's secret, so that no app can take the key first by chance.
+// newKey returns a dated key (R7). Its hash covers the ledger's secret, so that no app can take the key first by
+// chance.
 func newKey(ctx sdk.Context, s state, q queue) string {
 	place := slices.Concat(numbered("", s.head().Blocks), numbered("", q.number(callList)))
 	hash := sha256.Sum256(append(place, s.Get([]byte(seedKey))...))
@@ -107,7 +110,8 @@ func (r *runner) sendCalls(block *broker.Block, q queue) error {
 		if result.Code == event.Saved {
 			kind, detail = EventSaved, sdk.NewAttribute("index", strconv.FormatUint(result.Index, 10))
 		}
-		r.ctx.EventManager().EmitEvent(sdk.NewEvent(kind, sdk.NewAttribute("service", call.Service), sdk.NewAttribute("key", call.Key), detail))
+		r.ctx.EventManager().EmitEvent(sdk.NewEvent(kind, sdk.NewAttribute("service", call.Service),
+			sdk.NewAttribute("key", call.Key), detail))
 	}
 	return nil
 }

@@ -75,7 +75,8 @@ func newFixture(t *testing.T) *fixture {
 	spec := adaptertest.SpecOf(f.world.Spec)
 	spec.Interval, spec.Genesis.Root = time.Second, local.Root(chainID, keys, local.DefaultUnbonding)
 	spec.Genesis.Services = append(spec.Genesis.Services,
-		registry.Service{Name: "tester", Contract: "tester", Callers: []string{"*"}}, registry.Service{Name: payment.Name, Contract: payment.Name})
+		registry.Service{Name: "tester", Contract: "tester", Callers: []string{"*"}},
+		registry.Service{Name: payment.Name, Contract: payment.Name})
 	f.peer = f.world.NewPeer(t, "peer", spec.Genesis.Root)
 	f.newApp()
 	document, err := local.Genesis(f.App, spec, []chain.Node{{Key: keys[0]}}, local.DefaultUnbonding)
@@ -89,7 +90,8 @@ func (f *fixture) newApp() {
 	db, err := dbm.NewDB("app", dbm.GoLevelDBBackend, f.TempDir())
 	must(f.T, err)
 	f.Cleanup(func() { _ = db.Close() })
-	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: f.world.Contracts}, log.NewNopLogger(), db, baseapp.SetChainID(chainID))
+	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: f.world.Contracts}, log.NewNopLogger(), db,
+		baseapp.SetChainID(chainID))
 	must(f.T, err)
 	f.Ferry.Register("tester", ferry.Handlers{Execute: f.execute})
 }
@@ -130,14 +132,17 @@ func (f *fixture) initChain() {
 
 // sign makes a transaction of the admin's.
 func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte {
-	builder, key, mode := f.TxConfig.NewTxBuilder(), &sdked25519.PrivKey{Key: f.world.Admin}, signing.SignMode_SIGN_MODE_DIRECT
+	builder, key, mode := f.TxConfig.NewTxBuilder(), &sdked25519.PrivKey{Key: f.world.Admin},
+		signing.SignMode_SIGN_MODE_DIRECT
 	must(f.T, builder.SetMsgs(msg))
 	f.nonce += time.Millisecond
 	builder.SetUnordered(true)
 	builder.SetTimeoutTimestamp(time.Now().Add(time.Minute + f.nonce))
 	builder.SetGasLimit(gas)
 	builder.SetFeeAmount(sdk.NewCoins(sdk.NewInt64Coin(sdk.DefaultBondDenom, fee)))
-	must(f.T, builder.SetSignatures(signing.SignatureV2{PubKey: key.PubKey(), Data: &signing.SingleSignatureData{SignMode: mode}}))
+	must(f.T, builder.SetSignatures(signing.SignatureV2{
+		PubKey: key.PubKey(), Data: &signing.SingleSignatureData{SignMode: mode},
+	}))
 	signer := authsigning.SignerData{ChainID: chainID, AccountNumber: adminAccount, PubKey: key.PubKey()}
 	signature, err := clienttx.SignWithPrivKey(f.Context(), mode, signer, builder, key, f.TxConfig, 0)
 	must(f.T, err)
@@ -153,7 +158,9 @@ func (f *fixture) submit(raw []byte) []byte {
 
 // block runs transactions that no mempool has checked.
 func (f *fixture) block(txs ...[]byte) *abci.ResponseFinalizeBlock {
-	response, err := f.FinalizeBlock(&abci.RequestFinalizeBlock{Height: f.LastBlockHeight() + 1, Time: time.Now(), Txs: txs})
+	response, err := f.FinalizeBlock(&abci.RequestFinalizeBlock{
+		Height: f.LastBlockHeight() + 1, Time: time.Now(), Txs: txs,
+	})
 	must(f.T, err)
 	_, err = f.Commit()
 	must(f.T, err)

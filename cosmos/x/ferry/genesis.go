@@ -46,7 +46,8 @@ func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*registry.Genes
 func checkGenesis(genesis *modulev1.GenesisState) error {
 	joins := genesis.Params != nil || len(genesis.Registry) > 0
 	if joins && len(genesis.Entries) > 0 {
-		return errors.New("a genesis has either a new ledger's parameters and registry, or an exported ledger's entries")
+		return errors.New("a genesis has either a new ledger's parameters and registry, or an exported " +
+			"ledger's entries")
 	}
 	for _, entry := range genesis.Entries {
 		if entry == nil || len(entry.Key) == 0 || len(entry.Value) == 0 {

@@ -65,7 +65,9 @@ func (k *Keeper) Register(name string, handlers Handlers) Caller {
 	return Caller{k, name}
 }
 
-func (k *Keeper) wrapOutcome(handler func(sdk.Context, contract.Outcome) error) func(contract.Context, contract.Outcome) error {
+func (k *Keeper) wrapOutcome(
+	handler func(sdk.Context, contract.Outcome) error,
+) func(contract.Context, contract.Outcome) error {
 	if handler == nil {
 		return nil
 	}

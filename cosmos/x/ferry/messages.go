@@ -28,7 +28,8 @@ func (m messages) KeepAnchor(ctx context.Context, msg *modulev1.MsgKeepAnchor) (
 func (m messages) confirm(ctx context.Context, msg sdk.Msg) (*modulev1.Done, error) {
 	content, _ := subject(msg)
 	if !m.keeper.queue(sdk.UnwrapSDKContext(ctx)).Has(admittedKey(content)) {
-		return nil, ErrInvalid.Wrap("the message must not be inside another, and the app must use Keeper.WrapAnteHandler")
+		return nil, ErrInvalid.Wrap("the message must not be inside another, and the app must use " +
+			"Keeper.WrapAnteHandler")
 	}
 	return &modulev1.Done{}, nil
 }

@@ -45,7 +45,10 @@ func TestBankWritesGoWithTheHandler(t *testing.T) {
 		txs = append(txs, f.submit(f.peer.Call("tester", payload)))
 	}
 	response := f.block(txs...)
-	want := []contract.Reason{contract.Executed, contract.Refused, contract.Failed, contract.Failed, contract.Failed, contract.Failed, contract.Executed}
+	want := []contract.Reason{
+		contract.Executed, contract.Refused, contract.Failed, contract.Failed, contract.Failed, contract.Failed,
+		contract.Executed,
+	}
 	if got := f.verdicts(); !slices.Equal(got, want) {
 		t.Errorf("the verdicts are %v, want %v", got, want)
 	}
@@ -63,7 +66,8 @@ func TestOnlyUsefulTransactionsCostAFee(t *testing.T) {
 	altered[len(altered)-1] ^= 1
 	signed := f.batch(f.world.Gateway, ledgertest.Send("peer", "echo", "key", nil))
 
-	f.want(f.block(f.submit(first), f.submit(first), f.submit(third), f.submit(altered), f.submit(nil), f.submit(signed), f.submit(signed)),
+	f.want(f.block(f.submit(first), f.submit(first), f.submit(third), f.submit(altered), f.submit(nil),
+		f.submit(signed), f.submit(signed)),
 		nil, ferry.ErrDuplicate, ferry.ErrGap, ferry.ErrInvalid, ferry.ErrInvalid, nil, ferry.ErrDuplicate)
 	f.want(f.block(f.submit(first), f.submit(signed), f.submit(second)), ferry.ErrDuplicate, ferry.ErrDuplicate, nil)
 	if paid := local.Funds - f.balance(f.admin, sdk.DefaultBondDenom); paid != 3*fee {
@@ -76,7 +80,8 @@ func TestASubmittersGasDecidesNoCall(t *testing.T) {
 	f := newFixture(t)
 	delivery := f.peer.Call("tester", "call")
 	for gas := uint64(0); gas < ampleGas; gas += 2000 {
-		result := f.block(f.sign(gas, &modulev1.MsgSubmit{Sender: f.admin.String(), Transaction: delivery})).TxResults[0]
+		result := f.block(f.sign(gas,
+			&modulev1.MsgSubmit{Sender: f.admin.String(), Transaction: delivery})).TxResults[0]
 		verdicts := f.verdicts()
 		if result.Code == 0 && slices.Equal(verdicts, []contract.Reason{contract.Executed}) {
 			return
@@ -95,7 +100,8 @@ func (f *fixture) pay(amount uint64, to string) []byte {
 // R2: a module's call and its escrow take effect together or not at all.
 func TestModuleSendsThroughTheKeeper(t *testing.T) {
 	f := newFixture(t)
-	response := f.block(f.pay(5, "peer/echo"), f.pay(2*local.Funds, "peer/echo"), f.pay(5, "nowhere/echo"), f.pay(7, "peer/echo"))
+	response := f.block(f.pay(5, "peer/echo"), f.pay(2*local.Funds, "peer/echo"), f.pay(5, "nowhere/echo"),
+		f.pay(7, "peer/echo"))
 	f.want(response, nil, nil, ferry.ErrInvalid, nil)
 	var told []string
 	for _, e := range response.Events {
@@ -103,7 +109,9 @@ func TestModuleSendsThroughTheKeeper(t *testing.T) {
 			told = append(told, e.Type+" "+strings.Fields(e.Attributes[2].Value)[0])
 		}
 	}
-	if want := []string{ferry.EventSaved + " 1", ferry.EventRefused + " spendable", ferry.EventSaved + " 2"}; !slices.Equal(told, want) {
+	if want := []string{
+		ferry.EventSaved + " 1", ferry.EventRefused + " spendable", ferry.EventSaved + " 2",
+	}; !slices.Equal(told, want) {
 		t.Errorf("the events are %q, want %q", told, want)
 	}
 	if held := f.balance(payment.Escrow, payment.Denom); held != 12 {
@@ -122,24 +130,30 @@ func TestAGatewayCannotSpendAnAccountsCoins(t *testing.T) {
 		ops = append(ops, op)
 	}
 	f.want(f.block(f.submit(f.batch(f.world.Gateway, ops...))), nil)
-	if sealed := f.record(f.status().Height).GetStatements(); len(sealed) > 0 || f.balance(f.admin, payment.Denom) != local.Funds {
-		t.Errorf("the block made %d statements, and left the admin %d coins", len(sealed), f.balance(f.admin, payment.Denom))
+	if sealed := f.record(f.status().Height).GetStatements(); len(sealed) > 0 ||
+		f.balance(f.admin, payment.Denom) != local.Funds {
+		t.Errorf("the block made %d statements, and left the admin %d coins", len(sealed),
+			f.balance(f.admin, payment.Denom))
 	}
 }
 
 func TestOnlyAdaptersProposeKeysAndOnlyTheAuthorityChangesParams(t *testing.T) {
 	f := newFixture(t)
 	propose := func(key byte) []byte {
-		return f.sign(ampleGas, &modulev1.MsgProposeKey{Sender: f.admin.String(), Key: bytes.Repeat([]byte{key}, 32), Seed: make([]byte, 32)})
+		return f.sign(ampleGas, &modulev1.MsgProposeKey{
+			Sender: f.admin.String(), Key: bytes.Repeat([]byte{key}, 32), Seed: make([]byte, 32),
+		})
 	}
 	update := func(change func(*modulev1.Params)) []byte {
 		params := f.status().Params
 		change(params)
 		return f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})
 	}
-	f.want(f.block(propose(1), update(func(p *modulev1.Params) { p.Ledger = "other" }), update(func(p *modulev1.Params) { p.BlockSteps-- })),
+	f.want(f.block(propose(1), update(func(p *modulev1.Params) { p.Ledger = "other" }),
+		update(func(p *modulev1.Params) { p.BlockSteps-- })),
 		sdkerrors.ErrUnauthorized, ferry.ErrInvalid, ferry.ErrInvalid)
-	f.want(f.block(update(func(p *modulev1.Params) { p.Adapters = []string{f.admin.String()} }), propose(1), propose(2)), nil, nil, ferry.ErrDuplicate)
+	f.want(f.block(update(func(p *modulev1.Params) { p.Adapters = []string{f.admin.String()} }), propose(1),
+		propose(2)), nil, nil, ferry.ErrDuplicate)
 	f.want(f.block(propose(3)), ferry.ErrDuplicate)
 
 	// The same chain again, but with the shop as its authority.
@@ -186,7 +200,8 @@ func TestJoin(t *testing.T) {
 	}
 	delivery := f.peer.Call("tester", "call")
 	join := func() []byte {
-		return f.sign(ampleGas, &modulev1.MsgJoin{Authority: f.admin.String(), Params: genesis.Params, Registry: genesis.Registry})
+		return f.sign(ampleGas,
+			&modulev1.MsgJoin{Authority: f.admin.String(), Params: genesis.Params, Registry: genesis.Registry})
 	}
 	f.want(f.block(f.submit(delivery), join(), join()), ferry.ErrNotJoined, nil, ferry.ErrInvalid)
 	f.want(f.block(f.submit(delivery)), nil)
@@ -221,11 +236,13 @@ func TestGasFollowsTheSteps(t *testing.T) {
 	params.TransactionStepGas = 50 * params.StepGas
 	f.want(f.block(f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})), nil)
 	used := func(steps int) (forSteps int64) {
-		raw := f.batch(f.world.Gateway, slices.Repeat([]txn.Op{{Kind: txn.Cancel, Service: "echo", Key: "key"}}, steps)...)
+		raw := f.batch(f.world.Gateway,
+			slices.Repeat([]txn.Op{{Kind: txn.Cancel, Service: "echo", Key: "key"}}, steps)...)
 		tx := f.submit(raw)
 		response := f.block(tx)
 		f.want(response, nil)
-		return response.TxResults[0].GasUsed - int64(ferry.BytesGas(len(raw))) - int64(authtypes.DefaultTxSizeCostPerByte)*int64(len(tx))
+		return response.TxResults[0].GasUsed - int64(ferry.BytesGas(len(raw))) -
+			int64(authtypes.DefaultTxSizeCostPerByte)*int64(len(tx))
 	}
 	used(1) // The first transaction of an account also stores its key.
 	few, more, most := used(10), used(40), used(200)
@@ -246,7 +263,8 @@ func TestMembersRecords(t *testing.T) {
 	bring := func(r *member.Record) []byte { return f.submit(r.Encode()) }
 	approve := txn.Op{Kind: txn.Admin, Body: registry.Change{SetMember: record(1, key)}.Encode()}
 	f.want(f.block(bring(record(2, key)), f.submit(f.batch(f.world.Admin, approve))), ferry.ErrInvalid, nil)
-	f.want(f.block(bring(record(2, f.world.Gateway)), bring(record(2, key)), bring(record(2, key)), bring(record(3, key))),
+	f.want(f.block(bring(record(2, f.world.Gateway)), bring(record(2, key)), bring(record(2, key)),
+		bring(record(3, key))),
 		ferry.ErrInvalid, nil, ferry.ErrDuplicate, ferry.ErrGap)
 	f.want(f.block(bring(record(2, key)), bring(record(3, key))), ferry.ErrDuplicate, nil)
 }

@@ -31,7 +31,8 @@ func TestPagesAreAMap(t *testing.T) {
 		}
 		store.flush()
 		for _, key := range keys {
-			if got, want := (brokerReader{s}).Get(key), model.Get(key); !bytes.Equal(got, want) || (got == nil) != (want == nil) {
+			if got, want := (brokerReader{s}).Get(key), model.Get(key); !bytes.Equal(got, want) ||
+				(got == nil) != (want == nil) {
 				t.Fatalf("key %v has %v, want %v", key, got, want)
 			}
 		}
@@ -62,10 +63,15 @@ func TestAQueryFindsWhatTheNextBlockIsDeleting(t *testing.T) {
 		before, after int64
 		want          []byte
 		fails         bool
-	}{{10, 10, nil, false}, {10, 11, []byte{11}, false}, {11, 11, []byte{11}, false}, {11, 12, []byte{11}, false}, {12, 13, nil, false}, {10, 12, nil, true}} {
+	}{
+		{10, 10, nil, false}, {10, 11, []byte{11}, false}, {11, 11, []byte{11}, false}, {11, 12, []byte{11}, false},
+		{12, 13, nil, false}, {10, 12, nil, true},
+	} {
 		var deleted atomic.Pointer[deletions]
 		deleted.Store(block(c.before))
-		reader := &committed{store: racing(func() { deleted.Store(block(c.after)) }), chainHeight: queried, deleted: &deleted}
+		reader := &committed{
+			store: racing(func() { deleted.Store(block(c.after)) }), chainHeight: queried, deleted: &deleted,
+		}
 		if got := reader.Get([]byte("key")); !bytes.Equal(got, c.want) || (reader.err != nil) != c.fails {
 			t.Errorf("a read from block %d to block %d gave %v and %v", c.before, c.after, got, reader.err)
 		}

@@ -39,10 +39,13 @@ func (k *Keeper) nextRoot(ctx sdk.Context, present route.TrustRoot, height uint6
 	nowMs, periodMs := ctx.BlockTime().UnixMilli(), TrustingPeriod(unbonding).Milliseconds()
 	// A root is renewed after a third of its period, and at once if the unbonding time was cut.
 	leftMs := root.ExpiresMs - nowMs
-	if leftMs > periodMs/3*2 && leftMs <= unbonding.Milliseconds() && root.ChainID == ctx.ChainID() && !root.Drifted(validators) {
+	if leftMs > periodMs/3*2 && leftMs <= unbonding.Milliseconds() && root.ChainID == ctx.ChainID() &&
+		!root.Drifted(validators) {
 		return nil, nil
 	}
-	next := attestation.Root{ExpiresMs: nowMs + periodMs, After: height, ChainID: ctx.ChainID(), Validators: validators}.TrustRoot()
+	next := attestation.Root{
+		ExpiresMs: nowMs + periodMs, After: height, ChainID: ctx.ChainID(), Validators: validators,
+	}.TrustRoot()
 	return &next, k.verifiers.CheckRoot(next)
 }
 

@@ -62,7 +62,8 @@ func (l *ledger) waive(ctx context.Context, n int) {
 		}
 		if r.Stage == ferryv1.Stage_STAGE_DECIDED {
 			note(l.driver, &l.history.Waivers, history.Waiver{Pair: c.pair, Index: r.Index})
-			refusal = l.network.Ferry(ctx, "admin", "waive", c.pair.From, to, fmt.Sprint(r.Index), "--lane", fmt.Sprint(lane))
+			refusal = l.network.Ferry(ctx, "admin", "waive", c.pair.From, to, fmt.Sprint(r.Index),
+				"--lane", fmt.Sprint(lane))
 		}
 		return fmt.Errorf("the call is at %v, and the admin last heard: %w", r.Stage, refusal)
 	}))

@@ -88,7 +88,8 @@ func (a *amnesiac) probeRefusal(ctx context.Context, words string) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	got := "it refuses to start"
-	if err := a.network.Own().Ferry(ctx, "ledger", a.Name); err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), words) {
+	if err := a.network.Own().Ferry(ctx, "ledger", a.Name); err == nil || ctx.Err() != nil ||
+		!strings.Contains(err.Error(), words) {
 		got = fmt.Sprint("it ended with ", err)
 	}
 	a.found("watermark", "data that "+words, "it refuses to start", got)

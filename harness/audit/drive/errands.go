@@ -43,7 +43,9 @@ func (l *ledger) inventErrand(n int) call {
 }
 
 func (c call) forClient() ferry.Call {
-	return ferry.Call{From: c.pair.From, To: c.pair.To, Lane: uint8(c.pair.Lane), Key: c.key, Payload: c.order.Payload(c.size)}
+	return ferry.Call{
+		From: c.pair.From, To: c.pair.To, Lane: uint8(c.pair.Lane), Key: c.key, Payload: c.order.Payload(c.size),
+	}
 }
 
 // finish writes down what the client said of a call.

@@ -91,7 +91,8 @@ func (f *freeze) run(ctx context.Context) error {
 func (f *freeze) exchange(ctx context.Context, l *ledger, n uint64) error {
 	index := 2*f.round + n
 	return each([][2]*ledger{{f.ledger, l}, {l, f.ledger}}, func(way [2]*ledger) error {
-		return way[0].envoy(ctx, way[1], fmt.Sprint("true:", index), true, answer(index, ferryv1.Verdict_VERDICT_EXECUTED))
+		return way[0].envoy(ctx, way[1], fmt.Sprint("true:", index), true,
+			answer(index, ferryv1.Verdict_VERDICT_EXECUTED))
 	})
 }
 
@@ -256,7 +257,8 @@ func (l *ledger) bar(ctx context.Context, promise string, c call) {
 		g := l.pick()
 		response, err := ask(ctx, g, g.Withdraw, &ferryv1.WithdrawRequest{Service: c.pair.From, Key: c.key})
 		if err == nil {
-			l.found(promise, "withdrawing "+c.key, ferryv1.Stage_STAGE_WITHDRAWN.String(), response.Call.GetStage().String())
+			l.found(promise, "withdrawing "+c.key, ferryv1.Stage_STAGE_WITHDRAWN.String(),
+				response.Call.GetStage().String())
 		}
 		return err
 	}))

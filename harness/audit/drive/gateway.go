@@ -61,7 +61,8 @@ func (d *driver) transport(process network.Process) *http.Transport {
 }
 
 func client(doer connecthttp.HTTPClient, process network.Process) *connect.Client {
-	return connect.NewClient(connecthttp.NewTransport(doer, "https://"+process.Address, connecthttp.WithReadMaxBytes(64<<20)))
+	return connect.NewClient(connecthttp.NewTransport(doer, "https://"+process.Address,
+		connecthttp.WithReadMaxBytes(64<<20)))
 }
 
 // pinned accepts the one key that the network file names, in place of a chain of certificates.
@@ -123,7 +124,8 @@ func ask[Request, Response any](ctx context.Context, g *gateway,
 
 // unknown reports whether a request that failed may still take effect.
 func unknown(cause ferryv1.Cause) bool {
-	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNANSWERED || cause == ferryv1.Cause_CAUSE_FORGOTTEN
+	return cause == ferryv1.Cause_CAUSE_UNSPECIFIED || cause == ferryv1.Cause_CAUSE_UNANSWERED ||
+		cause == ferryv1.Cause_CAUSE_FORGOTTEN
 }
 
 func unreachable(cause ferryv1.Cause) bool {

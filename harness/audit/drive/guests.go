@@ -67,12 +67,17 @@ func readRoll(ctx context.Context, dir *network.Network, ledger string) (r roll,
 
 // receive has one guest after another visit the ledger, until starting ends.
 func (l *ledger) receive(ctx, starting context.Context) error {
-	if err := insist(ctx, func() error { return l.network.Ferry(ctx, "member", "publish", l.Name, "--wait", patience.String()) }); err != nil {
+	if err := insist(ctx, func() error {
+		return l.network.Ferry(ctx, "member", "publish", l.Name, "--wait", patience.String())
+	}); err != nil {
 		return err
 	}
 	for n := 0; ; n++ {
 		name := fmt.Sprint("guest", n)
-		v := &visit{host: l, name: name, dir: &network.Network{Dir: filepath.Join(l.network.Own().Dir, name)}, sent: map[*ledger]uint64{}}
+		v := &visit{
+			host: l, name: name, dir: &network.Network{Dir: filepath.Join(l.network.Own().Dir, name)},
+			sent: map[*ledger]uint64{},
+		}
 		if err := v.run(ctx); errors.Is(err, errRotated) {
 			continue
 		} else if err != nil {
@@ -102,7 +107,8 @@ func (v *visit) run(ctx context.Context) error {
 	for _, step := range []func() error{
 		func() error {
 			return insist(ctx, func() error {
-				return v.dir.Ferry(ctx, "admin", "caller", "add", v.guest.service(history.Porter), v.host.service(history.Porter))
+				return v.dir.Ferry(ctx, "admin", "caller", "add", v.guest.service(history.Porter),
+					v.host.service(history.Porter))
 			})
 		},
 		// A call before the approval is saved, and waits.
@@ -138,7 +144,10 @@ func (v *visit) join(ctx context.Context) (hosts roll, err error) {
 		if hosts, err = readRoll(ctx, v.host.network, v.host.Name); err != nil {
 			return err
 		}
-		args := []string{"member", "join", v.name, hosts.Address, hosts.Fingerprint, "--hosts", machine, "--service", history.Porter + "=" + escrow.Name}
+		args := []string{
+			"member", "join", v.name, hosts.Address, hosts.Fingerprint, "--hosts", machine,
+			"--service", history.Porter + "=" + escrow.Name,
+		}
 		for _, m := range hosts.Members {
 			if m.Name != v.host.Name {
 				args = append(args, "--without", m.Name)
@@ -152,7 +161,8 @@ func (v *visit) join(ctx context.Context) (hosts roll, err error) {
 	if err != nil {
 		return hosts, err
 	}
-	v.guest, err = v.host.open(file, file.Ledgers[slices.IndexFunc(file.Ledgers, func(l network.Ledger) bool { return l.Name == v.name })])
+	v.guest, err = v.host.open(file,
+		file.Ledgers[slices.IndexFunc(file.Ledgers, func(l network.Ledger) bool { return l.Name == v.name })])
 	return hosts, err
 }
 
@@ -162,7 +172,8 @@ func (v *visit) approve(ctx context.Context, before roll) error {
 		return err
 	}
 	if err := insist(ctx, func() error {
-		return v.host.network.Ferry(ctx, "member", "approve", guests.Address, guests.of(v.name), "--ledger", v.host.Name, "--wait", patience.String())
+		return v.host.network.Ferry(ctx, "member", "approve", guests.Address, guests.of(v.name),
+			"--ledger", v.host.Name, "--wait", patience.String())
 	}); err != nil {
 		return err
 	}
@@ -209,7 +220,8 @@ func (v *visit) settled(ctx context.Context, from *ledger, c call) error {
 		// A withdrawal is answered from a new block.
 		response, err := ask(ctx, g, g.Withdraw, &ferryv1.WithdrawRequest{Service: c.pair.From, Key: c.key})
 		if err == nil {
-			from.found("members", c.key+" after the guest retired", ferryv1.Stage_STAGE_SETTLED.String(), response.Call.GetStage().String())
+			from.found("members", c.key+" after the guest retired", ferryv1.Stage_STAGE_SETTLED.String(),
+				response.Call.GetStage().String())
 		}
 		return err
 	})

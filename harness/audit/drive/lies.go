@@ -49,12 +49,15 @@ func liesAbout(key wire.Key, genuine []wire.Delivery, final uint64, pending wire
 	flipped := last.Encode()
 	flipped[rand.IntN(len(flipped))] ^= 1 << rand.IntN(8)
 	replaced := last.Holding(key, slices.Repeat([]wire.Segment{call}, int(last.Count))...)
-	lies = append(lies, whole("invented", invented), whole("signed by the rogue", selfSigned(invented)), previewed(invented),
+	lies = append(lies, whole("invented", invented), whole("signed by the rogue", selfSigned(invented)),
+		previewed(invented),
 		raw("with a bit changed", flipped), whole("with other calls", replaced),
 		whole("forked", reseal(wire.Cursor{Number: last.After(), Link: last.Start}, call)))
 	// Each of these also asks the next block to wait for it.
 	for _, lie := range lies {
-		lie.request.Forecasts = []*ledgerv1.Forecast{{Peer: last.Source, Segment: pending.Number + 1, FinalInUs: rand.Int64N(500_000)}}
+		lie.request.Forecasts = []*ledgerv1.Forecast{{
+			Peer: last.Source, Segment: pending.Number + 1, FinalInUs: rand.Int64N(500_000),
+		}}
 	}
 
 	if last.After() != pending.Number {
@@ -62,7 +65,8 @@ func liesAbout(key wire.Key, genuine []wire.Delivery, final uint64, pending wire
 	}
 	// The encrypted part ends with two cipher blocks of segments, at least, and one of tag.
 	reordered, shortened, end := last, last, len(last.Encrypted)
-	front, first, second, tag := last.Encrypted[:end-48], last.Encrypted[end-48:end-32], last.Encrypted[end-32:end-16], last.Encrypted[end-16:]
+	front, first, second, tag := last.Encrypted[:end-48], last.Encrypted[end-48:end-32], last.Encrypted[end-32:end-16],
+		last.Encrypted[end-16:]
 	reordered.Encrypted, shortened.Encrypted = slices.Concat(front, second, first, tag), slices.Concat(front, tag)
 	lies = append(lies, whole("reordered", reordered), whole("with its end left out", shortened))
 	for _, d := range genuine {
@@ -89,5 +93,9 @@ func selfSigned(d wire.Delivery) wire.Delivery {
 func previewed(d wire.Delivery) lie {
 	attestation := &ledgerv1.Attestation{Peer: d.Source, Segment: d.Head.Number, Attestation: d.Attestation}
 	d.Attestation = make([]byte, len(d.Attestation))
-	return lie{"previewed", &ledgerv1.CarryRequest{Previews: [][]byte{d.Encode()}, Attestations: []*ledgerv1.Attestation{attestation}}}
+	return lie{
+		"previewed", &ledgerv1.CarryRequest{
+			Previews: [][]byte{d.Encode()}, Attestations: []*ledgerv1.Attestation{attestation},
+		},
+	}
 }

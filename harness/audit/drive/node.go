@@ -98,11 +98,17 @@ func (l *ledger) fresh(ctx context.Context, read func(*node, *ledgerv1.InfoRespo
 }
 
 func (l *ledger) freshRoute(ctx context.Context, peer string) (status *ferryv1.RouteStatus, err error) {
-	err = l.fresh(ctx, func(n *node, _ *ledgerv1.InfoResponse) (err error) { status, err = l.route(ctx, n, peer); return err })
+	err = l.fresh(ctx, func(n *node, _ *ledgerv1.InfoResponse) (err error) {
+		status, err = l.route(ctx, n, peer)
+		return err
+	})
 	return status, err
 }
 
 func (l *ledger) blockTime(ctx context.Context) (at time.Time, err error) {
-	err = l.fresh(ctx, func(_ *node, info *ledgerv1.InfoResponse) error { at = time.UnixMilli(info.TimeUnixMs); return nil })
+	err = l.fresh(ctx, func(_ *node, info *ledgerv1.InfoResponse) error {
+		at = time.UnixMilli(info.TimeUnixMs)
+		return nil
+	})
 	return at, err
 }

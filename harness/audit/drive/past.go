@@ -22,7 +22,8 @@ func (l *ledger) list(ctx context.Context) error {
 		}
 	}
 	for _, service := range slices.Concat(history.Escrows, history.Workers) {
-		if err := l.listInto(ctx, &l.record.Received, &ferryv1.ListCallsRequest{Service: service, Incoming: true}); err != nil {
+		if err := l.listInto(ctx, &l.record.Received,
+			&ferryv1.ListCallsRequest{Service: service, Incoming: true}); err != nil {
 			return err
 		}
 	}
@@ -44,8 +45,9 @@ func (l *ledger) listInto(ctx context.Context, into *[]history.Event, request *f
 			return err
 		}
 		for _, c := range page.Calls {
-			*into = append(*into, history.Event{Place: history.Place{Height: c.Height}, End: endOf(c.Verdict, c.Reason, nil),
-				Time: c.TimeUnixMs, Pair: pairOf(c.Pair), Index: c.Index, Key: c.Key, Waived: c.Waived})
+			*into = append(*into,
+				history.Event{Place: history.Place{Height: c.Height}, End: endOf(c.Verdict, c.Reason, nil),
+					Time: c.TimeUnixMs, Pair: pairOf(c.Pair), Index: c.Index, Key: c.Key, Waived: c.Waived})
 		}
 		if request.Cursor = page.Next; page.Next == nil {
 			return nil
@@ -59,7 +61,10 @@ func (l *ledger) compareNodes(ctx context.Context) error {
 	var first string
 	for i, n := range l.nodes {
 		var digest string
-		if err := insist(ctx, func() (err error) { digest, err = n.digest(ctx, l.height.Load()); return err }); err != nil {
+		if err := insist(ctx, func() (err error) {
+			digest, err = n.digest(ctx, l.height.Load())
+			return err
+		}); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 		if i == 0 {

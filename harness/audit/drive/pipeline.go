@@ -41,7 +41,8 @@ func (l *ledger) pipelines(ctx, starting context.Context, group *sync.WaitGroup)
 			growing, cancel := context.WithTimeout(starting, length)
 			defer cancel()
 			p := &pipeline{ledger: l, to: peer.service(history.Bulk), lane: lane, rate: rate, began: l.now()}
-			l.unfinished("the pipeline from "+l.Name+" to "+p.to, insist(ctx, func() error { return p.stream(ctx, growing) }))
+			l.unfinished("the pipeline from "+l.Name+" to "+p.to,
+				insist(ctx, func() error { return p.stream(ctx, growing) }))
 		})
 	}
 	for _, peer := range l.peers() {

@@ -18,7 +18,10 @@ import (
 )
 
 // telltales are in nearly every call's pair or payload, and too long to turn up in ciphertext by chance.
-var telltales = []string{"\x04till\x04till", "\x04till\x04shop", "\x04bulk\x04bulk", "\x05pulse\x05pulse", "plain sim-", "plain comet-", "........", " in round "}
+var telltales = []string{
+	"\x04till\x04till", "\x04till\x04shop", "\x04bulk\x04bulk", "\x05pulse\x05pulse", "plain sim-", "plain comet-",
+	"........", " in round ",
+}
 
 // tap looks for calls in a message that the rogue was sent.
 func (l *ledger) tap(message proto.Message) {
@@ -38,7 +41,8 @@ func (l *ledger) eavesdrop(ctx context.Context) {
 	for _, peer := range l.peers() {
 		watch := &ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_DELIVERIES, Previews: true}
 		request.Outgoing = append(request.Outgoing, watch)
-		request.Incoming = append(request.Incoming, &ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_PROGRESS})
+		request.Incoming = append(request.Incoming,
+			&ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_PROGRESS})
 	}
 	for pause(ctx, 2*time.Second) {
 		l.overhear(ctx, &request)
@@ -67,7 +71,8 @@ func (l *ledger) pryings(ctx context.Context, n *node) map[string]func() error {
 	link := l.link(key, n.Process)
 	tries := map[string]func() error{
 		"asks for the decryption key": func() error {
-			_, err := keyringv1connect.NewKeyringServiceClient(link).Secret(ctx, &keyringv1.SecretRequest{PublicKey: make([]byte, ed25519.PublicKeySize)})
+			_, err := keyringv1connect.NewKeyringServiceClient(link).Secret(ctx,
+				&keyringv1.SecretRequest{PublicKey: make([]byte, ed25519.PublicKeySize)})
 			return err
 		},
 		"looks up a call":  func() error { _, err := n.rogue.Lookup(ctx, &ledgerv1.LookupRequest{}); return err },
@@ -86,7 +91,8 @@ func (l *ledger) pryings(ctx context.Context, n *node) map[string]func() error {
 	}
 	if l.Engine == "comet" {
 		tries["copies the history"] = func() error {
-			_, err := catchupv1connect.NewCatchUpServiceClient(link).ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: 1, Last: 1})
+			_, err := catchupv1connect.NewCatchUpServiceClient(link).ReadHistory(ctx,
+				&catchupv1.ReadHistoryRequest{First: 1, Last: 1})
 			return err
 		}
 	}

@@ -54,7 +54,8 @@ func (l *ledger) probe(ctx context.Context) error {
 	} {
 		c := &ferryv1.Call{From: history.Till, To: peer.service(history.Till), Key: "probe"}
 		spoil(c)
-		l.expect(ctx, "limits", name, own, unary(ferryv1connect.GatewayServiceClient.Call, &ferryv1.CallRequest{Call: c}),
+		l.expect(ctx, "limits", name, own,
+			unary(ferryv1connect.GatewayServiceClient.Call, &ferryv1.CallRequest{Call: c}),
 			ferryv1.Cause_CAUSE_INVALID)
 	}
 	return nil
@@ -84,7 +85,8 @@ func (l *ledger) methods(peer *ledger) map[string]request {
 }
 
 func unary[Request, Response any](
-	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Response, error), message Request) request {
+	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Response, error),
+	message Request) request {
 	return func(ctx context.Context, client ferryv1connect.GatewayServiceClient) error {
 		_, err := method(client, ctx, message)
 		return err
@@ -94,7 +96,9 @@ func unary[Request, Response any](
 func streaming[Request, Response any, Stream interface {
 	Receive() (Response, error)
 	Close() error
-}](method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error), message Request) request {
+}](
+	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error), message Request,
+) request {
 	return func(ctx context.Context, client ferryv1connect.GatewayServiceClient) error {
 		stream, err := method(client, ctx, message)
 		if err != nil {
@@ -144,7 +148,8 @@ func (l *ledger) revoke(ctx context.Context, token string) error {
 	for err == nil {
 		_, err = stream.Receive()
 	}
-	l.found("tokens", "a stream whose token is revoked", ferryv1.Cause_CAUSE_BAD_TOKEN.String(), failure(err).Cause.String())
+	l.found("tokens", "a stream whose token is revoked", ferryv1.Cause_CAUSE_BAD_TOKEN.String(),
+		failure(err).Cause.String())
 	return l.awaitToken(ctx, token, false)
 }
 
@@ -168,7 +173,8 @@ func (l *ledger) awaitToken(ctx context.Context, token string, valid bool) error
 func (l *ledger) probeDefaultScope(ctx context.Context, token string) {
 	var stream history.Stream
 	open := func(ctx context.Context, g *gateway, from *ferryv1.Cursor, take func(response) bool) error {
-		return outcomesOf(ctx, &gateway{GatewayServiceClient: g.as(token)}, &ferryv1.OutcomesRequest{Cursor: from}, take)
+		return outcomesOf(ctx, &gateway{GatewayServiceClient: g.as(token)},
+			&ferryv1.OutcomesRequest{Cursor: from}, take)
 	}
 	through := l.height.Load()
 	l.unfinished("reading outcomes with a narrow token",

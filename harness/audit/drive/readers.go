@@ -51,10 +51,14 @@ func (l *ledger) reread(ctx context.Context) {
 	view := &l.record.Final
 	view.Books = newBooks()
 	for service, book := range view.Books {
-		l.unfinished("reading the book of "+l.service(service), insist(ctx, func() error { return l.readBook(ctx, service, book) }))
+		l.unfinished("reading the book of "+l.service(service),
+			insist(ctx, func() error { return l.readBook(ctx, service, book) }))
 	}
-	through := max(l.record.Live.Outcomes.Next.Height, l.record.Live.Verdicts.Next.Height, l.record.Live.Sales.Next.Height)
-	for stream, open := range map[*history.Stream]source{&view.Outcomes: outcomes, &view.Verdicts: verdicts, &view.Sales: sales} {
+	through := max(l.record.Live.Outcomes.Next.Height, l.record.Live.Verdicts.Next.Height,
+		l.record.Live.Sales.Next.Height)
+	for stream, open := range map[*history.Stream]source{
+		&view.Outcomes: outcomes, &view.Verdicts: verdicts, &view.Sales: sales,
+	} {
 		l.unfinished("replaying a stream of "+l.Name,
 			l.tail(ctx, open, stream, false, func([]history.Event) bool { return stream.Next.Height <= through }))
 	}
@@ -63,7 +67,8 @@ func (l *ledger) reread(ctx context.Context) {
 // recheck reads every pair's counters, and looks up a sample of the calls from the whole run.
 func (l *ledger) recheck(ctx context.Context) {
 	for pairs := range slices.Chunk(l.ownPairs(), 100) {
-		l.unfinished("reading counters of "+l.Name, insist(ctx, func() error { return l.readCounters(ctx, pairs, true) }))
+		l.unfinished("reading counters of "+l.Name,
+			insist(ctx, func() error { return l.readCounters(ctx, pairs, true) }))
 	}
 	events := l.record.Final.Outcomes.Events
 	for i := 0; i < len(events) && ctx.Err() == nil; i += 1 + len(events)/500 {
@@ -82,7 +87,8 @@ func newBooks() map[string]*history.Book {
 // page reads a service's book from an entry on, no earlier than the last block heard.
 func (l *ledger) page(ctx context.Context, service string, skip uint64) (page escrow.Page, err error) {
 	g, heard, began := l.pick(), l.height.Load(), l.now()
-	response, err := ask(ctx, g, g.Query, &ferryv1.QueryRequest{Service: service, Input: strconv.AppendUint(nil, skip, 10)})
+	response, err := ask(ctx, g, g.Query,
+		&ferryv1.QueryRequest{Service: service, Input: strconv.AppendUint(nil, skip, 10)})
 	if err != nil {
 		return page, err
 	}

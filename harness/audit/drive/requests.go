@@ -25,12 +25,14 @@ func (l *ledger) begin(g *gateway, c call) (*ferryv1.Call, history.Attempt) {
 	return &ferryv1.Call{From: c.pair.From, To: c.pair.To, Lane: c.pair.Lane, Key: c.key, After: c.after,
 			TimeoutMs: c.timeoutMs, Payload: payload},
 		history.Attempt{Exchange: history.Exchange{Gateway: g.Name, Began: l.now()}, Pair: c.pair, Key: c.key,
-			After: c.after, Order: c.order, Sum: escrow.Sum(payload), TimeoutMs: c.timeoutMs, Fate: ferryv1.Fate_FATE_UNKNOWN}
+			After: c.after, Order: c.order, Sum: escrow.Sum(payload), TimeoutMs: c.timeoutMs,
+			Fate: ferryv1.Fate_FATE_UNKNOWN}
 }
 
 func (l *ledger) answer(a *history.Attempt, answer *ferryv1.Answer) {
 	f := answer.GetFailure()
-	a.Ended, a.Fate, a.Index, a.Height, a.Duplicate = l.now(), answer.Fate, answer.Index, answer.Height, answer.Duplicate
+	a.Ended, a.Fate, a.Index, a.Height, a.Duplicate = l.now(), answer.Fate, answer.Index, answer.Height,
+		answer.Duplicate
 	a.Cause, a.Retry, a.RetryAfterMs, a.Message = f.GetCause(), f.GetRetry(), f.GetRetryAfterMs(), f.GetMessage()
 }
 
@@ -84,7 +86,9 @@ func (l *ledger) batch(ctx context.Context, g *gateway, calls ...call) []history
 }
 
 // read looks up, withdraws or cancels the call under a key, once.
-func (l *ledger) read(ctx context.Context, g *gateway, method history.Method, c call, minHeight uint64) history.Reading {
+func (l *ledger) read(
+	ctx context.Context, g *gateway, method history.Method, c call, minHeight uint64,
+) history.Reading {
 	r := history.Reading{Exchange: history.Exchange{Gateway: g.Name, Began: l.now()},
 		Method: method, Service: c.pair.From, Key: c.key, MinHeight: minHeight}
 	var response interface {
@@ -94,7 +98,8 @@ func (l *ledger) read(ctx context.Context, g *gateway, method history.Method, c 
 	var err error
 	switch method {
 	case history.Lookup:
-		response, err = ask(ctx, g, g.Lookup, &ferryv1.LookupRequest{Service: r.Service, Key: r.Key, MinHeight: minHeight})
+		response, err = ask(ctx, g, g.Lookup,
+			&ferryv1.LookupRequest{Service: r.Service, Key: r.Key, MinHeight: minHeight})
 	case history.Withdraw:
 		response, err = ask(ctx, g, g.Withdraw, &ferryv1.WithdrawRequest{Service: r.Service, Key: r.Key})
 	case history.Cancel:
@@ -105,7 +110,8 @@ func (l *ledger) read(ctx context.Context, g *gateway, method history.Method, c 
 		r.Cause = failure(err).Cause
 	} else if s := response.GetCall(); s != nil {
 		r.Height, r.Stage, r.Pair, r.Index = response.GetHeight(), s.Stage, pairOf(s.Pair), s.Index
-		r.SavedHeight, r.SettledHeight, r.SavedTime, r.Deadline = s.SavedHeight, s.SettledHeight, s.SavedUnixMs, s.DeadlineUnixMs
+		r.SavedHeight, r.SettledHeight, r.SavedTime, r.Deadline = s.SavedHeight, s.SettledHeight, s.SavedUnixMs,
+			s.DeadlineUnixMs
 		r.CancelSent, r.Waived, r.End = s.CancelSent, s.Waived, endOf(s.Verdict, s.Reason, s.Result)
 	}
 	note(l.driver, &l.history.Readings, r)
@@ -134,7 +140,8 @@ func (l *ledger) save(ctx context.Context, c call) uint64 {
 		switch {
 		case a.Fate == ferryv1.Fate_FATE_SAVED:
 			return a.Height
-		case a.Cause == ferryv1.Cause_CAUSE_FORGOTTEN, a.Fate == ferryv1.Fate_FATE_REFUSED && a.Retry != ferryv1.Retry_RETRY_SAME_KEY:
+		case a.Cause == ferryv1.Cause_CAUSE_FORGOTTEN, a.Fate == ferryv1.Fate_FATE_REFUSED &&
+			a.Retry != ferryv1.Retry_RETRY_SAME_KEY:
 			refusals = 3
 		case a.Fate == ferryv1.Fate_FATE_REFUSED:
 			refusals++

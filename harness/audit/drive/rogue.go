@@ -147,13 +147,15 @@ func (l *ledger) probePruning(ctx context.Context) error {
 		}
 		if err := insist(ctx, func() error {
 			for _, after := range []uint64{0, route.Acked - 1} {
-				response, err := within(ctx, l.anyNode().rogue.ReadRoute, &ledgerv1.ReadRouteRequest{Peer: peer.Name, After: after})
+				response, err := within(ctx, l.anyNode().rogue.ReadRoute,
+					&ledgerv1.ReadRouteRequest{Peer: peer.Name, After: after})
 				if err != nil {
 					return err
 				}
 				for _, data := range response.Deliveries {
 					if d, _ := wire.Decode(data); d.After() < route.Acked {
-						return fmt.Errorf("it still serves segment %d, and %s has acked %d", d.After()+1, peer.Name, route.Acked)
+						return fmt.Errorf("it still serves segment %d, and %s has acked %d", d.After()+1,
+							peer.Name, route.Acked)
 					}
 				}
 			}

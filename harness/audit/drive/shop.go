@@ -16,7 +16,8 @@ import (
 // that counts when it should not is likely to oversell. Some calls expire or are cancelled after their vote.
 func (l *ledger) trade(ctx context.Context, n int) {
 	peers := l.peers()
-	c := l.plain(history.Till, peers[rand.IntN(len(peers))].service(history.Shop), rand.Uint32N(shopLanes), fmt.Sprintf("p%d", n))
+	c := l.plain(history.Till, peers[rand.IntN(len(peers))].service(history.Shop), rand.Uint32N(shopLanes),
+		fmt.Sprintf("p%d", n))
 	if c.order.Act = escrow.Take; rand.IntN(3) == 0 {
 		c.order.Act = escrow.Deposit
 	}
@@ -86,8 +87,9 @@ func (s *shop) vote(ctx context.Context, run *ferryv1.Run) (votes []ferry.Vote, 
 			v.Release = func() { hold(-1) }
 		}
 		votes = append(votes, v)
-		note(s.driver, &s.history.Votes, history.Vote{Pair: pair, Index: offer.Index, Round: run.Round, Height: run.Height,
-			Refuse: v.Refuse, Result: string(v.Result)})
+		note(s.driver, &s.history.Votes,
+			history.Vote{Pair: pair, Index: offer.Index, Round: run.Round, Height: run.Height,
+				Refuse: v.Refuse, Result: string(v.Result)})
 	}
 	return votes, nil
 }

@@ -97,7 +97,8 @@ func (l *ledger) invent(n int) call {
 		service = history.Missing
 	}
 	// Every ledger uses the same keys, which are unique only within a service.
-	c := l.plain(history.Till, peers[rand.IntN(len(peers))].service(service), rand.Uint32N(storyLanes), "s"+strconv.Itoa(n))
+	c := l.plain(history.Till, peers[rand.IntN(len(peers))].service(service), rand.Uint32N(storyLanes),
+		"s"+strconv.Itoa(n))
 	c.order.Act = acts[n%len(acts)]
 	switch c.order.Act {
 	case escrow.Slow:
@@ -211,7 +212,8 @@ func (l *ledger) pulse(ctx context.Context, peer *ledger, n int) {
 func (l *ledger) flood(ctx context.Context, peer *ledger, n int) {
 	calls := make([]call, peer.Terms.PairCalls+8)
 	for i := range calls {
-		calls[i] = l.plain(history.Till, peer.service(history.Till), floodLane, fmt.Sprintf("f%s:%d:%d", peer.Name, n, i))
+		calls[i] = l.plain(history.Till, peer.service(history.Till), floodLane,
+			fmt.Sprintf("f%s:%d:%d", peer.Name, n, i))
 		calls[i].order.Act = escrow.Again
 	}
 	var group sync.WaitGroup
@@ -230,7 +232,10 @@ func (l *ledger) swamp(ctx context.Context, peer *ledger, n int) {
 	for _, run := range []struct {
 		from, to string
 		count    int
-	}{{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Bulk, history.Desk, 1}, {history.Till, history.Bulk, 4}} {
+	}{
+		{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Bulk, history.Desk, 1},
+		{history.Till, history.Bulk, 4},
+	} {
 		for range run.count {
 			c := l.plain(run.from, peer.service(run.to), floodLane, fmt.Sprintf("b%s:%d:%d", peer.Name, n, len(calls)))
 			c.size = int(peer.Terms.PairBytes * 2 / 11)

@@ -103,7 +103,9 @@ var errLeft = errors.New("left the stream")
 // tail reads a stream from the first block until more returns false. A restless reader also drops
 // its connection now and then, in the middle of a block, and resumes at any gateway. It does so at
 // most once in a block, or a block of many responses would leave it far behind.
-func (l *ledger) tail(ctx context.Context, open source, into *history.Stream, restless bool, more func([]history.Event) bool) error {
+func (l *ledger) tail(
+	ctx context.Context, open source, into *history.Stream, restless bool, more func([]history.Event) bool,
+) error {
 	var cursor *ferryv1.Cursor
 	var leftAt uint64
 	return insist(ctx, func() error {
@@ -119,10 +121,13 @@ func (l *ledger) tail(ctx context.Context, open source, into *history.Stream, re
 			if left = restless && len(r.events) > 0 && r.height > leftAt && rand.IntN(6) == 0; left {
 				leftAt = r.height
 				r.events = r.events[:1+rand.IntN(len(r.events))]
-				r.cursor = &ferryv1.Cursor{Height: r.height, Position: r.events[len(r.events)-1].Position + 1, Mark: r.cursor.GetMark()}
+				r.cursor = &ferryv1.Cursor{
+					Height: r.height, Position: r.events[len(r.events)-1].Position + 1, Mark: r.cursor.GetMark(),
+				}
 			}
 			if r.height > 0 {
-				into.Blocks = append(into.Blocks, history.Block{Height: r.height, Time: r.time, Heard: l.now(), Gateway: g.Name})
+				into.Blocks = append(into.Blocks,
+					history.Block{Height: r.height, Time: r.time, Heard: l.now(), Gateway: g.Name})
 			}
 			into.Events, cursor = append(into.Events, r.events...), r.cursor
 			into.Next = placeOf(cursor)

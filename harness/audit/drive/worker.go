@@ -52,7 +52,8 @@ func (l *ledger) takeOffers(ctx context.Context, cast func(time.Duration, *ferry
 			for i, offer := range run.Offers {
 				order, sum := escrow.Parse(offer.Payload), escrow.Sum(offer.Payload)
 				note(l.driver, &l.history.Offers, history.Offer{Pair: pair, Index: offer.Index, Round: run.Round,
-					Height: run.Height, Follows: last[pair], Restart: run.Restart && i == 0, Sum: sum, Deadline: offer.DeadlineUnixMs})
+					Height: run.Height, Follows: last[pair], Restart: run.Restart &&
+						i == 0, Sum: sum, Deadline: offer.DeadlineUnixMs})
 				last[pair] = offer.Index
 				switch order.Act {
 				case escrow.Stuck:
@@ -63,7 +64,8 @@ func (l *ledger) takeOffers(ctx context.Context, cast func(time.Duration, *ferry
 				v := history.Vote{Pair: pair, Index: offer.Index, Round: run.Round, Height: run.Height,
 					Refuse: order.Act == escrow.Refuse, Result: fmt.Sprintf("%s in round %d", sum, run.Round)}
 				note(l.driver, &l.history.Votes, v)
-				ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: v.Index, Refuse: v.Refuse, Result: []byte(v.Result)})
+				ballot.Votes = append(ballot.Votes,
+					&ferryv1.Vote{Index: v.Index, Refuse: v.Refuse, Result: []byte(v.Result)})
 			}
 			if len(ballot.Votes) > 0 {
 				cast(delay, ballot)

@@ -83,7 +83,8 @@ func (j *court) checkReason(c *call, service string, latest int64) {
 	promise, justified := "R3", false
 	switch reason {
 	case ferryv1.Reason_REASON_UNSPECIFIED:
-		justified = open && act != escrow.Refuse && act != escrow.Stuck && (worker || act != escrow.Panic && act != escrow.Oversize)
+		justified = open && act != escrow.Refuse && act != escrow.Stuck &&
+			(worker || act != escrow.Panic && act != escrow.Oversize)
 	case ferryv1.Reason_REASON_EXPIRED:
 		promise, justified = "R4", late
 	case ferryv1.Reason_REASON_CANCELLED:
@@ -98,7 +99,8 @@ func (j *court) checkReason(c *call, service string, latest int64) {
 		justified = open && !worker && (act == escrow.Panic || act == escrow.Oversize)
 	case ferryv1.Reason_REASON_STALLED:
 		// A forwarding call is not ready while the window back to its caller is full.
-		promise, justified = "R5", open && (worker || act == escrow.Stuck || act == escrow.Slow || act == escrow.Forward)
+		promise, justified = "R5", open &&
+			(worker || act == escrow.Stuck || act == escrow.Slow || act == escrow.Forward)
 	}
 	if !justified {
 		j.broken(promise, "%v gave no cause to end as %+v", c, c.outcome.End)
@@ -141,7 +143,8 @@ func (j *court) checkAccounts() {
 		for service, book := range ledger.Final.Books {
 			expected := account(name + "/" + service)
 			if expected.Entries = uint64(len(book.Entries)); book.Account != *expected {
-				j.broken("R2", "the account of %s/%s is %+v, and its outcomes give %+v", name, service, book.Account, *expected)
+				j.broken("R2", "the account of %s/%s is %+v, and its outcomes give %+v", name, service,
+					book.Account, *expected)
 			}
 		}
 	}
@@ -154,7 +157,8 @@ func (j *court) checkViews() {
 			final := ledger.Final.Books[service].Entries
 			for i, entry := range live.Entries {
 				if i >= len(final) || final[i] != entry {
-					j.broken("R11", "entry %d of %s/%s was read from a finalized block and is gone: %+v", i, name, service, entry)
+					j.broken("R11", "entry %d of %s/%s was read from a finalized block and is gone: %+v", i, name,
+						service, entry)
 					break
 				}
 			}

@@ -27,7 +27,9 @@ func (j *court) checkErrands() {
 	}
 	for name, ledger := range j.Ledgers {
 		till := ledger.Final.Outcomes
-		till.Events = slices.DeleteFunc(slices.Clone(till.Events), func(e history.Event) bool { return e.Pair.From != name+"/"+history.Till })
+		till.Events = slices.DeleteFunc(slices.Clone(till.Events), func(e history.Event) bool {
+			return e.Pair.From != name+"/"+history.Till
+		})
 		j.checkStream(name+"'s outcomes through the client", ledger.Followed, till)
 	}
 }

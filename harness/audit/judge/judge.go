@@ -39,7 +39,8 @@ var required = []string{
 	"executed", "REASON_REFUSED", "REASON_EXPIRED", "REASON_CANCELLED", "REASON_STALLED", "REASON_UNKNOWN_SERVICE",
 	"REASON_NOT_ALLOWED", "REASON_FAILED", "CAUSE_BACKPRESSURE", "CAUSE_CONFLICT", "CAUSE_WITHDRAWN",
 	"CAUSE_OUT_OF_ORDER", "CAUSE_CONTRACT", "duplicates", "unknown fates", "waivers", "handlers' calls",
-	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses", "rotations proven", "stalls timed",
+	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses", "rotations proven",
+	"stalls timed",
 	"stalls watched", "a pair full of bytes", "a caller's half full of bytes", "a callee's half full of bytes",
 	"deliveries decoded", "lies found invalid", "lies: replayed", "lies: reordered", "lies: misaddressed", "freezes",
 	"lies: pardoned evidence", "errands saved", "errands refused", "keys forgotten", "forgotten calls found", "sales",
@@ -68,10 +69,12 @@ func (r *Report) String() string {
 	for _, silence := range slices.Sorted(slices.Values(r.Silences)) {
 		fmt.Fprintln(&text, silence)
 	}
-	fmt.Fprintf(&text, "longest wait between two working ledgers: %v (%s)\n", r.LongestWait.Round(time.Millisecond), r.WaitedOn)
+	fmt.Fprintf(&text, "longest wait between two working ledgers: %v (%s)\n",
+		r.LongestWait.Round(time.Millisecond), r.WaitedOn)
 	for _, promise := range slices.Sorted(maps.Keys(r.Violations)) {
 		all := r.Violations[promise]
-		fmt.Fprintf(&text, "BROKEN %s, %d times\n    %s\n", promise, len(all), strings.Join(all[:min(len(all), examples)], "\n    "))
+		fmt.Fprintf(&text, "BROKEN %s, %d times\n    %s\n", promise, len(all),
+			strings.Join(all[:min(len(all), examples)], "\n    "))
 	}
 	fmt.Fprintf(&text, "%d promises broken\n", len(r.Violations))
 	return text.String()
@@ -141,8 +144,10 @@ func Judge(h *history.History) *Report {
 	j.gatherEnds()
 	for _, check := range []func(){
 		j.checkViews, j.checkEnds, j.checkAccounts, j.checkOrigins, j.checkAttempts, j.checkWindows, j.checkReadings,
-		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls, j.checkLongStalls,
-		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors, j.checkListings,
+		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls,
+		j.checkLongStalls,
+		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors,
+		j.checkListings,
 	} {
 		check()
 	}
@@ -261,7 +266,8 @@ func (j *court) checkProofs() {
 		want := *c.outcome
 		want.Place, want.Time = history.Place{}, 0
 		if !p.Verified || p.Stated != want {
-			j.broken("proofs", "the proof of %v states %+v and verifies: %t; the outcome is %+v", c, p.Stated, p.Verified, want)
+			j.broken("proofs", "the proof of %v states %+v and verifies: %t; the outcome is %+v", c, p.Stated,
+				p.Verified, want)
 		}
 		if len(p.Forgeries) > 0 {
 			j.broken("P4", "the proof of %v verifies with another %v", c, p.Forgeries)

@@ -54,7 +54,9 @@ func (s sample) outcome(reason ferryv1.Reason, service string) *history.Event {
 }
 
 func (s sample) saved() *history.Attempt {
-	return find(s, s.Attempts, func(a *history.Attempt) bool { return a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate })
+	return find(s, s.Attempts, func(a *history.Attempt) bool {
+		return a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate
+	})
 }
 
 func (s sample) refusal(cause ferryv1.Cause) *history.Attempt {
@@ -70,7 +72,9 @@ func (s sample) refuseLater(cause ferryv1.Cause) {
 }
 
 func (s sample) lookup() *history.Reading {
-	return find(s, s.Readings, func(r *history.Reading) bool { return r.Method == history.Lookup && r.Stage == settled })
+	return find(s, s.Readings, func(r *history.Reading) bool {
+		return r.Method == history.Lookup && r.Stage == settled
+	})
 }
 
 func (s sample) counters(source bool) *history.Counters {
@@ -79,9 +83,10 @@ func (s sample) counters(source bool) *history.Counters {
 
 func (s sample) sale(act escrow.Act) *escrow.Entry {
 	return find(s, s.book().Entries, func(e *escrow.Entry) bool {
-		return e.Step == escrow.Locked && e.Order.Act == act && slices.ContainsFunc(s.book().Entries, func(end escrow.Entry) bool {
-			return end.Step == escrow.Paid && end.Key == e.Key
-		})
+		return e.Step == escrow.Locked && e.Order.Act == act &&
+			slices.ContainsFunc(s.book().Entries, func(end escrow.Entry) bool {
+				return end.Step == escrow.Paid && end.Key == e.Key
+			})
 	})
 }
 
@@ -119,20 +124,36 @@ func TestBrokenHistories(t *testing.T) {
 		{"an index is skipped", "P2", "was saved after", func(s sample) { s.entry(escrow.Locked).Index++ }},
 		{"a call is executed twice", "P2", "execution of", func(s sample) { s.add(*s.entry(escrow.Executed)) }},
 		{"a callback runs twice", "P2", "handler of", func(s sample) { s.add(*s.entry(escrow.Paid)) }},
-		{"outcomes come in reverse", "P2", "outcome of", func(s sample) { slices.Reverse(s.ledger().Final.Outcomes.Events) }},
-		{"verdicts come in reverse", "P2", "verdict of", func(s sample) { slices.Reverse(s.ledger().Final.Verdicts.Events) }},
+		{"outcomes come in reverse", "P2", "outcome of", func(s sample) {
+			slices.Reverse(s.ledger().Final.Outcomes.Events)
+		}},
+		{"verdicts come in reverse", "P2", "verdict of", func(s sample) {
+			slices.Reverse(s.ledger().Final.Verdicts.Events)
+		}},
 		{"a call has no outcome", "P3", "has no outcome", func(s sample) {
 			events := &s.ledger().Final.Outcomes.Events
 			*events = (*events)[:len(*events)-1]
 		}},
 		{"an executed call is rolled back at its source", "P3", "destination's book", func(s sample) {
-			s.outcome(executed, history.Till).End = history.End{Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: refused}
+			s.outcome(executed, history.Till).End = history.End{
+				Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: refused,
+			}
 		}},
-		{"a paid call was never executed", "P3", "destination's book", func(s sample) { s.entry(escrow.Executed).Step = "" }},
-		{"an executed call is refunded", "P3", "its handler saw", func(s sample) { s.entry(escrow.Paid).Step = escrow.Refunded }},
-		{"a worker hears another verdict", "P3", "the worker heard", func(s sample) { s.ledger().Final.Verdicts.Events[0].Result = "other" }},
-		{"a waiting caller hears another outcome", "P3", "waited and heard", func(s sample) { s.saved().Outcome = &history.End{} }},
-		{"an unsaved call is executed", "P4", "never saved", func(s sample) { s.entry(escrow.Executed).Index = 1 << 40 }},
+		{"a paid call was never executed", "P3", "destination's book", func(s sample) {
+			s.entry(escrow.Executed).Step = ""
+		}},
+		{"an executed call is refunded", "P3", "its handler saw", func(s sample) {
+			s.entry(escrow.Paid).Step = escrow.Refunded
+		}},
+		{"a worker hears another verdict", "P3", "the worker heard", func(s sample) {
+			s.ledger().Final.Verdicts.Events[0].Result = "other"
+		}},
+		{"a waiting caller hears another outcome", "P3", "waited and heard", func(s sample) {
+			s.saved().Outcome = &history.End{}
+		}},
+		{"an unsaved call is executed", "P4", "never saved", func(s sample) {
+			s.entry(escrow.Executed).Index = 1 << 40
+		}},
 		{"a payload is altered", "P4", "changed on its way", func(s sample) { s.entry(escrow.Executed).Sum = "other" }},
 		{"an offer is altered", "P4", "was offered", func(s sample) { s.Offers[0].Sum = "other" }},
 		{"a forged proof verifies", "P4", "verifies with", func(s sample) { s.Proofs[0].Forgeries = []string{"path"} }},
@@ -153,31 +174,51 @@ func TestBrokenHistories(t *testing.T) {
 			again.Pair.Lane, again.Index = 222, 1
 			s.add(again)
 		}},
-		{"two attempts both save a call", "P6", "each told", func(s sample) { s.Attempts = append(s.Attempts, *s.saved()) }},
+		{"two attempts both save a call", "P6", "each told", func(s sample) {
+			s.Attempts = append(s.Attempts, *s.saved())
+		}},
 		{"outbound is wrong", "R1", "counters", func(s sample) { s.counters(true).Outbound++ }},
 		{"callback falls", "R1", "counters", func(s sample) { s.counters(true).Callback-- }},
 		{"inbound falls", "R1", "counters", func(s sample) { s.counters(false).Inbound-- }},
 		{"rollback is wrong", "R1", "counters", func(s sample) { s.counters(false).Rollback++ }},
 		{"money appears", "R2", "the account", func(s sample) { s.book().Account.Refunded++ }},
-		{"a denied call is saved", "R2", "handler refused", func(s sample) { s.entry(escrow.Locked).Order.Act = escrow.Deny }},
+		{"a denied call is saved", "R2", "handler refused", func(s sample) {
+			s.entry(escrow.Locked).Order.Act = escrow.Deny
+		}},
 		{"a handler's call is missing", "R2", "made a call", func(s sample) {
-			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Step == escrow.Locked && e.Key[0] == '~' && !dated(e.Key) }).Order.ID = "x"
+			find(s, s.book().Entries, func(e *escrow.Entry) bool {
+				return e.Step == escrow.Locked && e.Key[0] == '~' && !dated(e.Key)
+			}).Order.ID = "x"
 		}},
 		{"a failed handler's call is kept", "R3", "did not succeed", func(s sample) {
 			child := *s.entry(escrow.Locked)
 			child.Pair.Lane, child.Index, child.Key = 222, 1, "~x"
-			child.Order = find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Order.Act == escrow.Refuse }).Order.Child()
+			child.Order = find(s, s.book().Entries, func(e *escrow.Entry) bool {
+				return e.Order.Act == escrow.Refuse
+			}).Order.Child()
 			s.add(child)
 		}},
-		{"a failed handler's write is kept", "R3", "kept the write", func(s sample) { s.add(escrow.Entry{Step: escrow.Doomed}) }},
-		{"a call runs past its deadline", "R3", "past its deadline", func(s sample) { e := s.entry(escrow.Executed); e.Time = e.Deadline + 1 }},
+		{"a failed handler's write is kept", "R3", "kept the write", func(s sample) {
+			s.add(escrow.Entry{Step: escrow.Doomed})
+		}},
+		{"a call runs past its deadline", "R3", "past its deadline", func(s sample) {
+			e := s.entry(escrow.Executed)
+			e.Time = e.Deadline + 1
+		}},
 		{"a deadline is wrong", "R3", "the deadline of", func(s sample) { s.entry(escrow.Locked).Deadline++ }},
 		{"a closed service runs", "R3", "no cause", func(s sample) {
-			s.outcome(ferryv1.Reason_REASON_NOT_ALLOWED, history.Vault).End = history.End{Verdict: ferryv1.Verdict_VERDICT_EXECUTED}
+			s.outcome(ferryv1.Reason_REASON_NOT_ALLOWED,
+				history.Vault).End = history.End{Verdict: ferryv1.Verdict_VERDICT_EXECUTED}
 		}},
-		{"a call expires early", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_EXPIRED }},
-		{"a call is cancelled by nobody", "R4", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_CANCELLED }},
-		{"a ready call stalls", "R5", "no cause", func(s sample) { s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_STALLED }},
+		{"a call expires early", "R4", "no cause", func(s sample) {
+			s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_EXPIRED
+		}},
+		{"a call is cancelled by nobody", "R4", "no cause", func(s sample) {
+			s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_CANCELLED
+		}},
+		{"a ready call stalls", "R5", "no cause", func(s sample) {
+			s.outcome(executed, history.Pulse).Reason = ferryv1.Reason_REASON_STALLED
+		}},
 		{"a stall is cut short", "R5", "stalled in the", func(s sample) {
 			verdicts := s.ledger().Final.Verdicts.Events
 			for i := range verdicts {
@@ -195,26 +236,42 @@ func TestBrokenHistories(t *testing.T) {
 			a := s.refusal(ferryv1.Cause_CAUSE_CONFLICT)
 			a.Fate, a.Duplicate = ferryv1.Fate_FATE_SAVED, true
 		}},
-		{"a resend is called a conflict", "R7", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_CONFLICT) }},
+		{"a resend is called a conflict", "R7", "without ground", func(s sample) {
+			s.refuseLater(ferryv1.Cause_CAUSE_CONFLICT)
+		}},
 		{"a call passes the one that it names", "R7", "to come after", func(s sample) {
 			for i := range s.Attempts {
 				s.Attempts[i].After = s.Attempts[i].Key
 			}
 		}},
-		{"a withdrawn key is saved", "R7", "barred", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_WITHDRAWN }},
+		{"a withdrawn key is saved", "R7", "barred", func(s sample) {
+			s.lookup().Stage = ferryv1.Stage_STAGE_WITHDRAWN
+		}},
 		{"a pair's window is passed", "R8", "calls on a pair", func(s sample) { s.Ledgers["sim-1"].PairCalls-- }},
-		{"a service takes over half a route", "R8", "calls on a caller's half", func(s sample) { s.Ledgers["sim-1"].RouteCalls = 40 }},
-		{"a pair's bytes are passed", "R8", "bytes on a pair", func(s sample) { s.Ledgers["sim-1"].PairBytes -= 100 << 10 }},
+		{"a service takes over half a route", "R8", "calls on a caller's half", func(s sample) {
+			s.Ledgers["sim-1"].RouteCalls = 40
+		}},
+		{"a pair's bytes are passed", "R8", "bytes on a pair", func(s sample) {
+			s.Ledgers["sim-1"].PairBytes -= 100 << 10
+		}},
 		{"a callee takes over half a route's bytes", "R8", "bytes on a callee's half", func(s sample) {
 			find(s, s.book().Entries, func(e *escrow.Entry) bool { return e.Pair.To == "sim-1/bulk" }).Size *= 2
 		}},
-		{"backpressure names no time", "R8", "without ground", func(s sample) { s.refusal(ferryv1.Cause_CAUSE_BACKPRESSURE).RetryAfterMs = 0 }},
-		{"a saved call meets backpressure", "R8", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_BACKPRESSURE) }},
+		{"backpressure names no time", "R8", "without ground", func(s sample) {
+			s.refusal(ferryv1.Cause_CAUSE_BACKPRESSURE).RetryAfterMs = 0
+		}},
+		{"a saved call meets backpressure", "R8", "without ground", func(s sample) {
+			s.refuseLater(ferryv1.Cause_CAUSE_BACKPRESSURE)
+		}},
 		{"a delivery is not as documented", "R10", "with a flaw", func(s sample) { s.Fetches[0].Flaw = "its hash" }},
-		{"a finalized write changes", "R11", "is gone", func(s sample) { s.ledger().Live.Books[history.Till].Entries[3].Height++ }},
+		{"a finalized write changes", "R11", "is gone", func(s sample) {
+			s.ledger().Live.Books[history.Till].Entries[3].Height++
+		}},
 		{"a finalized block changes", "R11", "had time", func(s sample) { s.ledger().Live.Outcomes.Blocks[3].Time++ }},
 		{"a lie is admitted", "R12", "accepted a lie", func(s sample) {
-			find(s, s.Lies, func(l *history.Lie) bool { return l.Kind != history.Early }).Admission = ledgerv1.Admission_ADMISSION_ACCEPTED
+			find(s, s.Lies, func(l *history.Lie) bool {
+				return l.Kind != history.Early
+			}).Admission = ledgerv1.Admission_ADMISSION_ACCEPTED
 		}},
 		{"a cursor falls", "R12", "a route went", func(s sample) {
 			later := *find(s, s.Routes, func(r *history.Route) bool { return r.Cursor > 0 })
@@ -224,9 +281,13 @@ func TestBrokenHistories(t *testing.T) {
 		{"a segment is dropped before its ack", "R13", "was dropped", func(s sample) {
 			find(s, s.Fetches, func(f *history.Fetch) bool { return f.Served }).Served = false
 		}},
-		{"a lie freezes its victim", "R15", "was told", func(s sample) { s.Lies[0].Admission = ledgerv1.Admission_ADMISSION_FROZEN }},
+		{"a lie freezes its victim", "R15", "was told", func(s sample) {
+			s.Lies[0].Admission = ledgerv1.Admission_ADMISSION_FROZEN
+		}},
 		{"an admin sees an honest peer frozen", "R15", "honest peer", func(s sample) { s.Routes[0].Frozen = "a fork" }},
-		{"an honest ledger is frozen", "R15", "without ground", func(s sample) { s.refuseLater(ferryv1.Cause_CAUSE_FROZEN) }},
+		{"an honest ledger is frozen", "R15", "without ground", func(s sample) {
+			s.refuseLater(ferryv1.Cause_CAUSE_FROZEN)
+		}},
 		{"a refused call is saved", "answers", "was refused or", func(s sample) {
 			for i := range s.Attempts {
 				s.Attempts[i].Fate, s.Attempts[i].Cause = ferryv1.Fate_FATE_REFUSED, ferryv1.Cause_CAUSE_UNAVAILABLE
@@ -236,15 +297,22 @@ func TestBrokenHistories(t *testing.T) {
 		{"a conflict is to be resent", "answers", "came with", func(s sample) {
 			s.refusal(ferryv1.Cause_CAUSE_CONFLICT).Retry = ferryv1.Retry_RETRY_SAME_KEY
 		}},
-		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) { s.lookup().Stage = ferryv1.Stage_STAGE_NOT_FOUND }},
+		{"a look-up misses a saved call", "look-ups", "not found", func(s sample) {
+			s.lookup().Stage = ferryv1.Stage_STAGE_NOT_FOUND
+		}},
 		{"a look-up gives another result", "look-ups", "ended as", func(s sample) { s.lookup().Result = "other" }},
-		{"a look-up ignores its least height", "look-ups", "older", func(s sample) { r := s.lookup(); r.MinHeight = r.Height + 1 }},
+		{"a look-up ignores its least height", "look-ups", "older", func(s sample) {
+			r := s.lookup()
+			r.MinHeight = r.Height + 1
+		}},
 		{"a stage goes back", "look-ups", "went back", func(s sample) {
 			later := *s.lookup()
 			later.Stage, later.Height = ferryv1.Stage_STAGE_SAVED, later.Height+1
 			s.Readings = append(s.Readings, later)
 		}},
-		{"a gateway reads an older block", "fresh reads", "had spoken", func(s sample) { s.Queries[len(s.Queries)-1].Height = 1 }},
+		{"a gateway reads an older block", "fresh reads", "had spoken", func(s sample) {
+			s.Queries[len(s.Queries)-1].Height = 1
+		}},
 		{"a resumed stream skips an event", "streams", "is now", func(s sample) {
 			s.ledger().Live.Outcomes.Events = slices.Delete(s.ledger().Live.Outcomes.Events, 5, 6)
 		}},
@@ -262,7 +330,8 @@ func TestBrokenHistories(t *testing.T) {
 		}},
 		{"a stock is oversold", "workers", "oversold", func(s sample) { s.sale(escrow.Take).Order.Amount = 1 << 40 }},
 		{"a vote counts on a call that did not run", "workers", "counted on", func(s sample) {
-			find(s, s.ledger().Final.Sales.Events, func(e *history.Event) bool { return e.Executed() }).Result = "1 in round 1"
+			find(s, s.ledger().Final.Sales.Events,
+				func(e *history.Event) bool { return e.Executed() }).Result = "1 in round 1"
 		}},
 		{"a shift takes the floor unaware of a decision", "workers", "after another decided", func(s sample) {
 			for i := range s.Votes {
@@ -273,7 +342,9 @@ func TestBrokenHistories(t *testing.T) {
 			sales := &s.ledger().Live.Sales
 			for last, n := sales.Blocks[len(sales.Blocks)-1], 0; n < 25; n++ {
 				last.Height, last.Heard = last.Height+1, last.Heard+time.Second
-				stalled := history.Event{Place: history.Place{Height: last.Height}, End: history.End{Reason: ferryv1.Reason_REASON_STALLED}}
+				stalled := history.Event{
+					Place: history.Place{Height: last.Height}, End: history.End{Reason: ferryv1.Reason_REASON_STALLED},
+				}
 				sales.Blocks, sales.Events = append(sales.Blocks, last), append(sales.Events, stalled)
 			}
 		}},
@@ -285,17 +356,23 @@ func TestBrokenHistories(t *testing.T) {
 			e := find(s, s.ledger().Final.Verdicts.Events, func(e *history.Event) bool {
 				return e.Reason == ferryv1.Reason_REASON_STALLED && e.Pair.Lane == 98
 			})
-			next := find(s, s.Offers, func(o *history.Offer) bool { return o.Pair == e.Pair && o.Index == e.Index+1 && o.Height < e.Height })
+			next := find(s, s.Offers, func(o *history.Offer) bool {
+				return o.Pair == e.Pair && o.Index == e.Index+1 && o.Height < e.Height
+			})
 			next.Follows = e.Index - 1
 		}},
 		{"a relay reads a call", "P7", "a relay read", func(s sample) { s.Taps[0].Leak = "plain" }},
-		{"a key is forgotten early", "R7", "into the window", func(s sample) { s.Forgotten[0].Time -= history.KeyWindowMs }},
+		{"a key is forgotten early", "R7", "into the window", func(s sample) {
+			s.Forgotten[0].Time -= history.KeyWindowMs
+		}},
 		{"an own key is forgotten", "R7", "kept for good", func(s sample) {
 			a := s.refusal(ferryv1.Cause_CAUSE_CONFLICT)
 			a.Key, a.Fate, a.Cause = "own", ferryv1.Fate_FATE_UNKNOWN, ferryv1.Cause_CAUSE_FORGOTTEN
 		}},
 		{"a forgotten key's call is not found", "R7", "to have nothing", func(s sample) {
-			find(s, s.Readings, func(r *history.Reading) bool { return dated(r.Key) && r.Stage == settled }).Stage = ferryv1.Stage_STAGE_FORGOTTEN
+			find(s, s.Readings, func(r *history.Reading) bool {
+				return dated(r.Key) && r.Stage == settled
+			}).Stage = ferryv1.Stage_STAGE_FORGOTTEN
 		}},
 		{"the client calls a saved call refused", "client", "never would be", func(s sample) {
 			s.errand(ferryv1.Fate_FATE_SAVED).Fate = ferryv1.Fate_FATE_REFUSED
@@ -303,15 +380,25 @@ func TestBrokenHistories(t *testing.T) {
 		{"the client gives up at backpressure", "client", "could have saved", func(s sample) {
 			s.errand(ferryv1.Fate_FATE_REFUSED).Cause = ferryv1.Cause_CAUSE_BACKPRESSURE
 		}},
-		{"the client gives another index", "P1", "its caller heard", func(s sample) { s.errand(ferryv1.Fate_FATE_SAVED).Index++ }},
+		{"the client gives another index", "P1", "its caller heard", func(s sample) {
+			s.errand(ferryv1.Fate_FATE_SAVED).Index++
+		}},
 		{"the client skips an outcome", "streams", "through the client", func(s sample) {
 			s.ledger().Followed.Events = s.ledger().Followed.Events[1:]
 		}},
-		{"a listing misses a call", "listings", "its source lists", func(s sample) { s.ledger().Sent = s.ledger().Sent[1:] }},
-		{"a listing repeats a call", "listings", "listed twice", func(s sample) { s.ledger().Sent[1] = s.ledger().Sent[0] }},
-		{"the two ends list other reasons", "listings", "its destination lists", func(s sample) { s.ledger().Received[0].Reason++ }},
+		{"a listing misses a call", "listings", "its source lists", func(s sample) {
+			s.ledger().Sent = s.ledger().Sent[1:]
+		}},
+		{"a listing repeats a call", "listings", "listed twice", func(s sample) {
+			s.ledger().Sent[1] = s.ledger().Sent[0]
+		}},
+		{"the two ends list other reasons", "listings", "its destination lists", func(s sample) {
+			s.ledger().Received[0].Reason++
+		}},
 		{"a contract refuses a call past its deadline", "R3", "its destination decided", func(s sample) {
-			find(s, s.ledger().Received, func(e *history.Event) bool { return e.Reason == refused }).Time += time.Hour.Milliseconds()
+			find(s, s.ledger().Received, func(e *history.Event) bool {
+				return e.Reason == refused
+			}).Time += time.Hour.Milliseconds()
 		}},
 		{"an offer is repeated", "workers", "out of order", func(s sample) { s.Offers[0].Follows = s.Offers[0].Index }},
 		{"a decided call is offered", "workers", "was decided", func(s sample) { s.Offers[0].Height = 1 << 40 }},

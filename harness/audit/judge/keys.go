@@ -33,7 +33,8 @@ func (j *court) checkOrigins() {
 		var fresh int
 		var origin *history.Attempt
 		for _, a := range j.attempts[k] {
-			if carries(a, c) && a.Fate != ferryv1.Fate_FATE_REFUSED && a.Cause != ferryv1.Cause_CAUSE_FORGOTTEN && !a.Duplicate {
+			if carries(a, c) && a.Fate != ferryv1.Fate_FATE_REFUSED && a.Cause != ferryv1.Cause_CAUSE_FORGOTTEN &&
+				!a.Duplicate {
 				origin = a
 			}
 			if a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate {
@@ -41,7 +42,8 @@ func (j *court) checkOrigins() {
 			}
 		}
 		if origin == nil {
-			j.broken("answers", "%v is saved, and each of its %d attempts was refused or called a duplicate", c, len(j.attempts[k]))
+			j.broken("answers", "%v is saved, and each of its %d attempts was refused or called a duplicate", c,
+				len(j.attempts[k]))
 			continue
 		}
 		if fresh > 1 {
@@ -93,7 +95,8 @@ func (j *court) checkAttempts() {
 					j.Seen["unknown fates"]++
 				}
 				if a.Cause == ferryv1.Cause_CAUSE_FORGOTTEN && (!dated(a.Key) || a.Retry != ferryv1.Retry_RETRY_NEVER) {
-					j.broken("R7", "a key that is kept for good was forgotten, or a forgotten one is to be resent: %+v", *a)
+					j.broken("R7", "a key that is kept for good was forgotten, or a forgotten one is to be resent: %+v",
+						*a)
 				}
 			default:
 				j.broken("answers", "an answer has no fate: %+v", *a)

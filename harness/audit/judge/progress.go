@@ -53,7 +53,8 @@ func (j *court) checkProgress() {
 				began := max(attempts[0].Began, a.from, b.from)
 				wait := min(blocks[n].Heard, a.to, b.to) - began
 				if wait > j.LongestWait {
-					j.LongestWait, j.WaitedOn = wait, fmt.Sprintf("%s to %s, from %v", from, to, began.Round(time.Second))
+					j.LongestWait, j.WaitedOn = wait,
+						fmt.Sprintf("%s to %s, from %v", from, to, began.Round(time.Second))
 				}
 				if wait > maxWait {
 					j.broken("P5", "%v waited for %v from %v, while both its ledgers made blocks", c, wait, began)

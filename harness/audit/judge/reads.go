@@ -26,7 +26,8 @@ func (j *court) checkReadings() {
 				j.broken("look-ups", "an answer is older than was asked for: %+v", *r)
 			}
 			// A withdrawal or a cancel may report the middle of its block, so only later blocks count.
-			if r.Height > furthest.Height && (r.Stage < furthest.Stage || furthest.CancelSent && !r.CancelSent && r.Stage == furthest.Stage) {
+			if r.Height > furthest.Height &&
+				(r.Stage < furthest.Stage || furthest.CancelSent && !r.CancelSent && r.Stage == furthest.Stage) {
 				j.broken("look-ups", "a call went back from %+v to %+v", furthest, *r)
 			}
 			if r.Stage > furthest.Stage || r.Stage == furthest.Stage && r.CancelSent && !furthest.CancelSent {
@@ -40,7 +41,8 @@ func (j *court) checkReadings() {
 // checkFailedReading allows only failures that say "try again". Only saved calls are cancelled.
 func (j *court) checkFailedReading(k key, r *history.Reading) {
 	switch r.Cause {
-	case ferryv1.Cause_CAUSE_UNSPECIFIED, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Cause_CAUSE_GATEWAY_FULL:
+	case ferryv1.Cause_CAUSE_UNSPECIFIED, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Cause_CAUSE_UNANSWERED,
+		ferryv1.Cause_CAUSE_GATEWAY_FULL:
 	case ferryv1.Cause_CAUSE_FORGOTTEN:
 		j.checkUnfound(k, r)
 	default:
@@ -150,13 +152,17 @@ func (j *court) checkCounters() {
 		return 0
 	}
 
-	counters := slices.SortedFunc(slices.Values(j.Counters), func(a, b history.Counters) int { return cmp.Compare(a.Height, b.Height) })
+	counters := slices.SortedFunc(slices.Values(j.Counters), func(a, b history.Counters) int {
+		return cmp.Compare(a.Height, b.Height)
+	})
 	inbound := map[escrow.Pair]uint64{}
 	for _, got := range counters {
 		j.Seen["counters"]++
 		calls, want := j.pairs[got.Pair], got
 		if got.Source {
-			want.Outbound = uint64(sort.Search(len(calls), func(i int) bool { return calls[i].locked.Height > got.Height }))
+			want.Outbound = uint64(sort.Search(len(calls), func(i int) bool {
+				return calls[i].locked.Height > got.Height
+			}))
 			want.Callback = j.settledBy(got.Pair, got.Height)
 			want.Rollback = lastRollback(got.Pair, want.Callback)
 		} else {

@@ -11,7 +11,9 @@ import (
 // checkRoutes wants a route's numbers only to rise, and no audited ledger to be frozen.
 func (j *court) checkRoutes() {
 	last := map[[2]string]history.Route{}
-	for _, r := range slices.SortedFunc(slices.Values(j.Routes), func(a, b history.Route) int { return cmp.Compare(a.Height, b.Height) }) {
+	for _, r := range slices.SortedFunc(slices.Values(j.Routes), func(a, b history.Route) int {
+		return cmp.Compare(a.Height, b.Height)
+	}) {
 		before := last[[2]string{r.Ledger, r.Peer}]
 		if r.Head < before.Head || r.Acked < before.Acked || r.Cursor < before.Cursor || r.Acked > r.Head {
 			j.broken("R12", "a route went from %+v to %+v", before, r)

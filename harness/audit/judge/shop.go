@@ -33,7 +33,8 @@ func (j *court) checkShops() {
 				stock = 0
 			}
 			if !strings.HasPrefix(e.Result, fmt.Sprint(executed[e.Pair], " ")) {
-				j.broken("workers", "%v ran after %d calls of its pair, and its vote counted on %s", c, executed[e.Pair], e.Result)
+				j.broken("workers", "%v ran after %d calls of its pair, and its vote counted on %s",
+					c, executed[e.Pair], e.Result)
 			}
 			executed[e.Pair]++
 		}
@@ -44,7 +45,8 @@ func (j *court) checkShops() {
 	}
 }
 
-// checkShopServes wants a vote to count within maxWait of a stall, while the ledger is heard to work and calls go on stalling.
+// checkShopServes wants a vote to count within maxWait of a stall, while the ledger is heard to work and calls go on
+// stalling.
 func (j *court) checkShopServes(name string, live history.Stream) {
 	heard := map[uint64]time.Duration{}
 	for _, b := range live.Blocks {

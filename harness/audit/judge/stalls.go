@@ -15,14 +15,16 @@ func (j *court) checkShortStalls() {
 		_, service := history.Split(pair.To)
 		var since, stalls, givenUpBefore int64
 		for _, c := range calls {
-			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline >= givenUpBefore {
+			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED &&
+				c.locked.Deadline >= givenUpBefore {
 				stalls++
 			}
 			_, at, known := c.decided()
 			if !known {
 				continue
 			}
-			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED && slices.Contains(history.Workers, service) {
+			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED &&
+				slices.Contains(history.Workers, service) {
 				givenUpBefore = at + history.StallLimitMs
 			}
 			if since > 0 && stalls > 0 {

@@ -83,5 +83,7 @@ func (j *court) checkWindows() {
 // settledBy returns the last index of a pair with an outcome at or before a height.
 func (j *court) settledBy(pair escrow.Pair, height uint64) uint64 {
 	calls := j.pairs[pair]
-	return uint64(sort.Search(len(calls), func(i int) bool { return calls[i].outcome == nil || calls[i].outcome.Height > height }))
+	return uint64(sort.Search(len(calls), func(i int) bool {
+		return calls[i].outcome == nil || calls[i].outcome.Height > height
+	}))
 }

@@ -46,16 +46,22 @@ func (j *court) checkWorkers() {
 			}
 			if !c.verdict.Executed() && !refused {
 				for _, round := range offered[s] {
-					if !over[round] && !slices.ContainsFunc(votes[s], func(v history.Vote) bool { return v.Refuse && v.Round == round }) {
+					if !over[round] && !slices.ContainsFunc(votes[s], func(v history.Vote) bool {
+						return v.Refuse && v.Round == round
+					}) {
 						j.Seen["new rounds"]++
 						over[round] = true
 					}
 				}
 				continue
 			}
-			n := slices.IndexFunc(votes[s], func(v history.Vote) bool { return v.Refuse == refused && v.Result == c.verdict.Result })
-			if n < 0 || over[votes[s][n].Round] || slices.ContainsFunc(reached, func(round uint64) bool { return follows(round, votes[s][n].Round) }) {
-				j.broken("workers", "%v ended as %+v on no vote that counted, and the votes were %+v", c, c.verdict.End, votes[s])
+			n := slices.IndexFunc(votes[s], func(v history.Vote) bool {
+				return v.Refuse == refused && v.Result == c.verdict.Result
+			})
+			if n < 0 || over[votes[s][n].Round] ||
+				slices.ContainsFunc(reached, func(round uint64) bool { return follows(round, votes[s][n].Round) }) {
+				j.broken("workers", "%v ended as %+v on no vote that counted, and the votes were %+v", c,
+					c.verdict.End, votes[s])
 				continue
 			}
 			if current != nil && *current != votes[s][n].Round {
@@ -96,7 +102,9 @@ func (j *court) checkFloors() {
 				}
 				if s != holder {
 					if j.Seen["changes of shift"]++; began[s] < decided {
-						j.broken("workers", "a shift that began by block %d decided %+v, after another decided in block %d", began[s], e, decided)
+						j.broken("workers",
+							"a shift that began by block %d decided %+v, after another decided in block %d",
+							began[s], e, decided)
 					}
 				}
 				holder, decided = s, e.Height
@@ -116,7 +124,8 @@ func (j *court) skipsLiveCall(o history.Offer) bool {
 		if c == nil || c.verdict == nil || c.verdict.Height <= o.Height {
 			break
 		}
-		starved := c.verdict.Reason == ferryv1.Reason_REASON_STALLED && c.locked.Deadline > c.verdict.Time+history.StallLimitMs
+		starved := c.verdict.Reason == ferryv1.Reason_REASON_STALLED &&
+			c.locked.Deadline > c.verdict.Time+history.StallLimitMs
 		if starved || c.verdict.Executed() || c.verdict.Reason == ferryv1.Reason_REASON_REFUSED {
 			return true
 		}

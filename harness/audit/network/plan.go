@@ -85,7 +85,8 @@ func (n *Network) addComets(ctx context.Context, file table, count int) error {
 	return errors.Join(err, os.RemoveAll(other.Dir))
 }
 
-// addArchives gives the first simulated ledger an archive on its own disk, and each CometBFT ledger a part of the shared one.
+// addArchives gives the first simulated ledger an archive on its own disk, and each CometBFT ledger a part of the
+// shared one.
 func (n *Network) addArchives(file table, shared string) error {
 	for i, ledger := range tables(file["ledgers"]) {
 		place := shared
@@ -102,7 +103,8 @@ func (n *Network) addArchives(file table, shared string) error {
 			place = filepath.Join(n.Dir, place)
 		}
 		// The file keeps the directory from being left out of a copy.
-		if err := errors.Join(os.MkdirAll(place, 0o755), os.WriteFile(filepath.Join(place, ".keep"), nil, 0o644)); err != nil {
+		if err := errors.Join(os.MkdirAll(place, 0o755),
+			os.WriteFile(filepath.Join(place, ".keep"), nil, 0o644)); err != nil {
 			return err
 		}
 	}

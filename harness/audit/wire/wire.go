@@ -1,4 +1,5 @@
-// Package wire reads and writes deliveries in their envelopes, and reads outcomes, as the protocol's page lays them out.
+// Package wire reads and writes deliveries in their envelopes, and reads outcomes, as the protocol's page lays them
+// out.
 package wire
 
 import (

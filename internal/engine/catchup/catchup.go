@@ -70,7 +70,8 @@ type Node struct {
 // New does no I/O.
 func New(config Config) (*Node, error) {
 	if config.Store == nil || config.Verifiers == nil || config.RegistryOf == nil {
-		return nil, fmt.Errorf("catching up on ledger %s needs a store, verifiers and a reader of the registry", config.Ledger)
+		return nil, fmt.Errorf("catching up on ledger %s needs a store, verifiers and a reader of the registry",
+			config.Ledger)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.batchBytes = cmp.Or(config.batchBytes, batchBytes)

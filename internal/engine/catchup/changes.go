@@ -24,9 +24,10 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 	}
 	for more := s.store.Height() < found.tips[source].GetCommitted(); more; {
 		first := s.store.Height() + 1
-		response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
-			return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
-		})
+		response, err := ask(ctx, source,
+			func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
+				return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
+			})
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return fmt.Errorf("%w: %w", errGone, err)
 		}
@@ -34,7 +35,9 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 			return err
 		}
 		changes := response.GetChanges()
-		attested := slices.IndexFunc(changes, func(c *catchupv1.Change) bool { return len(c.GetRecord().GetAttestation()) == 0 })
+		attested := slices.IndexFunc(changes, func(c *catchupv1.Change) bool {
+			return len(c.GetRecord().GetAttestation()) == 0
+		})
 		if attested < 0 {
 			attested = len(changes)
 		}
@@ -53,9 +56,10 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 // attestOwn gets the attestations of blocks that this node committed itself.
 func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) error {
 	for height := s.store.Attested() + 1; height <= min(s.store.Height(), upTo); height++ {
-		response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadHistoryResponse, error) {
-			return peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height})
-		})
+		response, err := ask(ctx, source,
+			func(ctx context.Context, peer *link) (*catchupv1.ReadHistoryResponse, error) {
+				return peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height})
+			})
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return fmt.Errorf("%w: %w", errGone, err)
 		}
@@ -85,7 +89,9 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 }
 
 // take checks and commits the blocks after the store's last. The first few come with attestations.
-func (s *session) take(ctx context.Context, source *link, found *survey, changes []*catchupv1.Change, attested int) error {
+func (s *session) take(
+	ctx context.Context, source *link, found *survey, changes []*catchupv1.Change, attested int,
+) error {
 	first := s.store.Height() + 1
 	if attested > 0 && s.store.Attested()+1 < first {
 		return fmt.Errorf("block %d has no attestation yet", first-1)
@@ -130,7 +136,9 @@ func (s *session) commitmentAt(height uint64) (route.Hash, error) {
 }
 
 // confirmChain succeeds if enough peers have committed the last block, and it is chained to the others.
-func (s *session) confirmChain(ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block) error {
+func (s *session) confirmChain(
+	ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block,
+) error {
 	for i, record := range records {
 		report := reportDigest(previous, record)
 		if !chained(record) || !bytes.HasSuffix(lastStatement(record), report[:]) {
@@ -151,7 +159,8 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return err
 	}
-	if record.GetHeight() != draft.Height() || chained(record) && !bytes.HasSuffix(lastStatement(record), stateDigests(previous, record, draft.Digest())) {
+	if record.GetHeight() != draft.Height() ||
+		chained(record) && !bytes.HasSuffix(lastStatement(record), stateDigests(previous, record, draft.Digest())) {
 		return errors.New("its writes or events are not those of its state statement")
 	}
 	draft.Seal()

@@ -89,7 +89,9 @@ func (c *chain) execute(state kv.Store, height uint64) *ledgerv1.Block {
 			state.Set(key, fmt.Appendf(nil, "%d after %.40s", height, old))
 		}
 	}
-	record := &ledgerv1.Block{Height: height, TimeUnixMs: int64(1000 * height), Logs: fmt.Appendf(nil, "logs of %d", height)}
+	record := &ledgerv1.Block{
+		Height: height, TimeUnixMs: int64(1000 * height), Logs: fmt.Appendf(nil, "logs of %d", height),
+	}
 	if c.load != nil {
 		c.load(state, record)
 	}
@@ -100,7 +102,9 @@ func (c *chain) execute(state kv.Store, height uint64) *ledgerv1.Block {
 	if c.set(height+1) != c.set(height) {
 		encoded, _ := json.Marshal(registry.Registry{Root: c.root(1), Rotations: []uint64{height}})
 		state.Set([]byte("R"), encoded)
-		claim := route.Claim{Topic: route.RotationTopic, Network: "net", Ledger: "bank", Height: height, Value: c.root(1).Encode()}
+		claim := route.Claim{
+			Topic: route.RotationTopic, Network: "net", Ledger: "bank", Height: height, Value: c.root(1).Encode(),
+		}
 		record.Statements = append(record.Statements, claim.Statement())
 	}
 	return record
@@ -137,10 +141,13 @@ func newLedger(t testing.TB, c *chain, size int) []*member {
 		key := identity.NewKey()
 		listener, err := rpcserver.Listen(context.Background(), "127.0.0.1:0")
 		must(t, err)
-		m := &member{t: t, chain: c, path: "data", options: store.Options{FS: vfs.NewMem(), GenerationBytes: 24 << 10}, config: Config{
-			Network: "net", Ledger: "bank", Key: key, GenesisRoot: c.root(0), RegistryOf: registryOf, batchBytes: 4 << 10,
-			Verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}), Logger: slog.New(slog.DiscardHandler),
-		}}
+		m := &member{t: t, chain: c, path: "data", options: store.Options{FS: vfs.NewMem(), GenerationBytes: 24 << 10},
+			config: Config{
+				Network: "net", Ledger: "bank", Key: key, GenesisRoot: c.root(0), RegistryOf: registryOf,
+				batchBytes: 4 << 10,
+				Verifiers:  route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+				Logger:     slog.New(slog.DiscardHandler),
+			}}
 		m.peer = Peer{Name: fmt.Sprint("node", i), Address: listener.Addr().String(), Key: identity.Public(key)}
 		members, peers, listeners = append(members, m), append(peers, m.peer), append(listeners, listener)
 	}
@@ -167,7 +174,8 @@ func (m *member) serve(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
-		served <- rpcserver.Serve(ctx, listener, services, rpcserver.ServerConfig{Key: m.config.Key, Logger: m.config.Logger})
+		served <- rpcserver.Serve(ctx, listener, services,
+			rpcserver.ServerConfig{Key: m.config.Key, Logger: m.config.Logger})
 	}()
 	m.stop = sync.OnceFunc(func() {
 		cancel()
@@ -196,7 +204,8 @@ func (m *member) commit() *ledgerv1.Block {
 	draft := m.store.Begin()
 	record := m.chain.execute(draft, draft.Height())
 	if draft.Height() > m.chain.unchained {
-		record.Statements = append(record.Statements, StateStatement("net", "bank", previous, record, draft.Digest(), route.Seed{1}))
+		record.Statements = append(record.Statements,
+			StateStatement("net", "bank", previous, record, draft.Digest(), route.Seed{1}))
 	}
 	draft.Seal()
 	must(m.t, m.store.Commit(record))
@@ -246,7 +255,8 @@ func (m *member) attempt(atLeast uint64) (err error) {
 func (m *member) check(height uint64) {
 	m.t.Helper()
 	if m.store.Height() != height || m.store.Attested() != height {
-		m.t.Fatalf("%s has committed %d and attested %d, want %d", m.peer.Name, m.store.Height(), m.store.Attested(), height)
+		m.t.Fatalf("%s has committed %d and attested %d, want %d", m.peer.Name, m.store.Height(),
+			m.store.Attested(), height)
 	}
 	want := kv.Memory{}
 	var records []*ledgerv1.Block

@@ -21,7 +21,8 @@ func (n *Node) Backfill(ctx context.Context) error {
 		return nil
 	}
 	if len(n.config.Peers) == 0 {
-		return fmt.Errorf("%w: it lacks blocks %d to %d, and has no other node to copy them from", ErrBehind, first, last)
+		return fmt.Errorf("%w: it lacks blocks %d to %d, and has no other node to copy them from",
+			ErrBehind, first, last)
 	}
 	n.config.Logger.Info("copying the history from the other nodes", "from", first, "to", last)
 	return n.persist(ctx, "copy the history", func(s *session) error {
@@ -55,7 +56,8 @@ func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.
 			digest.add(record)
 		}
 		if err := s.confirm(ctx, source, claim{digest[:], func(ctx context.Context, peer *link) ([]byte, error) {
-			response, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: end, DigestOnly: true})
+			response, err := peer.ReadHistory(ctx,
+				&catchupv1.ReadHistoryRequest{First: first, Last: end, DigestOnly: true})
 			return response.GetDigest(), err
 		}}); err != nil {
 			return nil, err

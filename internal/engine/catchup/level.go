@@ -23,7 +23,8 @@ var errFewCopies = errors.New("too few nodes have later blocks than this one to 
 func (n *Node) Level(ctx context.Context, atLeast uint64) error {
 	if len(n.config.Peers) == 0 {
 		if height := n.store.Height(); height < atLeast {
-			return fmt.Errorf("%w: it had block %d, ends at block %d, and has no other node to catch up from", ErrBehind, atLeast, height)
+			return fmt.Errorf("%w: it had block %d, ends at block %d, and has no other node to catch up from",
+				ErrBehind, atLeast, height)
 		}
 		return nil
 	}
@@ -61,12 +62,16 @@ func (s *session) survey(ctx context.Context) (*survey, error) {
 		}
 		found.migrating = s.migrating(own, found.tips)
 	}
-	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int { return cmp.Compare(b.GetAttested(), a.GetAttested()) })
+	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int {
+		return cmp.Compare(b.GetAttested(), a.GetAttested())
+	})
 	found.agreed = highest[s.witnesses()-1].GetAttested()
 	if found.reached = found.agreed; found.migrating {
 		found.reached = highest[0].GetAttested()
 	}
-	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool { return !bytes.Equal(tip.GetRoot(), own.GetRoot()) })
+	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool {
+		return !bytes.Equal(tip.GetRoot(), own.GetRoot())
+	})
 	return found, nil
 }
 
@@ -99,7 +104,8 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 		})
 	}
 	if errors.Is(err, errGone) {
-		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop a node that has it and copy its data directory to as many more: %w",
+		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop a node that has it and copy its data "+
+			"directory to as many more: %w",
 			errFewCopies, s.witnesses(), err)
 	}
 	return err

@@ -21,7 +21,9 @@ type faulty struct {
 	writes func([]byte) []byte
 }
 
-func (f faulty) ReadChanges(ctx context.Context, request *catchupv1.ReadChangesRequest) (*catchupv1.ReadChangesResponse, error) {
+func (f faulty) ReadChanges(
+	ctx context.Context, request *catchupv1.ReadChangesRequest,
+) (*catchupv1.ReadChangesResponse, error) {
 	response, err := f.service.ReadChanges(ctx, request)
 	for _, change := range response.GetChanges() {
 		f.record(change.Record)
@@ -30,7 +32,9 @@ func (f faulty) ReadChanges(ctx context.Context, request *catchupv1.ReadChangesR
 	return response, err
 }
 
-func (f faulty) ReadHistory(ctx context.Context, request *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
+func (f faulty) ReadHistory(
+	ctx context.Context, request *catchupv1.ReadHistoryRequest,
+) (*catchupv1.ReadHistoryResponse, error) {
 	response, err := f.service.ReadHistory(ctx, request)
 	for _, record := range response.GetRecords() {
 		f.record(record)
@@ -38,7 +42,9 @@ func (f faulty) ReadHistory(ctx context.Context, request *catchupv1.ReadHistoryR
 	return response, err
 }
 
-func (f faulty) ReadState(ctx context.Context, request *catchupv1.ReadStateRequest) (*catchupv1.ReadStateResponse, error) {
+func (f faulty) ReadState(
+	ctx context.Context, request *catchupv1.ReadStateRequest,
+) (*catchupv1.ReadStateResponse, error) {
 	response, err := f.service.ReadState(ctx, request)
 	if len(response.GetChunk()) > 0 {
 		response.Chunk = f.writes(response.Chunk)
@@ -110,13 +116,16 @@ func TestOnePeerIsNotBelieved(t *testing.T) {
 func TestOnlyTheLedgersNodesAreAnswered(t *testing.T) {
 	node := newLedger(t, newChain(), 4)[0]
 	advance(3, node)
-	link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.peer.Address, Server: node.peer.Key, Key: identity.NewKey()})
+	link, err := rpc.NewMuxClient(rpc.ClientConfig{
+		Address: node.peer.Address, Server: node.peer.Key, Key: identity.NewKey(),
+	})
 	must(t, err)
 	defer link.Close()
 	stranger, ctx := catchupv1connect.NewCatchUpServiceClient(link.Client), t.Context()
 	refused := func(_ any, err error) {
 		t.Helper()
-		if connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), "only the nodes of ledger bank") {
+		if connect.CodeOf(err) != connect.CodePermissionDenied ||
+			!strings.Contains(err.Error(), "only the nodes of ledger bank") {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -32,7 +32,9 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	defer kv.Catch(&err)
 	s := &session{Node: n}
 	for _, peer := range n.config.Peers {
-		client, err := rpc.NewMuxClient(rpc.ClientConfig{Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes})
+		client, err := rpc.NewMuxClient(rpc.ClientConfig{
+			Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes,
+		})
 		if err != nil {
 			return err
 		}
@@ -69,7 +71,9 @@ func ask[T any](ctx context.Context, peer *link, request func(context.Context, *
 }
 
 // askAll asks every peer at once, and fails unless enough answer. It waits only a moment for the rest.
-func askAll[T any](ctx context.Context, peers []*link, enough int, request func(context.Context, *link) (T, error)) (map[*link]T, error) {
+func askAll[T any](
+	ctx context.Context, peers []*link, enough int, request func(context.Context, *link) (T, error),
+) (map[*link]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -116,7 +120,8 @@ func (s *session) confirm(ctx context.Context, source *link, claimed claim) erro
 		digest, err := ask(ctx, peer, claimed.ask)
 		if err == nil && !bytes.Equal(digest, claimed.digest) {
 			err = fmt.Errorf("nodes %s and %s disagree", source.name, peer.name)
-			s.config.Logger.Error("two nodes hold different data: the disk or the program of one is faulty", "node", source.name, "other", peer.name)
+			s.config.Logger.Error("two nodes hold different data: the disk or the program of one is faulty",
+				"node", source.name, "other", peer.name)
 		}
 		if err != nil {
 			failures = append(failures, err)
@@ -132,7 +137,9 @@ func (s *session) confirm(ctx context.Context, source *link, claimed claim) erro
 }
 
 // fromAny tries one peer after another as the source.
-func fromAny[T any](ctx context.Context, s *session, fetch func(context.Context, *link) (T, error)) (answer T, failures error) {
+func fromAny[T any](
+	ctx context.Context, s *session, fetch func(context.Context, *link) (T, error),
+) (answer T, failures error) {
 	for _, peer := range slices.Clone(s.links) {
 		answer, err := ask(ctx, peer, fetch)
 		if err == nil {

@@ -26,7 +26,8 @@ func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUp
 	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
 		key, shown := rpcserver.Caller(ctx)
 		if !shown || !slices.ContainsFunc(n.config.Peers, func(peer Peer) bool { return peer.Key == key }) {
-			return connect.Errorf(connect.CodePermissionDenied, "only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
+			return connect.Errorf(connect.CodePermissionDenied,
+				"only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
 		}
 		defer kv.Catch(&err)
 		info, _ := connect.CallInfoForServerContext(ctx)
@@ -71,7 +72,9 @@ func (n *Node) tip() (*catchupv1.TipResponse, error) {
 	return tip, err
 }
 
-func (s service) Commitment(_ context.Context, request *catchupv1.CommitmentRequest) (*catchupv1.CommitmentResponse, error) {
+func (s service) Commitment(
+	_ context.Context, request *catchupv1.CommitmentRequest,
+) (*catchupv1.CommitmentResponse, error) {
 	record, err := s.record(request.GetHeight())
 	if err != nil {
 		return nil, coded(err)
@@ -80,7 +83,9 @@ func (s service) Commitment(_ context.Context, request *catchupv1.CommitmentRequ
 	return &catchupv1.CommitmentResponse{Commitment: commitment[:]}, nil
 }
 
-func (s service) ReadChanges(_ context.Context, request *catchupv1.ReadChangesRequest) (*catchupv1.ReadChangesResponse, error) {
+func (s service) ReadChanges(
+	_ context.Context, request *catchupv1.ReadChangesRequest,
+) (*catchupv1.ReadChangesResponse, error) {
 	attested := s.store.Attested()
 	changes, err := s.store.Changes(request.GetFirst(), batchBlocks, s.config.batchBytes)
 	if err != nil {
@@ -100,10 +105,13 @@ func (s service) ReadChanges(_ context.Context, request *catchupv1.ReadChangesRe
 	return response, nil
 }
 
-func (s service) ReadHistory(_ context.Context, request *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
+func (s service) ReadHistory(
+	_ context.Context, request *catchupv1.ReadHistoryRequest,
+) (*catchupv1.ReadHistoryResponse, error) {
 	first, last := request.GetFirst(), request.GetLast()
 	if first == 0 || last < first || last-first >= batchBlocks {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d", batchBlocks, first, last)
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d",
+			batchBlocks, first, last)
 	}
 	root, err := s.rootAt(first)
 	if err != nil {
@@ -135,7 +143,9 @@ func (s service) Pin(ctx context.Context, request *catchupv1.PinRequest) (*catch
 	return &catchupv1.PinResponse{}, nil
 }
 
-func (s service) ReadState(ctx context.Context, request *catchupv1.ReadStateRequest) (*catchupv1.ReadStateResponse, error) {
+func (s service) ReadState(
+	ctx context.Context, request *catchupv1.ReadStateRequest,
+) (*catchupv1.ReadStateResponse, error) {
 	caller, _ := rpcserver.Caller(ctx)
 	response := new(catchupv1.ReadStateResponse)
 	err := s.pins.read(caller, request.GetHeight(), func(export *store.Export) (err error) {

@@ -96,10 +96,12 @@ func (s *session) chunk(ctx context.Context, height uint64, from []byte) (*catch
 		if err != nil {
 			return nil, err
 		}
-		return response, s.confirm(ctx, source, claim{chunkDigest(response), func(ctx context.Context, peer *link) ([]byte, error) {
-			response, err := peer.ReadState(ctx, &catchupv1.ReadStateRequest{Height: height, From: from, DigestOnly: true})
-			return response.GetDigest(), err
-		}})
+		return response,
+			s.confirm(ctx, source, claim{chunkDigest(response), func(ctx context.Context, peer *link) ([]byte, error) {
+				response, err := peer.ReadState(ctx,
+					&catchupv1.ReadStateRequest{Height: height, From: from, DigestOnly: true})
+				return response.GetDigest(), err
+			}})
 	})
 }
 

@@ -19,10 +19,14 @@ const (
 // which is zero for the first, and covers its writes, its time and its events. The record needs its height,
 // its time, its sections and their seed. writes is the draft's digest. Outsiders see the statement's hash in
 // their proofs, so the block's seed salts it.
-func StateStatement(network, ledger string, previous route.Hash, record *ledgerv1.Block, writes route.Hash, seed route.Seed) []byte {
+func StateStatement(
+	network, ledger string, previous route.Hash, record *ledgerv1.Block, writes route.Hash, seed route.Seed,
+) []byte {
 	salt := seed.Conceal(writes)
 	value := append(salt[:route.SaltBytes], stateDigests(previous, record, writes)...)
-	return route.Claim{Topic: route.StateTopic, Network: network, Ledger: ledger, Height: record.GetHeight(), Value: value}.Statement()
+	return route.Claim{
+		Topic: route.StateTopic, Network: network, Ledger: ledger, Height: record.GetHeight(), Value: value,
+	}.Statement()
 }
 
 // stateDigests is how a block's state statement ends.

@@ -12,9 +12,11 @@ import (
 // watcher is validator a of seven, half an interval before the slot of block 70, at which the others are level.
 func watcher() *node {
 	n := &node{
-		cfg: &Config{Interval: time.Hour}, pacer: &pacer{interval: time.Hour}, metrics: newMetrics(prometheus.NewRegistry()),
-		chain: &chain{epoch: &epoch{turns: []address{"b", "c", "d", "e", "f", "g", "a"}}}, standing: newStanding(0, 2),
-		keys: newValidatorKeys(""), misses: map[address]misses{},
+		cfg: &Config{Interval: time.Hour}, pacer: &pacer{interval: time.Hour},
+		metrics:  newMetrics(prometheus.NewRegistry()),
+		chain:    &chain{epoch: &epoch{turns: []address{"b", "c", "d", "e", "f", "g", "a"}}},
+		standing: newStanding(0, 2),
+		keys:     newValidatorKeys(""), misses: map[address]misses{},
 	}
 	n.keys.keys["a"] = []byte{}
 	n.moveTo(70)
@@ -22,7 +24,10 @@ func watcher() *node {
 }
 
 func (n *node) moveTo(height int64) {
-	n.ballot = &ballot{height: height, slot: time.Now().Add(29 * time.Minute), opened: time.Now().Add(-time.Minute), skipped: map[address]bool{}, joined: true}
+	n.ballot = &ballot{
+		height: height, slot: time.Now().Add(29 * time.Minute), opened: time.Now().Add(-time.Minute),
+		skipped: map[address]bool{}, joined: true,
+	}
 	n.standing.advance(height-1, n.chain.epoch.turns, []address{"a"})
 	for _, peer := range n.chain.epoch.turns[:6] {
 		n.standing.hear(string(peer), report{Height: height - 1, Signing: true, Keys: [][]byte{[]byte(peer)}})
@@ -67,6 +72,7 @@ func TestSilentProposersAreSoonPassedOver(t *testing.T) {
 	}
 	// Two turns show it, and one more in forty finds out whether it has recovered.
 	if waited["b"] != 3 || waited["c"] != 3 || len(n.misses) != 2 {
-		t.Errorf("in 40 turns each, they were waited for %v times, and %d validators are in doubt", waited, len(n.misses))
+		t.Errorf("in 40 turns each, they were waited for %v times, and %d validators are in doubt", waited,
+			len(n.misses))
 	}
 }

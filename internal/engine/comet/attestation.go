@@ -40,7 +40,9 @@ type unattested struct {
 func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
 	return &unattested{
 		record: record, root: root, since: time.Now(), agreeing: map[int][]byte{}, dissenting: map[int]bool{},
-		header: quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)},
+		header: quorum.Header{
+			Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record),
+		},
 	}
 }
 
@@ -64,7 +66,8 @@ func (u *unattested) takeSignature(message []byte) error {
 	position := int(r.UpTo(math.MaxInt32))
 	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
 	signature := r.Take(ed25519.SignatureSize)
-	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted || !header.Signed(u.root, position, signature) {
+	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted ||
+		!header.Signed(u.root, position, signature) {
 		return nil
 	}
 	if header == u.header {

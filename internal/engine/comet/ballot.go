@@ -60,7 +60,8 @@ type offer struct {
 func (n *node) newBallot() {
 	b := &ballot{
 		height: n.chain.height() + 1, last: n.chain.last, unrunnable: n.chain.mayRunNext(), slot: time.Now(),
-		votes: newTally(n.chain.epoch), proposals: map[int32]*offer{}, gatherings: map[hash]*gathering{}, skipped: map[address]bool{},
+		votes: newTally(n.chain.epoch), proposals: map[int32]*offer{}, gatherings: map[hash]*gathering{},
+		skipped: map[address]bool{},
 	}
 	if !n.pacer.next.IsZero() {
 		b.slot = n.clock.local(n.pacer.next)
@@ -115,7 +116,8 @@ func (n *node) takeVote(encoded *cmtproto.Vote) {
 func (n *node) takeProposal(m message) {
 	b, e := n.ballot, n.chain.epoch
 	p, err := decodeProposal(m.height, m.body)
-	if err != nil || b.proposals[p.signed.Round] != nil || int(p.signed.Round) > int(n.round())+2*len(e.turns) || e.checkProposal(p.signed) != nil {
+	if err != nil || b.proposals[p.signed.Round] != nil || int(p.signed.Round) > int(n.round())+2*len(e.turns) ||
+		e.checkProposal(p.signed) != nil {
 		return
 	}
 	round := p.signed.Round
@@ -130,7 +132,8 @@ func (n *node) takeProposal(m message) {
 func (n *node) takeDraft(m message) {
 	b := n.ballot
 	sender := n.standing.peers[n.peers[m.peer].name]
-	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.proposer(b.height, n.round())]
+	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.proposer(b.height,
+		n.round())]
 	if draft, err := decodeManifest(m.height, m.body); err == nil && proposing && !b.drafted {
 		b.drafted = true
 		n.gather(draft, m.peer, nil)

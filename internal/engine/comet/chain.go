@@ -122,13 +122,15 @@ func (c *chain) waiting(height int64) *unattested {
 func (c *chain) commit(block *executed) (*unattested, error) {
 	block.draft.Seal()
 	c.host.Took(block.record, block.took)
-	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.root.Encode()), c.last.GetAttestation()...)
+	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.root.Encode()),
+		c.last.GetAttestation()...)
 	if err := c.disk.store.Commit(block.record); err != nil {
 		return nil, err
 	}
 	stored := newUnattested(block.record, c.epoch.root)
 	stored.segments = block.out.Segments
-	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due, block.out.Stats.Backlog
+	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due,
+		block.out.Stats.Backlog
 	if block.out.Rotation != nil {
 		c.epoch = newEpoch(c.cfg.settings(), *block.out.Rotation)
 	}
@@ -138,12 +140,14 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 }
 
 // mark records a block beside the keys, before it is signed or shown. A second block at that height is barred
-// from being signed, and waits for the others' attestation. That is how a node that once executed it wrongly comes back.
+// from being signed, and waits for the others' attestation. That is how a node that once executed it wrongly comes
+// back.
 func (c *chain) mark(block *unattested) error {
 	last := c.disk.watermark.Mark()
 	if block.header.Height == last.Height && block.header.Commitment != last.Digest && !block.barred {
 		block.barred = true
-		c.cfg.Logger.Warn("this node once signed another result for this block, so it leaves this one to the others", "height", last.Height)
+		c.cfg.Logger.Warn("this node once signed another result for this block, so it leaves this one to the others",
+			"height", last.Height)
 	}
 	if block.header.Height <= last.Height {
 		return nil
@@ -163,7 +167,9 @@ func (c *chain) publish() error {
 			return err
 		}
 		if c.started {
-			publication, err := c.host.Prepare(host.Final{Block: block.record, Segments: block.segments, State: c.disk.store.Final()})
+			publication, err := c.host.Prepare(host.Final{
+				Block: block.record, Segments: block.segments, State: c.disk.store.Final(),
+			})
 			if err != nil {
 				return err
 			}

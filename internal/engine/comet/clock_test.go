@@ -14,11 +14,14 @@ import (
 func (c *cluster) skew(node int, by time.Duration) {
 	c.firstAnswer(node)
 	n := c.ledger.Nodes[node]
-	link, err := rpc.NewClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: c.key(c.layout.AdminKey(c.ledger.Name))})
+	link, err := rpc.NewClient(rpc.ClientConfig{
+		Address: n.Address, Server: n.Key, Key: c.key(c.layout.AdminKey(c.ledger.Name)),
+	})
 	c.check(err)
 	defer link.Close()
 	c.until("a clock is moved", func() bool {
-		_, err := simv1connect.NewControlServiceClient(link.Client).SkewClock(c.ctx, &simv1.SkewClockRequest{OffsetMs: by.Milliseconds()})
+		_, err := simv1connect.NewControlServiceClient(link.Client).SkewClock(c.ctx,
+			&simv1.SkewClockRequest{OffsetMs: by.Milliseconds()})
 		return err == nil
 	})
 }
@@ -44,8 +47,10 @@ func TestOneWrongClockMovesNeitherThePaceNorBlockTime(t *testing.T) {
 			}
 			for i, block := range blocks[2:] {
 				// A block's time is when the one before it was agreed.
-				if at := time.UnixMilli(block.GetTimeUnixMs()); at.Before(began.Add(time.Duration(i-1)*interval)) || at.After(time.Now()) {
-					t.Errorf("block %d has the time %v, and block %d came after %v", block.GetHeight(), at, first, began)
+				if at := time.UnixMilli(block.GetTimeUnixMs()); at.Before(began.Add(time.Duration(i-1)*interval)) ||
+					at.After(time.Now()) {
+					t.Errorf("block %d has the time %v, and block %d came after %v", block.GetHeight(), at,
+						first, began)
 				}
 			}
 		})

@@ -93,7 +93,12 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 	services := []netfile.Service{{Name: "pay", Contract: "echo", Callers: []string{"*"}}}
 	var err error
 	c.network, err = netfile.Generate(c.layout, netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{
-		{Ledger: netfile.Ledger{Name: "bank", Engine: netfile.Comet, BlockMS: 100, BlockMiB: 2, Services: services}, ValidatorCount: validators},
+		{
+			Ledger: netfile.Ledger{
+				Name: "bank", Engine: netfile.Comet, BlockMS: 100, BlockMiB: 2, Services: services,
+			},
+			ValidatorCount: validators,
+		},
 		{Ledger: netfile.Ledger{Name: "port", Services: services}},
 	}})
 	c.check(err)
@@ -147,16 +152,22 @@ func (c *cluster) tryStart(node int) error {
 	c.check(err)
 	listening := make(chan struct{})
 	cfg := comet.Config{
-		Network: c.network.Name, Ledger: l.Name, Genesis: c.network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Verifiers: attest.NewVerifiers(), Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: true,
-		Key: c.key(c.layout.ProcessKey(self.Name)), ValidatorKeys: c.layout.SigningKeys(l, node),
+		Network: c.network.Name, Ledger: l.Name, Genesis: c.network.Genesis(l),
+		GenesisTime: time.UnixMilli(l.GenesisUnixMS),
+		Verifiers:   attest.NewVerifiers(), Interval: l.Interval(), BlockSteps: l.BlockSteps,
+		BlockBytes:  l.BlockBytes(),
+		EmptyBlocks: true,
+		Key:         c.key(c.layout.ProcessKey(self.Name)), ValidatorKeys: c.layout.SigningKeys(l, node),
 		Watermark: c.watermark(node), DataDir: c.data(node), Listener: listener, ConsensusListener: consensus,
 		Logger: slog.New(slog.NewTextHandler(&c.log, nil)).With("node", node), Listening: func() { close(listening) },
 	}
 	for _, n := range l.Nodes {
-		cfg.Nodes = append(cfg.Nodes, comet.Node{Name: n.Name, Address: n.Address, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
+		cfg.Nodes = append(cfg.Nodes,
+			comet.Node{Name: n.Name, Address: n.Address, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
 	}
-	cfg.Keyring = keyring.Config{Dir: c.layout.DecryptionKeys(self.Name), Siblings: slices.Delete(ledger.NodesOf(l), node, node+1), Key: cfg.Key}
+	cfg.Keyring = keyring.Config{
+		Dir: c.layout.DecryptionKeys(self.Name), Siblings: slices.Delete(ledger.NodesOf(l), node, node+1), Key: cfg.Key,
+	}
 	if c.edit != nil {
 		c.edit(node, &cfg)
 	}
@@ -215,7 +226,9 @@ func (c *cluster) backUp(node int) (restore func()) {
 }
 
 func (c *cluster) dial(key string, nodes ...int) *ledger.Client {
-	config := ledger.Config{Network: c.network.Name, Name: c.ledger.Name, Key: c.key(key), Logger: slog.New(slog.DiscardHandler)}
+	config := ledger.Config{
+		Network: c.network.Name, Name: c.ledger.Name, Key: c.key(key), Logger: slog.New(slog.DiscardHandler),
+	}
 	for _, node := range nodes {
 		n := c.ledger.Nodes[node]
 		config.Nodes = append(config.Nodes, ledger.Node{Name: n.Name, Address: n.Address, Key: n.Key})
@@ -258,7 +271,10 @@ func (c *cluster) firstAnswer(node int) (height uint64) {
 
 func (c *cluster) nextCall() txn.Op {
 	c.sent++
-	return txn.Op{Kind: txn.Send, Service: "pay", Key: fmt.Sprint("call-", c.sent), Peer: contract.Address{Ledger: "port", Service: "pay"}, Body: []byte("1")}
+	return txn.Op{
+		Kind: txn.Send, Service: "pay", Key: fmt.Sprint("call-", c.sent),
+		Peer: contract.Address{Ledger: "port", Service: "pay"}, Body: []byte("1"),
+	}
 }
 
 // save sends a call through one node. Its index shows that the node has every earlier call (R1).

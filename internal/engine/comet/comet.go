@@ -113,7 +113,8 @@ func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, registry.MaxD
 // settings covers all that execution depends on outside the blocks, so nodes that differ in it never meet.
 func (c *Config) settings() hash {
 	settings := codec.AppendBytes(codec.AppendBytes(nil, c.Network), c.Ledger)
-	settings = codec.AppendUints(settings, uint64(c.GenesisTime.UnixMilli()), uint64(c.Interval), uint64(c.BlockSteps), uint64(c.BlockBytes))
+	settings = codec.AppendUints(settings, uint64(c.GenesisTime.UnixMilli()), uint64(c.Interval), uint64(c.BlockSteps),
+		uint64(c.BlockBytes))
 	return sha256.Sum256(append(settings, c.Genesis.Root.Encode()...))
 }
 

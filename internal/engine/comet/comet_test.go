@@ -53,7 +53,9 @@ func (c *cluster) submit(node int) { c.submitAs(c.gatewayKey(), node, c.nextCall
 
 func (c *cluster) submitAs(keyPath string, node int, op txn.Op) {
 	key := c.key(keyPath)
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent)}}, Sequence: 1, Ops: []txn.Op{op}}
+	batch := txn.Batch{
+		Session: txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent)}}, Sequence: 1, Ops: []txn.Op{op},
+	}
 	raw := batch.Sign(txn.Target{Network: c.network.Name, Ledger: c.ledger.Name}, key)
 	c.firstAnswer(node)
 	response, err := c.dial(keyPath, node).Submit(c.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{raw}})
@@ -103,7 +105,8 @@ func TestTwoOfFourDownHaltsUntilTheyReturn(t *testing.T) {
 			}
 			c.start(2, 3)
 			c.until("the call that waited is saved", func() bool {
-				found, err := c.gateway(2).Lookup(c.ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: "call-2"}}})
+				found, err := c.gateway(2).Lookup(c.ctx,
+					&ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: "call-2"}}})
 				return err == nil && found.GetCalls()[0].GetIndex() == 2
 			})
 			c.audit(1, c.save(1))
@@ -232,10 +235,13 @@ func TestRotationWaitsForItsKeys(t *testing.T) {
 	admin, key := c.dial(c.layout.AdminKey("bank"), 0), identity.NewKey()
 	rotated := make(chan error, 1)
 	go func() {
-		_, err := admin.Admin(c.ctx, registry.Change{Rotate: new(c.network.TrustRoot(c.ledger, []identity.PublicKey{identity.Public(key)}))})
+		_, err := admin.Admin(c.ctx,
+			registry.Change{Rotate: new(c.network.TrustRoot(c.ledger, []identity.PublicKey{identity.Public(key)}))})
 		rotated <- err
 	}()
-	c.until("the rotation is left out", func() bool { return strings.Contains(c.log.String(), "leaving a rotation out") })
+	c.until("the rotation is left out", func() bool {
+		return strings.Contains(c.log.String(), "leaving a rotation out")
+	})
 	if rotations := c.audit(0, c.save(0)); rotations != 0 {
 		t.Fatal("the ledger went to a key that nobody holds")
 	}

@@ -74,13 +74,16 @@ type (
 )
 
 // startMachine starts consensus at a height. The parent is nil for an epoch's first block.
-func startMachine(log logger, path consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook) (*machine, error) {
+func startMachine(
+	log logger, path consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook,
+) (*machine, error) {
 	before := e.stateBefore(height, parent)
 	if err := path.rewrite(e, height, before.LastBlockHeight); err != nil {
 		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
 	}
 	m := &machine{
-		epoch: e, self: key.address(), outputs: make(chan any, 64), inputs: make(chan func(*consensus.State), maxInputs),
+		epoch: e, self: key.address(), outputs: make(chan any, 64),
+		inputs:   make(chan func(*consensus.State), maxInputs),
 		settings: config.DefaultConsensusConfig(), first: before.InitialHeight,
 	}
 	m.ctx, m.cancel = context.WithCancel(log.stopping)
@@ -166,7 +169,8 @@ func (m *machine) give(input func(*consensus.State)) {
 func (m *machine) giveVote(vote *types.Vote, contested bool) {
 	m.give(func(s *consensus.State) {
 		if vote.Type == cmtproto.PrevoteType && address(vote.ValidatorAddress) == m.self {
-			if now := s.GetRoundState(); vote.Round > now.Round || vote.Round == now.Round && now.Step < cstypes.RoundStepPrevote {
+			if now := s.GetRoundState(); vote.Round > now.Round ||
+				vote.Round == now.Round && now.Step < cstypes.RoundStepPrevote {
 				return
 			}
 		}
@@ -206,7 +210,8 @@ func (m *machine) TxsAvailable() <-chan struct{} {
 // announce tells the driver of this validator's own proposal.
 func (m *machine) announce() {
 	now := &m.state.RoundState
-	if p := now.Proposal; p != nil && p != m.announced && m.epoch.proposer(p.Height, p.Round) == m.self && now.ProposalBlock.HashesTo(p.BlockID.Hash) {
+	if p := now.Proposal; p != nil && p != m.announced && m.epoch.proposer(p.Height, p.Round) == m.self &&
+		now.ProposalBlock.HashesTo(p.BlockID.Hash) {
 		m.announced = p
 		m.tell(agreed{manifest: hash(now.ProposalBlock.Txs[0]), part: now.ProposalBlockParts.GetPart(0), proposal: p})
 	}
@@ -227,7 +232,8 @@ func (m *machine) setTimeouts(now *cstypes.RoundState) {
 	}
 	stragglers := view.patience / 10 * time.Duration(1+now.Round)
 	m.settings.TimeoutPropose, m.settings.TimeoutPrevote, m.settings.TimeoutPrecommit = propose, stragglers, stragglers
-	if id, _ := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); firstPass && id.IsZero() && now.Step >= cstypes.RoundStepPrecommit {
+	if id, _ := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); firstPass && id.IsZero() &&
+		now.Step >= cstypes.RoundStepPrecommit {
 		m.settings.TimeoutPrecommit = 0
 	}
 	m.settings.TimeoutProposeDelta, m.settings.TimeoutPrevoteDelta, m.settings.TimeoutPrecommitDelta = 0, 0, 0
@@ -240,7 +246,9 @@ type application struct {
 	machine *machine
 }
 
-func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (a application) PrepareProposal(
+	_ context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
 	var id hash
 	answer := make(chan hash, 1)
 	a.machine.tell(wanted{request.Height, answer})
@@ -251,7 +259,9 @@ func (a application) PrepareProposal(_ context.Context, request *abci.RequestPre
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{id[:]}}, nil
 }
 
-func (a application) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (a application) ProcessProposal(
+	context.Context, *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
 	a.machine.announce() // now, and not after the syncs of this validator's prevote
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }

@@ -47,7 +47,8 @@ func (path consensusLog) read(height int64) (entries []logged, err error) {
 		var vote *types.Vote
 		if info := encoded.GetMsgInfo(); info != nil {
 			cast := info.Msg.GetVote().GetVote()
-			if of = max(cast.GetHeight(), info.Msg.GetProposal().GetProposal().Height, info.Msg.GetBlockPart().GetHeight()); cast != nil {
+			if of = max(cast.GetHeight(), info.Msg.GetProposal().GetProposal().Height,
+				info.Msg.GetBlockPart().GetHeight()); cast != nil {
 				vote, _ = types.VoteFromProto(cast) // the decoder has done the same
 			}
 		}

@@ -46,7 +46,9 @@ func (s *switchboard) cutPowerAt(step, key string, op txn.Op) {
 		return !slices.Contains(blockSteps[:slices.Index(blockSteps, step)], p.Kind())
 	})
 	s.submitAs(key, 0, op)
-	s.await("the block reaches its "+step, func() bool { return len(senders) >= 3 || len(senders) > 0 && slices.Index(blockSteps, step) < 2 })
+	s.await("the block reaches its "+step, func() bool {
+		return len(senders) >= 3 || len(senders) > 0 && slices.Index(blockSteps, step) < 2
+	})
 	s.stop(s.all()...)
 	for _, node := range s.all() {
 		s.check(comet.LoseUnsyncedLog(filepath.Join(s.data(node), "consensus", "log"), s.lastSigned(node)))
@@ -64,7 +66,8 @@ func (c *cluster) resend(node int, call txn.Op) {
 	client := c.gateway(node)
 	c.until("a call is sent again", func() bool {
 		_, results, err := client.Transact(c.ctx, call)
-		if err == nil && (results[0].Index != uint64(c.sent) || results[0].Code != event.Saved && results[0].Code != event.Known) {
+		if err == nil &&
+			(results[0].Index != uint64(c.sent) || results[0].Code != event.Saved && results[0].Code != event.Known) {
 			c.t.Fatalf("call %d through node %d: %+v", c.sent, node, results[0])
 		}
 		return err == nil
@@ -145,14 +148,17 @@ func TestAValidatorThatLostItsDataFinishesTheBlockInHand(t *testing.T) {
 		last string
 	}{
 		"nobody has its two votes": {func(p *comet.Packet) bool {
-			return (p.Kind() == "prevote" || p.Kind() == "precommit") && (p.From == 3 || p.From == 2) || p.Kind() == "ask"
+			return (p.Kind() == "prevote" || p.Kind() == "precommit") && (p.From == 3 || p.From == 2) ||
+				p.Kind() == "ask"
 		}, "precommit"},
 		"it alone saw the decision": {func(p *comet.Packet) bool {
-			return p.Kind() == "precommit" && (p.From == 3 || p.From == 2) || p.Kind() == "decision" || p.Kind() == "ask"
+			return p.Kind() == "precommit" && (p.From == 3 || p.From == 2) || p.Kind() == "decision" ||
+				p.Kind() == "ask"
 		}, "signature"},
 		"it signed the block without a precommit": {func(p *comet.Packet) bool {
 			vote := p.Kind() == "prevote" || p.Kind() == "precommit"
-			return vote && p.To == 2 || p.Kind() == "precommit" && p.From == 3 || p.To < 2 && p.Kind() == "decision" || p.From < 2 && p.Kind() == "ask"
+			return vote && p.To == 2 || p.Kind() == "precommit" && p.From == 3 || p.To < 2 && p.Kind() == "decision" ||
+				p.From < 2 && p.Kind() == "ask"
 		}, "signature"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,7 +200,8 @@ func TestAnIdleLedgerThatRestartsSavesNoCallAtAStaleTime(t *testing.T) {
 	started := time.Now()
 	s.start(s.all()...)
 	s.resend(0, call)
-	found, err := s.gateway(0).Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: call.Key}}})
+	found, err := s.gateway(0).Lookup(s.ctx,
+		&ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: call.Key}}})
 	s.check(err)
 	for _, height := range []uint64{found.GetCalls()[0].GetSavedHeight(), s.save(1)} {
 		if saved := s.blocks(0, height, height)[0].GetTimeUnixMs(); saved < started.UnixMilli() {

@@ -39,9 +39,15 @@ func TestOneWayAndPartialCuts(t *testing.T) {
 		"one node is not heard":   {func(p *comet.Packet) bool { return p.From == 3 }, []int{0, 1}, true},
 		"one node is cut off":     {func(p *comet.Packet) bool { return p.From == 3 || p.To == 3 }, []int{0, 1}, true},
 		"one link is cut one way": {func(p *comet.Packet) bool { return p.From == 0 && p.To == 1 }, []int{0, 1}, false},
-		"a ring":                  {func(p *comet.Packet) bool { return between(p, 0, 2) || between(p, 1, 3) }, []int{0, 1}, false},
-		"one node reaches one":    {func(p *comet.Packet) bool { return between(p, 3, 1) || between(p, 3, 2) }, []int{0, 3}, false},
-		"three in a line":         {func(p *comet.Packet) bool { return p.From == 3 || p.To == 3 || between(p, 0, 2) }, []int{0, 1}, true},
+		"a ring": {func(p *comet.Packet) bool {
+			return between(p, 0, 2) || between(p, 1, 3)
+		}, []int{0, 1}, false},
+		"one node reaches one": {func(p *comet.Packet) bool {
+			return between(p, 3, 1) || between(p, 3, 2)
+		}, []int{0, 3}, false},
+		"three in a line": {func(p *comet.Packet) bool {
+			return p.From == 3 || p.To == 3 || between(p, 0, 2)
+		}, []int{0, 1}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSwitchboard(t, 4, nil)
@@ -72,7 +78,9 @@ func TestSevenValidatorsOutlastTwoLostProposersInARow(t *testing.T) {
 			s := newSwitchboard(t, 7, nil)
 			s.settle()
 			nodes := s.all()
-			slices.SortFunc(nodes, func(a, b int) int { return comet.NewForger(s.config(a)).Turn() - comet.NewForger(s.config(b)).Turn() })
+			slices.SortFunc(nodes, func(a, b int) int {
+				return comet.NewForger(s.config(a)).Turn() - comet.NewForger(s.config(b)).Turn()
+			})
 			if fault == "dead" {
 				s.stop(nodes[:2]...)
 			}
@@ -94,7 +102,8 @@ func TestASlowClockWhileAnotherNodeIsDown(t *testing.T) {
 	for range 6 {
 		sent := time.Now()
 		height := c.save(2)
-		if saved := c.blocks(2, height, height)[0].GetTimeUnixMs(); saved < sent.Add(-time.Second).UnixMilli() || saved > time.Now().UnixMilli() {
+		if saved := c.blocks(2, height, height)[0].GetTimeUnixMs(); saved < sent.Add(-time.Second).UnixMilli() ||
+			saved > time.Now().UnixMilli() {
 			t.Fatalf("a call sent at %d was saved at %d", sent.UnixMilli(), saved)
 		}
 	}

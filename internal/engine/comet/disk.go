@@ -50,7 +50,8 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 	}
 	d.closers = append(d.closers, d.watermark.Close)
 	if signed := d.watermark.Mark().Height; alone && d.store.Height() < signed {
-		return nil, fmt.Errorf("%w: it attested block %d, %s ends at block %d, and there is no other node to catch up from",
+		return nil, fmt.Errorf("%w: it attested block %d, %s ends at block %d, and there is no other node to "+
+			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
 	if d.lastSigned, err = openLastSigned(filepath.Join(filepath.Dir(cfg.Watermark), "last-signed")); err != nil {

@@ -133,12 +133,14 @@ func (n *node) resume() error {
 		return err
 	}
 	height := n.chain.height()
-	if d := n.disk.recent.decision(height); d != nil && !n.chain.beginsEpoch() && n.chain.epoch.checkCommit(d.commit) != nil {
+	if d := n.disk.recent.decision(height); d != nil && !n.chain.beginsEpoch() &&
+		n.chain.epoch.checkCommit(d.commit) != nil {
 		return fmt.Errorf("%s holds another ledger, or this one with other first validators, "+
 			"block_ms, block_steps or block_mib: restore those in the network file", n.cfg.DataDir)
 	}
 	if len(n.peers) == 0 && n.lacksParent() {
-		return fmt.Errorf("%w: %s lacks the votes for block %d, and there is no other node to get them from", ErrBehind, n.cfg.DataDir, height)
+		return fmt.Errorf("%w: %s lacks the votes for block %d, and there is no other node to get them from", ErrBehind,
+			n.cfg.DataDir, height)
 	}
 	if n.chain.firstFormat() {
 		n.standing.awaited = len(n.peers)
@@ -183,6 +185,7 @@ func (n *node) setAnswering() {
 		n.cfg.Logger.Info("caught up, and answering", "height", n.chain.attested())
 	} else {
 		n.metrics.answering.Set(0)
-		n.cfg.Logger.Warn("behind or cut off, and not answering", "height", n.chain.attested(), "validators_reached", n.standing.reached)
+		n.cfg.Logger.Warn("behind or cut off, and not answering", "height", n.chain.attested(),
+			"validators_reached", n.standing.reached)
 	}
 }

@@ -33,7 +33,10 @@ type epoch struct {
 
 func newEpoch(settings [32]byte, root route.TrustRoot) *epoch {
 	sum := sha256.Sum256(append(settings[:], root.Data...))
-	e := &epoch{root: root, chainID: fmt.Sprintf("%s%x", attest.ChainPrefix, sum[:16]), set: types.NewValidatorSet(attest.Validators(root.Data))}
+	e := &epoch{
+		root: root, chainID: fmt.Sprintf("%s%x", attest.ChainPrefix, sum[:16]),
+		set: types.NewValidatorSet(attest.Validators(root.Data)),
+	}
 	for turn := e.set.Copy(); len(e.turns) < turn.Size(); turn.IncrementProposerPriority(1) {
 		e.turns = append(e.turns, address(turn.GetProposer().Address))
 	}
@@ -79,7 +82,8 @@ func (e *epoch) stateBefore(height int64, parent *types.Commit) state.State {
 // checkVote needs a vote by one of the set, as an honest validator would sign it.
 func (e *epoch) checkVote(vote *types.Vote) error {
 	_, validator := e.set.GetByIndex(vote.ValidatorIndex)
-	if validator == nil || !vote.Timestamp.Equal(voteTime(vote.Height)) || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
+	if validator == nil || !vote.Timestamp.Equal(voteTime(vote.Height)) ||
+		len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
 		return errors.New("it is not a vote of this ledger")
 	}
 	return vote.Verify(e.chainID, validator.PubKey)

@@ -30,8 +30,10 @@ type executor struct {
 
 func newExecutor(cfg *Config) executor {
 	return executor{
-		cfg:    cfg,
-		broker: broker.New(broker.Config{Network: cfg.Network, Ledger: cfg.Ledger, Contracts: cfg.Contracts, Verifier: cfg.Verifiers}),
+		cfg: cfg,
+		broker: broker.New(broker.Config{
+			Network: cfg.Network, Ledger: cfg.Ledger, Contracts: cfg.Contracts, Verifier: cfg.Verifiers,
+		}),
 		parse: func(raw []byte) (*txn.Tx, error) {
 			return txn.Parse(txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, raw)
 		},
@@ -87,7 +89,8 @@ func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) 
 
 	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
 	record := out.Record(height, blockTime, c.stamp)
-	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger, commitmentOf(last), record, draft.Digest(), c.choices.Seed))
+	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger,
+		commitmentOf(last), record, draft.Digest(), c.choices.Seed))
 	return &executed{draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
 }
 

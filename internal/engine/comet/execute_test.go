@@ -27,7 +27,10 @@ func bankConfig(gateway ed25519.PrivateKey) *Config {
 	root := func() route.TrustRoot {
 		return cometattest.Root([]ed25519.PublicKey{identity.NewKey().Public().(ed25519.PublicKey)})
 	}
-	cfg := &Config{Network: "test", Ledger: "bank", Verifiers: attest.NewVerifiers(), Interval: time.Second, BlockSteps: 10, BlockBytes: 1 << 20}
+	cfg := &Config{
+		Network: "test", Ledger: "bank", Verifiers: attest.NewVerifiers(), Interval: time.Second, BlockSteps: 10,
+		BlockBytes: 1 << 20,
+	}
 	terms := registry.DefaultTerms(1000, cfg.BlockBytes, cfg.Interval)
 	cfg.Genesis = registry.Genesis{
 		Admin: registry.Key(identity.Public(identity.NewKey())), Root: root(),
@@ -41,7 +44,10 @@ func bankConfig(gateway ed25519.PrivateKey) *Config {
 func batchOf(ledger string, key ed25519.PrivateKey, sequence uint64, calls int) []byte {
 	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(key)}, Sequence: sequence}
 	for i := range calls {
-		batch.Ops = append(batch.Ops, txn.Op{Kind: txn.Send, Service: "pay", Key: fmt.Sprint(sequence, "-", i), Peer: contract.Address{Ledger: "port", Service: "pay"}})
+		batch.Ops = append(batch.Ops, txn.Op{
+			Kind: txn.Send, Service: "pay", Key: fmt.Sprint(sequence, "-", i),
+			Peer: contract.Address{Ledger: "port", Service: "pay"},
+		})
 	}
 	return batch.Sign(txn.Target{Network: "test", Ledger: ledger}, key)
 }
@@ -77,11 +83,13 @@ func runBlocks(t *testing.T, cfg *Config, blocks ...[][]byte) (results []*execut
 func TestHostileTransactionsChangeNothing(t *testing.T) {
 	gateway := identity.NewKey()
 	cfg := bankConfig(gateway)
-	first, second, third := batchOf("bank", gateway, 1, 4), batchOf("bank", gateway, 2, 4), batchOf("bank", gateway, 3, 4)
+	first, second, third := batchOf("bank", gateway, 1, 4), batchOf("bank", gateway, 2, 4),
+		batchOf("bank", gateway, 3, 4)
 	altered := slices.Clone(second)
 	altered[len(altered)-1] ^= 1
 	seal := route.Seal{Network: "test", Source: "port", Destination: "bank", Head: route.Cursor{Segment: 1}}
-	unattested := route.EncodeDelivery(route.Hash{}, [][]byte{{}}, route.Commit([][]byte{seal.Statement()}).Prove(0, []byte("signed")))
+	unattested := route.EncodeDelivery(route.Hash{}, [][]byte{{}},
+		route.Commit([][]byte{seal.Statement()}).Prove(0, []byte("signed")))
 	junk := [][]byte{
 		nil, {0}, cfg.Genesis.Encode(), altered, unattested, first[:len(first)/2],
 		batchOf("bank", identity.NewKey(), 1, 1), batchOf("port", gateway, 2, 1), batchOf("bank", gateway, 9, 1),
@@ -93,12 +101,14 @@ func TestHostileTransactionsChangeNothing(t *testing.T) {
 		slices.Concat([][]byte{second, first, first}, junk, [][]byte{second, third}),
 		slices.Concat(junk, [][]byte{first, third}), junk, [][]byte{third})
 	for i := range honest {
-		if commitmentOf(honest[i].record) != commitmentOf(hostile[i].record) || !slices.Equal(honest[i].record.GetResults(), hostile[i].record.GetResults()) {
+		if commitmentOf(honest[i].record) != commitmentOf(hostile[i].record) ||
+			!slices.Equal(honest[i].record.GetResults(), hostile[i].record.GetResults()) {
 			t.Errorf("block %d differs", i+2)
 		}
 	}
 	if got, want := hostile[0].skipped, len(junk)+3; got != want || honest[1].record.GetSteps() != 4 {
-		t.Errorf("skipped %d transactions, want %d; the next block took %d steps", got, want, honest[1].record.GetSteps())
+		t.Errorf("skipped %d transactions, want %d; the next block took %d steps", got, want,
+			honest[1].record.GetSteps())
 	}
 }
 
@@ -143,7 +153,9 @@ func TestABlocksBatchesAreNotAllHeldAtOnce(t *testing.T) {
 		parsed = append(parsed, weak.Make(tx))
 		return tx, err
 	}
-	for i, txs := range [][][]byte{{cfg.Genesis.Encode()}, slices.Repeat([][]byte{batchOf("bank", identity.NewKey(), 1, 1)}, 3)} {
+	for i, txs := range [][][]byte{
+		{cfg.Genesis.Encode()}, slices.Repeat([][]byte{batchOf("bank", identity.NewKey(), 1, 1)}, 3),
+	} {
 		draft := s.Begin()
 		if _, err := e.execute(draft, nil, contentOf(int64(i+1), txs...)); err != nil {
 			t.Fatal(err)

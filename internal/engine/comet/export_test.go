@@ -69,7 +69,8 @@ func (p *Packet) Claim() (place, value string) {
 	switch p.Kind() {
 	case "prevote", "precommit":
 		vote := p.vote()
-		return fmt.Sprintf("%s %d/%d of %x", p.Kind(), vote.Height, vote.Round, vote.ValidatorAddress), string(vote.BlockID.Hash)
+		return fmt.Sprintf("%s %d/%d of %x", p.Kind(), vote.Height, vote.Round, vote.ValidatorAddress),
+			string(vote.BlockID.Hash)
 	case "signature":
 		return fmt.Sprintf("signature %d of node %d", p.Height(), p.From), string(p.message().body)
 	}
@@ -126,7 +127,8 @@ func LoseUnsyncedLog(path, lastSignedPath string) error {
 			return nil
 		}
 		if info := must(consensus.WALToProto(entry.Msg)).GetMsgInfo(); info != nil && info.PeerID == "" {
-			if vote := info.Msg.GetVote().GetVote(); vote != nil && (step{vote.Height, vote.Round, vote.Type}).number() == last.file.Mark().Height {
+			if vote := info.Msg.GetVote().GetVote(); vote != nil &&
+				(step{vote.Height, vote.Round, vote.Type}).number() == last.file.Mark().Height {
 				return os.Truncate(path, int64(start+5)) // the write is torn
 			}
 		}

@@ -48,16 +48,21 @@ func (f *faults) StaleReads(ctx context.Context, request *simv1.StaleReadsReques
 	})
 }
 
-func (f *faults) DropTransactions(ctx context.Context, request *simv1.DropTransactionsRequest) (*simv1.DropTransactionsResponse, error) {
-	return &simv1.DropTransactionsResponse{}, f.set(ctx, request.GetShare(), func() { f.inForce.DropShare = request.GetShare() })
+func (f *faults) DropTransactions(
+	ctx context.Context, request *simv1.DropTransactionsRequest,
+) (*simv1.DropTransactionsResponse, error) {
+	return &simv1.DropTransactionsResponse{},
+		f.set(ctx, request.GetShare(), func() { f.inForce.DropShare = request.GetShare() })
 }
 
 func (f *faults) SkewClock(ctx context.Context, request *simv1.SkewClockRequest) (*simv1.SkewClockResponse, error) {
 	offset := request.GetOffsetMs()
 	if limit := maxSkew.Milliseconds(); offset < -limit || offset > limit {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms", maxSkew, offset)
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms",
+			maxSkew, offset)
 	}
-	return &simv1.SkewClockResponse{}, f.set(ctx, 0, func() { f.clock.setSkew(time.Duration(offset) * time.Millisecond) })
+	return &simv1.SkewClockResponse{},
+		f.set(ctx, 0, func() { f.clock.setSkew(time.Duration(offset) * time.Millisecond) })
 }
 
 // Reorg finds nothing to replace: a block is decided or it does not exist.

@@ -29,7 +29,8 @@ func TestTwoNodesWithOneKeyAreCaughtAndStopNothing(t *testing.T) {
 		}
 	})
 	s.settle()
-	_, err := s.dial(s.layout.AdminKey("bank"), 0).Admin(s.ctx, registry.Change{Rotate: new(s.network.TrustRoot(s.ledger, s.ledger.Validators[:4]))})
+	_, err := s.dial(s.layout.AdminKey("bank"), 0).Admin(s.ctx,
+		registry.Change{Rotate: new(s.network.TrustRoot(s.ledger, s.ledger.Validators[:4]))})
 	s.check(err)
 	s.twins = true
 	s.drop(func(p *comet.Packet) bool { return between(p, 3, 4) })
@@ -46,7 +47,9 @@ func TestTwoNodesWithOneKeyAreCaughtAndStopNothing(t *testing.T) {
 		}
 		return false
 	})
-	s.until("the key is named", func() bool { return strings.Contains(s.log.String(), "validator="+s.ledger.Validators[3].String()) })
+	s.until("the key is named", func() bool {
+		return strings.Contains(s.log.String(), "validator="+s.ledger.Validators[3].String())
+	})
 	s.awaitBlocks(0, 8)
 	for _, node := range s.all() {
 		s.audit(node, s.save(node))
@@ -106,7 +109,8 @@ func TestAProposerThatWithholdsTransactions(t *testing.T) {
 					proposed = p.Height()
 				}
 				// Node 0 is given it only on request, so it is in no other mempool.
-				return p.From == 3 && p.Lane == 1 && p.Kind() != "ping" && (p.Kind() != "body" || !slices.Contains(given, p.To))
+				return p.From == 3 && p.Lane == 1 && p.Kind() != "ping" &&
+					(p.Kind() != "body" || !slices.Contains(given, p.To))
 			})
 			call := s.nextCall()
 			s.submitAs(s.gatewayKey(), 3, call)
@@ -195,7 +199,8 @@ func TestNodesVoteAgainstAnUpgradeThatTheyLack(t *testing.T) {
 	}
 }
 
-// R17: nodes 0, 1 and 3 have prevoted for it, and node 3 dies. The first two are locked, so only that block can be decided.
+// R17: nodes 0, 1 and 3 have prevoted for it, and node 3 dies. The first two are locked, so only that block can be
+// decided.
 func TestANodeThatLacksAnUpgradeFollowsAQuorumThatBackedIt(t *testing.T) {
 	edit, upgrade := withNewContract(0, 1, 3)
 	s := newSwitchboard(t, 4, edit)
@@ -222,7 +227,8 @@ func TestANodeThatLacksAnUpgradeFollowsAQuorumThatBackedIt(t *testing.T) {
 	}
 }
 
-// The odd node is mended as its error says. It has signed that block wrongly, and must get past it without signing it again.
+// The odd node is mended as its error says. It has signed that block wrongly, and must get past it without signing it
+// again.
 func TestANodeThatExecutedDifferentlyComesBack(t *testing.T) {
 	var mended atomic.Bool
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {

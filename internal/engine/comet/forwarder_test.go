@@ -51,16 +51,23 @@ func (p *pair) start(self int) *node {
 	}
 	h := must(host.New(host.Config{
 		Network: p.cfg.Network, Ledger: p.cfg.Ledger, Broker: broker, Verifiers: p.cfg.Verifiers, Logger: quiet,
-		BlockSteps: 1000, BlockBytes: p.cfg.BlockBytes, Blocks: new(store.Store), Keyring: keyring.Config{Dir: p.t.TempDir()},
+		BlockSteps: 1000, BlockBytes: p.cfg.BlockBytes, Blocks: new(store.Store),
+		Keyring: keyring.Config{Dir: p.t.TempDir()},
 	}))
 	h.Start(host.Final{Block: &ledgerv1.Block{}, State: state}, state)
-	f := &forwarder{host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(p.t.TempDir())), feeds: map[int]*feed{}}
+	f := &forwarder{
+		host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(p.t.TempDir())),
+		feeds: map[int]*feed{},
+	}
 	f.setOpen(true)
 	var running sync.WaitGroup
 	running.Go(func() {
 		other := mesh.Peer{Address: p.listeners[1-self].Addr().String(), Key: identity.Public(p.keys[1-self])}
 		lane := mesh.Lane{MaxMessageBytes: 2 << 20, MaxQueuedBytes: 16 << 20, Serve: f.serve}
-		if err := mesh.Run(p.t.Context(), mesh.Config{Key: p.keys[self], Peers: []mesh.Peer{other}, Lanes: []mesh.Lane{lane}, Listener: p.listeners[self], Logger: quiet}); err != nil {
+		if err := mesh.Run(p.t.Context(), mesh.Config{
+			Key: p.keys[self], Peers: []mesh.Peer{other}, Lanes: []mesh.Lane{lane}, Listener: p.listeners[self],
+			Logger: quiet,
+		}); err != nil {
 			p.t.Error(err)
 		}
 	})
@@ -128,7 +135,8 @@ func TestMissingTransactionsAreFetchedUnlessTooLarge(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := second.collect(ctx, test.block.manifest, 0, 0)
-		if ctx.Err() != nil || (got != nil) != test.fits || test.fits && !bytes.Equal(bytes.Join(got.bodies, nil), bytes.Join(test.block.bodies, nil)) {
+		if ctx.Err() != nil || (got != nil) != test.fits ||
+			test.fits && !bytes.Equal(bytes.Join(got.bodies, nil), bytes.Join(test.block.bodies, nil)) {
 			t.Errorf("%s: collected is %v, and the context has %v", name, got != nil, ctx.Err())
 		}
 	}
@@ -137,7 +145,10 @@ func TestMissingTransactionsAreFetchedUnlessTooLarge(t *testing.T) {
 // A block waits for no transaction that is still queued on a slow link.
 func TestOnlyWhatAQuorumHasReceivedHasSpread(t *testing.T) {
 	const mib = 1 << 20
-	f := &forwarder{position: 40 * mib, feeds: map[int]*feed{0: {received: 9 * mib}, 1: {received: 1 * mib}, 2: {received: 5 * mib}}}
+	f := &forwarder{
+		position: 40 * mib,
+		feeds:    map[int]*feed{0: {received: 9 * mib}, 1: {received: 1 * mib}, 2: {received: 5 * mib}},
+	}
 	if got := f.spread(4); got != 5*mib+unreceivedBytes {
 		t.Errorf("with one slow peer, %d bytes have spread", got)
 	}
@@ -174,7 +185,9 @@ func TestAPeerCannotHoldMuchMemoryWithFewBytes(t *testing.T) {
 	await(t, "they connect", func() bool { return len(first.forwarder.connected()) > 0 })
 	first.forwarder.forward([]byte("padded"), strings.Repeat("x", 1<<20))
 	first.forwarder.forward([]byte("plain"), "relay-0")
-	await(t, "both have arrived", func() bool { return second.forwarder.bodies.get(sha256.Sum256([]byte("plain"))).raw != nil })
+	await(t, "both have arrived", func() bool {
+		return second.forwarder.bodies.get(sha256.Sum256([]byte("plain"))).raw != nil
+	})
 	if second.forwarder.bodies.get(sha256.Sum256([]byte("padded"))).raw != nil {
 		t.Error("six bytes keep a message of 1 MiB")
 	}

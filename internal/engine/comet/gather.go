@@ -90,7 +90,8 @@ func (n *node) collect(ctx context.Context, m *manifest, source int, wait time.D
 			if tries > 0 {
 				_, size := n.forwarder.bodies.progress(w)
 				earned := time.Duration(size-askedSize) * time.Second / slowestFetch
-				fetchAt = time.Now().Add(n.pacer.patience() - max(0, time.Since(askedAt)-earned)) // the answer is coming
+				// the answer is coming
+				fetchAt = time.Now().Add(n.pacer.patience() - max(0, time.Since(askedAt)-earned))
 			}
 		case <-poll.C:
 			polled = true

@@ -15,7 +15,8 @@ import (
 func (n *node) showValidators() {
 	signing := func(p *heard) bool { return p != nil && p.connected && p.Signing }
 	seen := &ledgerv1.Validators{
-		Total: uint64(len(n.standing.validators)), Signing: uint64(n.standing.count(signing)), DoubleSigners: n.doubleSigners,
+		Total: uint64(len(n.standing.validators)), Signing: uint64(n.standing.count(signing)),
+		DoubleSigners: n.doubleSigners,
 	}
 	if n.signing {
 		seen.Signing++
@@ -48,7 +49,8 @@ func (n *node) reportConflict(first, second *types.Vote) {
 		n.doubleSigners = append(slices.Clone(n.doubleSigners), key)
 	}
 	n.metrics.doubleSigned.Inc()
-	n.cfg.Logger.Error("a validator signed two conflicting votes: find the machines that hold its key, and rotate it out",
+	n.cfg.Logger.Error("a validator signed two conflicting votes: find the machines that hold its key, and "+
+		"rotate it out",
 		"validator", key, "height", first.Height, "chain", e.chainID,
 		"first", hex.EncodeToString(marshal(first.ToProto())), "second", hex.EncodeToString(marshal(second.ToProto())))
 }

@@ -21,7 +21,8 @@ func TestAStoppedMachineLeavesNothingRunning(t *testing.T) {
 
 	c, dir := newCouncil(4), t.TempDir()
 	log, key := newLogger(t.Context(), slog.New(slog.DiscardHandler)), c.signer(t, dir, c.proposer(5, 1))
-	m := must(startMachine(log, consensusLog(filepath.Join(dir, "log")), c.epoch, key, 5, nil, &outlook{patience: time.Hour}))
+	m := must(startMachine(log, consensusLog(filepath.Join(dir, "log")), c.epoch, key, 5, nil,
+		&outlook{patience: time.Hour}))
 	<-m.outputs
 	m.stop()
 

@@ -31,7 +31,10 @@ func TestANodeCopiesTheStateWhileClientsUseIt(t *testing.T) {
 		client := s.gateway(worker % 4)
 		clients.Go(func() {
 			for sent := 0; ctx.Err() == nil; sent++ {
-				call := txn.Op{Kind: txn.Send, Service: "pay", Key: fmt.Sprint("load-", worker, "-", sent), Peer: contract.Address{Ledger: "port", Service: "pay"}}
+				call := txn.Op{
+					Kind: txn.Send, Service: "pay", Key: fmt.Sprint("load-", worker, "-", sent),
+					Peer: contract.Address{Ledger: "port", Service: "pay"},
+				}
 				height, results, err := client.Transact(ctx, call)
 				if err != nil || results[0].Code != event.Saved {
 					continue
@@ -39,7 +42,8 @@ func TestANodeCopiesTheStateWhileClientsUseIt(t *testing.T) {
 				if other, taken := keys.LoadOrStore(results[0].Index, call.Key); taken {
 					t.Errorf("%s and %s both have index %d", other, call.Key, results[0].Index)
 				}
-				found, err := client.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: call.Key}}})
+				found, err := client.Lookup(ctx,
+					&ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "pay", Key: call.Key}}})
 				if err == nil && found.GetCalls()[0].GetIndex() != results[0].Index {
 					t.Errorf("%s was saved in block %d, and is then %v", call.Key, height, found)
 				}

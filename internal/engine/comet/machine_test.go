@@ -43,7 +43,10 @@ func newCouncil(size int) council {
 }
 
 func (c council) vote(by address, at step, block types.BlockID) *types.Vote {
-	vote := &types.Vote{Type: at.kind, Height: at.height, Round: at.round, BlockID: block, Timestamp: voteTime(at.height), ValidatorAddress: []byte(by)}
+	vote := &types.Vote{
+		Type: at.kind, Height: at.height, Round: at.round, BlockID: block, Timestamp: voteTime(at.height),
+		ValidatorAddress: []byte(by),
+	}
 	vote.ValidatorIndex, _ = c.set.GetByAddress(vote.ValidatorAddress)
 	vote.Signature = must(c.keys[by].Sign(types.VoteSignBytes(c.chainID, vote.ToProto())))
 	return vote
@@ -52,7 +55,8 @@ func (c council) vote(by address, at step, block types.BlockID) *types.Vote {
 func (c council) commit(height int64, block types.BlockID) *types.Commit {
 	commit := &types.Commit{Height: height, BlockID: block}
 	for _, validator := range c.set.Validators {
-		commit.Signatures = append(commit.Signatures, c.vote(address(validator.Address), step{height, 0, cmtproto.PrecommitType}, block).CommitSig())
+		commit.Signatures = append(commit.Signatures,
+			c.vote(address(validator.Address), step{height, 0, cmtproto.PrecommitType}, block).CommitSig())
 	}
 	return commit
 }
@@ -92,7 +96,8 @@ func TestDerivedTurnsAreCometBFTsOwn(t *testing.T) {
 					derived.IncrementProposerPriority(round)
 					theirs.IncrementProposerPriority(round)
 				}
-				if want := address(theirs.GetProposer().Address); address(derived.GetProposer().Address) != want || c.proposer(height, round) != want {
+				if want := address(theirs.GetProposer().Address); address(derived.GetProposer().Address) != want ||
+					c.proposer(height, round) != want {
 					t.Fatalf("%d validators differ at height %d, round %d", size, height, round)
 				}
 			}
@@ -103,18 +108,22 @@ func TestDerivedTurnsAreCometBFTsOwn(t *testing.T) {
 
 // Whatever the log held before, as when the node has just copied its peers' state, a restart keeps the lock.
 func TestRestartKeepsTheLock(t *testing.T) {
-	for _, name := range []string{"first block of an epoch", "after catching up", "by a faulty validator's second vote"} {
+	for _, name := range []string{
+		"first block of an epoch", "after catching up", "by a faulty validator's second vote",
+	} {
 		t.Run(name, func(t *testing.T) {
 			const height = 40
 			c, dir := newCouncil(4), t.TempDir()
-			self, others := c.proposer(height, 3), []address{c.proposer(height, 0), c.proposer(height, 1), c.proposer(height, 2)}
+			self, others := c.proposer(height, 3),
+				[]address{c.proposer(height, 0), c.proposer(height, 1), c.proposer(height, 2)}
 			var parent *types.Commit
 			if name != "first block of an epoch" {
 				parent = c.commit(height-1, someBlock("parent"))
 			}
 			key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
 			start := func() *machine {
-				return must(startMachine(log, consensusLog(filepath.Join(dir, "log")), c.epoch, key, height, parent, &outlook{patience: time.Hour}))
+				return must(startMachine(log, consensusLog(filepath.Join(dir, "log")), c.epoch, key, height, parent,
+					&outlook{patience: time.Hour}))
 			}
 			voteAt := func(m *machine, at step) *types.Vote {
 				for output := range m.outputs {
@@ -168,12 +177,15 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	}
 
 	kept := &signer{must(openLastSigned(filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
-	for name, at := range map[string]step{"the same step": prevote, "an earlier height": {9, 5, cmtproto.PrecommitType}} {
+	for name, at := range map[string]step{
+		"the same step": prevote, "an earlier height": {9, 5, cmtproto.PrecommitType},
+	} {
 		if _, err := sign(kept, at, "two"); !errors.Is(err, errWithheld) {
 			t.Errorf("with its disk, it signed another block at %s: %v", name, err)
 		}
 	}
-	if again := kept.lastVotes(10)[0]; !kept.last.recorded || again.String() != earlier.String() || c.checkVote(again) != nil {
+	if again := kept.lastVotes(10)[0]; !kept.last.recorded || again.String() != earlier.String() ||
+		c.checkVote(again) != nil {
 		t.Errorf("with its disk, it cast %v, not the earlier vote that no peer has", again)
 	}
 
@@ -210,7 +222,9 @@ func TestOnlyAQuorumsOwnPrecommitsAreADecision(t *testing.T) {
 		"a fourth is false": {func(m *types.Commit) { m.Signatures[3].Signature = m.Signatures[0].Signature }, false},
 		"another block":     {func(m *types.Commit) { m.BlockID = someBlock("other") }, false},
 		"another height":    {func(m *types.Commit) { m.Height++ }, false},
-		"another set":       {func(m *types.Commit) { m.Signatures = newCouncil(4).commit(7, block).Signatures }, false},
+		"another set": {func(m *types.Commit) {
+			m.Signatures = newCouncil(4).commit(7, block).Signatures
+		}, false},
 	} {
 		commit := c.commit(7, block)
 		if test.edit(commit); (c.checkCommit(commit) == nil) != test.valid {
@@ -223,12 +237,14 @@ func TestAProposalBindsItsManifest(t *testing.T) {
 	c := newCouncil(4)
 	p := c.propose(0, nil, contentOf(5, []byte("a"), []byte("b")).manifest)
 	encoded := p.encode()
-	if decoded, err := decodeProposal(5, encoded); err != nil || decoded.id != p.id || c.checkProposal(decoded.signed) != nil {
+	if decoded, err := decodeProposal(5, encoded); err != nil || decoded.id != p.id ||
+		c.checkProposal(decoded.signed) != nil {
 		t.Fatalf("an honest proposal: %v", err)
 	}
 	for i := range encoded {
 		encoded[i] ^= 1
-		if decoded, err := decodeProposal(5, encoded); err == nil && c.checkProposal(decoded.signed) == nil && decoded.id != p.id {
+		if decoded, err := decodeProposal(5, encoded); err == nil && c.checkProposal(decoded.signed) == nil &&
+			decoded.id != p.id {
 			t.Errorf("byte %d changes the manifest of a valid proposal", i)
 		}
 		encoded[i] ^= 1

@@ -98,7 +98,8 @@ func readCandidate(r *codec.Reader, height int64, named types.BlockID) (c candid
 	}
 	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
 	c.blockID, c.part = types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts.GetPart(0)
-	if !c.blockID.Equals(named) || parts.Total() != 1 || len(block.Evidence.Evidence) > 0 || len(block.Txs) != 1 || string(block.Txs[0]) != string(c.id[:]) {
+	if !c.blockID.Equals(named) || parts.Total() != 1 || len(block.Evidence.Evidence) > 0 || len(block.Txs) != 1 ||
+		string(block.Txs[0]) != string(c.id[:]) {
 		return c, errors.New("it does not hold the block that it names")
 	}
 	return c, nil

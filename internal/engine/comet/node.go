@@ -78,7 +78,8 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{
-		ctx: ctx, cfg: cfg, log: newLogger(ctx, cfg.Logger), metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
+		ctx: ctx, cfg: cfg, log: newLogger(ctx, cfg.Logger), metrics: newMetrics(cfg.Metrics),
+		clock:  newClock(len(cfg.Nodes)),
 		events: make(chan func() error, 256), pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase},
 		keys: newValidatorKeys(cfg.ValidatorKeys), misses: map[address]misses{},
 	}
@@ -138,11 +139,14 @@ func (n *node) openHost() (err error) {
 		reads = n.injector
 	}
 	past := cfg.History
-	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) } // No block is archived before the node starts.
+	// No block is archived before the node starts.
+	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
-		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring, History: past,
-		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger, Metrics: cfg.Metrics,
+		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
+		History: past,
+		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
+		Metrics:    cfg.Metrics,
 		Validators: func() ([][]byte, error) { return heldValidators(cfg.ValidatorKeys) },
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 		Reads:      reads,
@@ -159,9 +163,10 @@ func (n *node) openHost() (err error) {
 func (n *node) openCatchup() (err error) {
 	cfg := n.cfg
 	config := catchup.Config{
-		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers, GenesisRoot: cfg.Genesis.Root,
-		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
-		Kept:       n.host.Kept, Logger: cfg.Logger,
+		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers,
+		GenesisRoot: cfg.Genesis.Root,
+		RegistryOf:  func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
+		Kept:        n.host.Kept, Logger: cfg.Logger,
 	}
 	for _, other := range cfg.others() {
 		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})
@@ -175,19 +180,26 @@ func (n *node) serveClients() error {
 	n.host.Register(services)
 	n.catchup.Register(services)
 	if n.cfg.AllowFaults {
-		simv1connect.RegisterControlServiceHandler(services, &faults{host: n.host, clock: n.clock, injector: n.injector})
+		simv1connect.RegisterControlServiceHandler(services,
+			&faults{host: n.host, clock: n.clock, injector: n.injector})
 	}
-	return rpcserver.Serve(n.ctx, n.cfg.Listener, services, rpcserver.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
+	return rpcserver.Serve(n.ctx, n.cfg.Listener, services,
+		rpcserver.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
 }
 
 func (n *node) servePeers() error {
 	cfg := n.cfg
-	config := mesh.Config{Key: cfg.Key, Settings: cfg.settings(), Listener: cfg.ConsensusListener, Logger: cfg.Logger, Lanes: []mesh.Lane{
-		{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
-		{MaxMessageBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes) + 1024, MaxQueuedBytes: cfg.waitingBytes(), Serve: n.forwarder.serve},
-	}}
+	config := mesh.Config{Key: cfg.Key, Settings: cfg.settings(), Listener: cfg.ConsensusListener, Logger: cfg.Logger,
+		Lanes: []mesh.Lane{
+			{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
+			{
+				MaxMessageBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes) + 1024,
+				MaxQueuedBytes:  cfg.waitingBytes(), Serve: n.forwarder.serve,
+			},
+		}}
 	for _, other := range cfg.others() {
-		config.Peers = append(config.Peers, mesh.Peer{Name: other.Name, Address: other.ConsensusAddress, Key: other.Key})
+		config.Peers = append(config.Peers,
+			mesh.Peer{Name: other.Name, Address: other.ConsensusAddress, Key: other.Key})
 	}
 	return mesh.Run(n.ctx, config)
 }

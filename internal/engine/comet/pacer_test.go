@@ -49,7 +49,8 @@ func TestOnlyAStampNearThePresentIsTimely(t *testing.T) {
 		timely bool
 	}{
 		{0, 0, true}, {-2 * time.Second, 0, true}, {time.Second, 0, true},
-		{-2001 * ms, 0, false}, {1001 * ms, 0, false}, {-3 * time.Second, 2, true}, {-time.Minute, 9, false}, {time.Minute, 9, false},
+		{-2001 * ms, 0, false}, {1001 * ms, 0, false}, {-3 * time.Second, 2, true}, {-time.Minute, 9, false},
+		{time.Minute, 9, false},
 	} {
 		if p.timely(now.Add(c.off), now, c.round) != c.timely {
 			t.Errorf("a stamp that is off by %v in round %d: timely is not %v", c.off, c.round, c.timely)

@@ -132,7 +132,8 @@ func (r *recent) write(height int64, kind byte, parts ...[]byte) error {
 	sum, out := crc32.New(castagnoli), bufio.NewWriterSize(io.NewOffsetWriter(file, file.end), min(size+64, 256<<10))
 	both := io.MultiWriter(sum, out)
 	// The buffer keeps its first error for Flush.
-	_, _ = both.Write(binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, uint64(height)), kind), uint32(size)))
+	_, _ = both.Write(binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, uint64(height)), kind),
+		uint32(size)))
 	for _, part := range parts {
 		_, _ = both.Write(part)
 	}

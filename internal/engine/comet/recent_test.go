@@ -30,7 +30,8 @@ func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 	// The next height is shorter than the one whose file it takes.
 	const height = recentHeights + 5
 	path := filepath.Join(dir, "recent-1")
-	before, lost, won := must(os.ReadFile(path)), contentOf(height, []byte("lost")), contentOf(height, []byte("won"), nil, []byte("too"))
+	before, lost, won := must(os.ReadFile(path)), contentOf(height, []byte("lost")),
+		contentOf(height, []byte("won"), nil, []byte("too"))
 	if err := r.keep(lost); err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +53,8 @@ func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 		if decided := r.decision(height); (decided != nil) != (written == end) || r.decision(height-1) == nil {
 			t.Fatalf("with %d of %d bytes written, the decision is %v", written, end, decided)
 		}
-		if found := r.content(height, won.id); written == end && !reflect.DeepEqual(bytes.Join(found.bodies, []byte{0}), bytes.Join(won.bodies, []byte{0})) {
+		if found := r.content(height, won.id); written == end &&
+			!reflect.DeepEqual(bytes.Join(found.bodies, []byte{0}), bytes.Join(won.bodies, []byte{0})) {
 			t.Fatalf("the decided transactions are %q", found.bodies)
 		}
 		if err := r.close(); err != nil {

@@ -80,7 +80,8 @@ func (l *lastSigned) record(at step, digest, detail []byte) error {
 	mark := watermark.Mark{Height: at.number()}
 	copy(mark.Digest[:], digest)
 	copy(mark.Detail[:], detail)
-	if last := l.file.Mark(); mark != last && (l.recalled[at] || mark.Height <= last.Height || at.round >= 1<<roundBits) {
+	if last := l.file.Mark(); mark != last &&
+		(l.recalled[at] || mark.Height <= last.Height || at.round >= 1<<roundBits) {
 		return errWithheld
 	}
 	return l.file.Advance(mark)
@@ -96,7 +97,8 @@ type signer struct {
 func (s *signer) address() address { return address(s.key.PubKey().Address()) }
 
 func (s *signer) signVote(vote *cmtproto.Vote) (*types.Vote, error) {
-	if err := s.last.record(step{vote.Height, vote.Round, vote.Type}, vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash); err != nil {
+	if err := s.last.record(step{vote.Height, vote.Round, vote.Type}, vote.BlockID.Hash,
+		vote.BlockID.PartSetHeader.Hash); err != nil {
 		return nil, err
 	}
 	return s.sign(vote)
@@ -124,7 +126,9 @@ func (s *signer) lastVotes(height int64) (votes []*types.Vote) {
 		vote := &cmtproto.Vote{Type: at.kind, Height: height, Round: at.round, ValidatorAddress: []byte(s.address())}
 		vote.ValidatorIndex, _ = s.epoch.set.GetByAddress(vote.ValidatorAddress)
 		if mark.Digest != (hash{}) {
-			vote.BlockID = cmtproto.BlockID{Hash: mark.Digest[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: mark.Detail[:]}}
+			vote.BlockID = cmtproto.BlockID{
+				Hash: mark.Digest[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: mark.Detail[:]},
+			}
 		}
 		if signed, err := s.sign(vote); err == nil {
 			votes = append(votes, signed)

@@ -105,7 +105,8 @@ func (s *standing) judge() {
 			level++
 		}
 	}
-	everyone := !s.forgetful() && level >= s.awaited && self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
+	everyone := !s.forgetful() && level >= s.awaited &&
+		self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
 	witnesses := s.count(func(p *heard) bool { return p.witnessed >= 0 && p.witnessed <= s.height })
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
@@ -140,7 +141,9 @@ func (s *standing) self() int {
 func (s *standing) others(test func(*heard) bool) map[address]bool {
 	passed := map[address]bool{}
 	for _, p := range s.peers {
-		at := slices.IndexFunc(p.Keys, func(key []byte) bool { return s.validators[address(key)] && !slices.Contains(s.own, address(key)) })
+		at := slices.IndexFunc(p.Keys, func(key []byte) bool {
+			return s.validators[address(key)] && !slices.Contains(s.own, address(key))
+		})
 		if at >= 0 && test(p) {
 			passed[address(p.Keys[at])] = true
 		}
@@ -188,7 +191,8 @@ func (s *standing) tooFarBehind() bool {
 		}
 	}
 	size := len(s.validators)
-	return past > 0 && (3*s.count(s.isPast) > size || 3*past > max(size, len(s.peers)+1) || !offered && (!s.cleared || s.lagging))
+	return past > 0 &&
+		(3*s.count(s.isPast) > size || 3*past > max(size, len(s.peers)+1) || !offered && (!s.cleared || s.lagging))
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.

@@ -20,17 +20,44 @@ func TestStanding(t *testing.T) {
 	}{
 		{"nobody heard", 0, 9, nil, 0},
 		{"one witness", 0, 9, reports{"b": from("b", 9, true)}, 0},
-		{"two witnesses: the third may hold its votes", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 8, true)}, 12},
+		{
+			"two witnesses: the third may hold its votes", 0, 9,
+			reports{"b": from("b", 9, true), "c": from("c", 8, true)}, 12,
+		},
 		{"everyone", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 9, true)}, 10},
-		{"behind its witnesses", 0, 8, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 8, true)}, 0},
-		{"one peer claims too much", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 1<<60, true)}, 12},
-		{"one peer claims too little", 0, 0, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 0, true)}, 0},
-		{"three empty disks, and the fourth is away", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false)}, 0},
+		{
+			"behind its witnesses", 0, 8,
+			reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 8, true)}, 0,
+		},
+		{
+			"one peer claims too much", 0, 9,
+			reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 1<<60, true)}, 12,
+		},
+		{
+			"one peer claims too little", 0,
+			0, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 0, true)}, 0,
+		},
+		{
+			"three empty disks, and the fourth is away", 0, 0,
+			reports{"b": from("b", 0, false), "c": from("c", 0, false)}, 0,
+		},
 		{"genesis", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false), "d": from("d", 0, false)}, 1},
-		{"all data rewound, watermarks kept", 9, 5, reports{"b": from("b", 5, false), "c": from("c", 5, false), "d": from("d", 5, false)}, 0},
-		{"it alone saw the last decision, and lost it", 9, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true)}, 12},
-		{"one peer claims every key", 0, 9, reports{"b": {Height: 9, Witness: true, Keys: [][]byte{{'b'}, {'c'}, {'d'}}}}, 0},
-		{"spares are no witnesses", 0, 9, reports{"b": from("b", 9, true), "x": from("x", 9, true), "y": from("y", 9, true)}, 0},
+		{
+			"all data rewound, watermarks kept", 9, 5,
+			reports{"b": from("b", 5, false), "c": from("c", 5, false), "d": from("d", 5, false)}, 0,
+		},
+		{
+			"it alone saw the last decision, and lost it", 9, 9,
+			reports{"b": from("b", 9, true), "c": from("c", 9, true)}, 12,
+		},
+		{
+			"one peer claims every key", 0, 9,
+			reports{"b": {Height: 9, Witness: true, Keys: [][]byte{{'b'}, {'c'}, {'d'}}}}, 0,
+		},
+		{
+			"spares are no witnesses", 0, 9,
+			reports{"b": from("b", 9, true), "x": from("x", 9, true), "y": from("y", 9, true)}, 0,
+		},
 	} {
 		s := newStanding(c.attested, 2)
 		s.advance(c.height, fourValidators, []address{"a"})
@@ -138,7 +165,8 @@ func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
 			for _, peer := range []string{"b", "c", "d"} {
 				s.hear(peer, from(peer, 9, witnesses))
 			}
-			if s.maySign(10, true) != (witnesses && marked == 10) || s.maySign(10, false) || s.mayAnswer() || s.witness() {
+			if s.maySign(10, true) != (witnesses && marked == 10) || s.maySign(10, false) || s.mayAnswer() ||
+				s.witness() {
 				t.Errorf("having signed block %d, with witnesses %v: %+v", marked, witnesses, s)
 			}
 		}

@@ -22,7 +22,8 @@ func (n *node) round() int32 {
 // takes each decision from a peer.
 func (n *node) steer() error {
 	b := n.ballot
-	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 || n.host.Backlogged()) {
+	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 ||
+		n.host.Backlogged()) {
 		b.busy = time.Now()
 	}
 	// Repeating its last votes contradicts nothing, so even a node that may not sign does that.
@@ -65,7 +66,8 @@ func (n *node) steer() error {
 func (n *node) maySign() bool {
 	b := n.ballot
 	return n.standing.maySign(b.height, false) ||
-		n.standing.maySign(b.height, n.disk.lastSigned.recorded) && n.due(b.opened.Add(n.cfg.Interval+2*n.pacer.patience()))
+		n.standing.maySign(b.height, n.disk.lastSigned.recorded) &&
+			n.due(b.opened.Add(n.cfg.Interval+2*n.pacer.patience()))
 }
 
 func (n *node) startMachine(view *outlook) (err error) {
@@ -115,7 +117,9 @@ func (n *node) hearMachine(output any) error {
 			b.proposals[signed.Round] = &offer{proposal: p, timely: true, given: true}
 			n.broadcast(proposalMessage, b.height, p.encode())
 		} else {
-			b.decision, b.decidedBy = &decision{candidate{c.manifest, output.commit.BlockID, output.part}, output.commit}, -1
+			b.decision, b.decidedBy = &decision{
+				candidate{c.manifest, output.commit.BlockID, output.part}, output.commit,
+			}, -1
 		}
 	}
 	return nil

@@ -27,7 +27,9 @@ func TestThreeNodesFinishWhateverAStormLeft(t *testing.T) {
 			s.settle()
 			for range 3 {
 				order, call := random.Perm(4), s.nextCall()
-				s.storm(rand.New(rand.NewPCG(random.Uint64(), 0)), func() { s.submitAs(s.gatewayKey(), order[1], call) })
+				s.storm(rand.New(rand.NewPCG(random.Uint64(), 0)), func() {
+					s.submitAs(s.gatewayKey(), order[1], call)
+				})
 				stopped := order[:1+random.IntN(4)]
 				var stopping sync.WaitGroup
 				for _, node := range stopped {

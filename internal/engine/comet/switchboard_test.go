@@ -137,7 +137,8 @@ func (s *switchboard) carry(in, out *tls.Conn, p comet.Packet) {
 			return
 		}
 		for _, raw := range s.pass(&p) {
-			_, _ = out.Write(append(binary.AppendUvarint(nil, uint64(len(raw))), raw...)) // the other direction sees any failure
+			// the other direction sees any failure
+			_, _ = out.Write(append(binary.AppendUvarint(nil, uint64(len(raw))), raw...))
 		}
 	}
 }

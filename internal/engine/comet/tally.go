@@ -37,7 +37,9 @@ func seatOf(vote *types.Vote) seat {
 
 // wants reports whether a vote is new and has room, before its signature is checked.
 func (t *tally) wants(vote *types.Vote) bool {
-	known := slices.ContainsFunc(t.cast[seatOf(vote)], func(held *types.Vote) bool { return held.BlockID.Equals(vote.BlockID) })
+	known := slices.ContainsFunc(t.cast[seatOf(vote)], func(held *types.Vote) bool {
+		return held.BlockID.Equals(vote.BlockID)
+	})
 	return !known && t.counts[vote.ValidatorIndex] < maxVotesEach
 }
 
@@ -56,7 +58,9 @@ func (t *tally) all() (votes []*types.Vote) {
 	for _, cast := range t.cast {
 		votes = append(votes, cast...)
 	}
-	slices.SortStableFunc(votes, func(a, b *types.Vote) int { return cmp.Compare(seatOf(a).number(), seatOf(b).number()) })
+	slices.SortStableFunc(votes, func(a, b *types.Vote) int {
+		return cmp.Compare(seatOf(a).number(), seatOf(b).number())
+	})
 	return votes
 }
 
@@ -67,7 +71,8 @@ func (t *tally) backed(block types.BlockID) bool { return len(t.backing(block)) 
 func (t *tally) backing(block types.BlockID) (rounds []int32) {
 	counts := map[int32]int{}
 	for at, cast := range t.cast {
-		if at.kind == cmtproto.PrevoteType && slices.ContainsFunc(cast, func(vote *types.Vote) bool { return vote.BlockID.Equals(block) }) {
+		if at.kind == cmtproto.PrevoteType &&
+			slices.ContainsFunc(cast, func(vote *types.Vote) bool { return vote.BlockID.Equals(block) }) {
 			if counts[at.round]++; counts[at.round] == quorum.Threshold(len(t.epoch.turns)) {
 				rounds = append(rounds, at.round)
 			}

@@ -15,8 +15,8 @@ const judgeEvery = 20 * time.Millisecond
 var errAbandoned = errors.New("another block was decided")
 
 // trial is the run of a height's first content, ahead of any decision. A proposer cuts its block before anybody
-// has run it, so only this shows that a quick service has turned slow. The node holds its prevote until the handlers have run.
-// If they overrun it casts none, and the next round's proposer, who has seen the same, limits them.
+// has run it, so only this shows that a quick service has turned slow. The node holds its prevote until the handlers
+// have run. If they overrun it casts none, and the next round's proposer, who has seen the same, limits them.
 //
 // A height has one trial, and the hold has a bound, so a trial never costs more than one round.
 type trial struct {
@@ -24,7 +24,8 @@ type trial struct {
 	began    time.Time
 	// passed is set once no handler is left to run.
 	passed atomic.Bool
-	// block may be read once the ballot's jobs have ended. It is nil after an error, which comes again if the block is decided.
+	// block may be read once the ballot's jobs have ended. It is nil after an error, which comes again if the block is
+	// decided.
 	block *executed
 	// abandoned stops the run after the handler in hand.
 	abandoned atomic.Bool
@@ -68,7 +69,8 @@ func (n *node) judgeTrial(tolerated time.Duration) {
 		n.due(time.Now().Add(judgeEvery))
 		return
 	}
-	n.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits", "height", b.height, "services", services)
+	n.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits", "height", b.height,
+		"services", services)
 	b.skipped[n.chain.epoch.proposer(b.height, n.round())] = true
 }
 

@@ -92,7 +92,8 @@ func (n *node) seat() {
 	}
 	n.cfg.Logger.Info("validator set", "from_height", n.chain.height()+1, "validators", len(e.turns), "member", at >= 0)
 	if at < 0 && len(n.cfg.Nodes) <= len(e.turns) {
-		n.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its present key in " + n.keys.dir)
+		n.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its " +
+			"present key in " + n.keys.dir)
 	}
 }
 
@@ -109,7 +110,8 @@ func (n *node) checkRotations(tx *txn.Tx) error {
 			continue
 		}
 		change, _, err := registry.DecodeChange(op.Body)
-		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind && n.cfg.Verifiers.CheckRoot(*root) == nil {
+		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind &&
+			n.cfg.Verifiers.CheckRoot(*root) == nil {
 			set := addresses(*root)
 			if held, needed := n.standing.holders(set), quorum.Threshold(len(set)); held < needed {
 				return fmt.Errorf("running nodes hold %d of its %d keys, and a block needs %d", held, len(set), needed)

@@ -34,7 +34,8 @@ func TestOnlyALargeBlockStartsWorkAhead(t *testing.T) {
 	f.offer(c, f.gateway, send("late"))
 	c.cut(slot, 0)
 	record := finalize(t, c)
-	if savedAt(c, "early") != 2 || savedAt(c, "late") != 2 || record.GetSteps() != 2 || record.GetTimeUnixMs() != slot.UnixMilli() {
+	if savedAt(c, "early") != 2 || savedAt(c, "late") != 2 || record.GetSteps() != 2 ||
+		record.GetTimeUnixMs() != slot.UnixMilli() {
 		t.Fatalf("the block is %v", record)
 	}
 	if c.host.Backlogged() || c.workAhead(slot.Add(time.Second)) {
@@ -81,7 +82,8 @@ func TestOpenBlockGivesWayToFaults(t *testing.T) {
 				t.Error("it works ahead under a fault that forbids it, or not after one that allows it")
 			}
 			c.cut(cutAt, 0)
-			if first, second := savedAt(c, "first"), savedAt(c, "second"); first != test.first || second != test.second {
+			if first, second := savedAt(c, "first"), savedAt(c, "second"); first != test.first ||
+				second != test.second {
 				t.Errorf("the calls are in blocks %d and %d", first, second)
 			}
 			if want := cutAt.Add(test.skew).UnixMilli(); !c.halted && c.timeMs != want {
@@ -96,7 +98,8 @@ func TestWorkAheadKeepsEachHalfOfTheBlock(t *testing.T) {
 	for name, callsFirst := range map[string]bool{"a late delivery": false, "late batches": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			bank := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "bank"}, brokertest.Spec{Name: "port"})[0]
+			bank := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "bank"},
+				brokertest.Spec{Name: "port"})[0]
 			f.Genesis.Peers[0].Root = bank.View().Registry().Root
 			f.Genesis.Services[0].Callers = []string{"*"}
 			c, slot := f.busy()
@@ -107,7 +110,8 @@ func TestWorkAheadKeepsEachHalfOfTheBlock(t *testing.T) {
 						calls[i].Service, calls[i].Peer = "echo", contract.Address{Ledger: "port", Service: "app"}
 					}
 					bank.Do(calls...)
-					if admission, detail := c.host.Offer(bank.Delivery("port", 1, 1), ""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+					if admission, detail := c.host.Offer(bank.Delivery("port", 1, 1),
+						""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
 						t.Fatalf("%v: %s", admission, detail)
 					}
 				},
@@ -154,7 +158,8 @@ func TestWorkAheadLeavesRoomForTheLargestDelivery(t *testing.T) {
 		calls[i].Service, calls[i].Peer = "echo", contract.Address{Ledger: "port", Service: "app"}
 	}
 	bank.Do(calls...)
-	if admission, detail := c.host.Offer(bank.Delivery("port", 1, uint64(len(calls))), ""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+	if admission, detail := c.host.Offer(bank.Delivery("port", 1, uint64(len(calls))),
+		""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
 		t.Fatalf("%v: %s", admission, detail)
 	}
 	f.offer(c, f.gateway, large("own", 6)...)

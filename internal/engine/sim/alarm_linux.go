@@ -32,7 +32,8 @@ func (a *alarm) wait(t time.Time) error {
 		return nil
 	}
 	// A busy process runs its timers more often than it polls, so the deadline may come first.
-	err := errors.Join(unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil), a.file.SetReadDeadline(t))
+	err := errors.Join(unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil),
+		a.file.SetReadDeadline(t))
 	if err != nil {
 		return err
 	}

@@ -54,8 +54,10 @@ type block struct {
 
 func newChain(config Config) *chain {
 	return &chain{
-		Config:  config,
-		broker:  broker.New(broker.Config{Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers}),
+		Config: config,
+		broker: broker.New(broker.Config{
+			Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers,
+		}),
 		metrics: newMetrics(config.Metrics),
 		waiting: newQueue(int(config.Finality/config.Schedule.Interval) + spareUnfinalizedBlocks),
 	}
@@ -81,7 +83,8 @@ func (c *chain) open() (err error) {
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
-		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger, Keyring: keyring.Config{Dir: c.DecryptionKeys},
+		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger,
+		Keyring: keyring.Config{Dir: c.DecryptionKeys},
 		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
 	if err != nil {
@@ -108,15 +111,18 @@ func (c *chain) open() (err error) {
 
 // checkWatermark refuses data that lacks the last block that the validators signed.
 func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {
-	const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its latest data directory"
+	const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its " +
+		"latest data directory"
 	mark, height := c.signer.watermark.Mark(), c.store.Height()
 	switch {
 	case mark.Height == 0:
 		return nil
 	case height == 0:
-		return fmt.Errorf("its data in %s is empty, but the watermark shows that its validators signed block %d: %s", c.DataDir, mark.Height, advice)
+		return fmt.Errorf("its data in %s is empty, but the watermark shows that its validators signed block %d: %s",
+			c.DataDir, mark.Height, advice)
 	case height < mark.Height:
-		return fmt.Errorf("its data in %s is old: it ends at block %d, but the watermark shows that its validators signed block %d: %s",
+		return fmt.Errorf("its data in %s is old: it ends at block %d, but the watermark shows that its validators "+
+			"signed block %d: %s",
 			c.DataDir, height, mark.Height, advice)
 	}
 	var record *ledgerv1.Block
@@ -127,7 +133,8 @@ func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {
 		return err
 	}
 	if markOf(headerOf(record)) != mark {
-		return fmt.Errorf("its data in %s holds another block %d than the watermark shows that its validators signed: %s", c.DataDir, mark.Height, advice)
+		return fmt.Errorf("its data in %s holds another block %d than the watermark shows that its "+
+			"validators signed: %s", c.DataDir, mark.Height, advice)
 	}
 	return nil
 }

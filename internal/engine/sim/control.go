@@ -53,7 +53,8 @@ func (c *control) SkewClock(ctx context.Context, request *simv1.SkewClockRequest
 	}
 	offset := request.GetOffsetMs()
 	if limit := maxSkew.Milliseconds(); offset < -limit || offset > limit {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms", maxSkew, offset)
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "a clock can be off by at most %v, not %d ms",
+			maxSkew, offset)
 	}
 	skew := time.Duration(offset) * time.Millisecond
 	c.chain.disturb(func() { c.chain.skew = skew })
@@ -65,7 +66,8 @@ func (c *control) Reorg(ctx context.Context, request *simv1.ReorgRequest) (*simv
 	if err := c.permit(ctx, request.GetDrop()); err != nil {
 		return nil, err
 	}
-	blocks, dropped := c.chain.reorg(int(request.GetDepth()), request.GetDrop(), rand.New(rand.NewPCG(request.GetSeed(), 0)))
+	blocks, dropped := c.chain.reorg(int(request.GetDepth()), request.GetDrop(),
+		rand.New(rand.NewPCG(request.GetSeed(), 0)))
 	c.chain.Logger.Info("fault: reorg", "blocks", blocks, "dropped", dropped)
 	return &simv1.ReorgResponse{Blocks: uint32(blocks), DroppedTransactions: uint32(dropped)}, nil
 }
@@ -82,7 +84,9 @@ func (c *control) StaleReads(ctx context.Context, request *simv1.StaleReadsReque
 	return &simv1.StaleReadsResponse{}, nil
 }
 
-func (c *control) DropTransactions(ctx context.Context, request *simv1.DropTransactionsRequest) (*simv1.DropTransactionsResponse, error) {
+func (c *control) DropTransactions(
+	ctx context.Context, request *simv1.DropTransactionsRequest,
+) (*simv1.DropTransactionsResponse, error) {
 	if err := c.permit(ctx, request.GetShare()); err != nil {
 		return nil, err
 	}

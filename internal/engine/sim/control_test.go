@@ -74,7 +74,8 @@ func TestHaltedLedgerAnswersReadsAndCutsNothing(t *testing.T) {
 
 	s.follow(t, 1, func(record *ledgerv1.Block) bool {
 		cut := time.UnixMicro(record.GetCutUnixUs())
-		if skew := time.UnixMilli(record.GetTimeUnixMs()).Sub(cut).Round(time.Second); cut.After(until) && skew != time.Hour {
+		if skew := time.UnixMilli(record.GetTimeUnixMs()).Sub(cut).Round(time.Second); cut.After(until) &&
+			skew != time.Hour {
 			t.Errorf("block %d has a skew of %v", record.GetHeight(), skew)
 		}
 		// A slot that is drawn during the halt may be cut just after it.
@@ -102,8 +103,12 @@ func TestDroppedTransactionIsAcceptedAndNeverRuns(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	s := f.serve()
 	must(t, errorOf(f.control(f.admin).DropTransactions(ctx, &simv1.DropTransactionsRequest{Share: 1})))
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")}}
-	answer, err := s.Submit(ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger}, f.gateway)}})
+	batch := txn.Batch{
+		Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")},
+	}
+	answer, err := s.Submit(ctx,
+		&ledgerv1.SubmitRequest{Transactions: [][]byte{batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger},
+			f.gateway)}})
 	must(t, err)
 	if answer.GetAdmission() != ledgerv1.Admission_ADMISSION_ACCEPTED {
 		t.Fatalf("got %v", answer)

@@ -23,7 +23,8 @@ func TestBlocksKeepToThePlanAndAreShownOnlyWhenFinal(t *testing.T) {
 	s.follow(t, 2, func(record *ledgerv1.Block) bool {
 		cut := time.UnixMicro(record.GetCutUnixUs())
 		if planned := f.Schedule.Next(cut.Add(-time.Microsecond)); !cut.Equal(planned) || !cut.After(previous) {
-			t.Errorf("block %d was cut at %v, after one at %v; the plan has %v", record.GetHeight(), cut, previous, planned)
+			t.Errorf("block %d was cut at %v, after one at %v; the plan has %v", record.GetHeight(), cut,
+				previous, planned)
 		}
 		if early := time.Until(cut.Add(f.Finality)); early > 0 {
 			t.Errorf("block %d was shown %v early", record.GetHeight(), early)
@@ -42,8 +43,10 @@ func TestAHeldBlockWaitsOutItsWholeFinality(t *testing.T) {
 	c := f.mustOpen()
 	planned, held := time.Now(), 7*time.Millisecond
 	c.cut(planned, held)
-	if b := c.waiting.takeIfDue(time.Hour); b.finalAt.Sub(planned) != held+f.Finality || b.record.GetCutUnixUs() != planned.UnixMicro() {
-		t.Errorf("it is final %v after its slot, and records its cut as %d", b.finalAt.Sub(planned), b.record.GetCutUnixUs())
+	if b := c.waiting.takeIfDue(time.Hour); b.finalAt.Sub(planned) != held+f.Finality ||
+		b.record.GetCutUnixUs() != planned.UnixMicro() {
+		t.Errorf("it is final %v after its slot, and records its cut as %d", b.finalAt.Sub(planned),
+			b.record.GetCutUnixUs())
 	}
 	must(t, c.close())
 }
@@ -235,7 +238,8 @@ func TestRotationWithoutTheKeysIsRefused(t *testing.T) {
 		must(t, err)
 		result = batch.Results[0]
 	}
-	if result.Code != event.Rejected || !strings.Contains(result.Detail, "2 of the 4") || !attests(f.Genesis.Root, advance(t, c)) {
+	if result.Code != event.Rejected || !strings.Contains(result.Detail, "2 of the 4") ||
+		!attests(f.Genesis.Root, advance(t, c)) {
 		t.Fatalf("got %+v", result)
 	}
 }

@@ -131,7 +131,10 @@ func advance(t *testing.T, c *chain) *ledgerv1.Block {
 }
 
 func send(key string) txn.Op {
-	return txn.Op{Kind: txn.Send, Service: "app", Key: key, Peer: contract.Address{Ledger: "bank", Service: "app"}, Body: []byte(key)}
+	return txn.Op{
+		Kind: txn.Send, Service: "app", Key: key, Peer: contract.Address{Ledger: "bank", Service: "app"},
+		Body: []byte(key),
+	}
 }
 
 func sends(prefix string, n int) (ops []txn.Op) {
@@ -145,7 +148,9 @@ func sends(prefix string, n int) (ops []txn.Op) {
 func (f *fixture) offer(c *chain, signer ed25519.PrivateKey, ops ...txn.Op) {
 	f.t.Helper()
 	f.sequence++
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(signer), ID: [16]byte{byte(f.sequence)}}, Sequence: 1, Ops: ops}
+	batch := txn.Batch{
+		Session: txn.Session{Signer: identity.Public(signer), ID: [16]byte{byte(f.sequence)}}, Sequence: 1, Ops: ops,
+	}
 	admission, detail := c.host.Offer(batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger}, signer), "")
 	if admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
 		f.t.Fatalf("%v: %s", admission, detail)
@@ -161,7 +166,10 @@ func savedAt(c *chain, key string) uint64 {
 
 func attests(root route.TrustRoot, record *ledgerv1.Block) bool {
 	attested, err := quorum.Verifier{}.Verify(root.Data, record.GetAttestation())
-	return err == nil && attested == route.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: route.Commit(record.GetStatements()).Root()}
+	return err == nil && attested == route.Attested{
+		Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(),
+		Commitment: route.Commit(record.GetStatements()).Root(),
+	}
 }
 
 // server is a ledger under Run.

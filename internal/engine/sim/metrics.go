@@ -14,17 +14,22 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
 	seconds := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16)})
+		return factory.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		})
 	}
 	counter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return metrics{
-		held:        seconds("ferry_sim_hold_seconds", "How long past its planned time a block waited for forecast deliveries, if it did."),
-		executed:    seconds("ferry_sim_execute_seconds", "From a block's planned time until it was executed."),
-		prepared:    seconds("ferry_sim_prepare_seconds", "Time to sync and sign a block and to build its deliveries."),
-		published:   seconds("ferry_sim_publish_delay_seconds", "How long after its planned finality a block was published."),
-		missedSlots: counter("ferry_sim_missed_slots_total", "Slots with no block because the process or its disk was late."),
-		discarded:   counter("ferry_sim_discarded_blocks_total", "Unfinalized blocks lost to reorgs."),
+		held: seconds("ferry_sim_hold_seconds",
+			"How long past its planned time a block waited for forecast deliveries, if it did."),
+		executed: seconds("ferry_sim_execute_seconds", "From a block's planned time until it was executed."),
+		prepared: seconds("ferry_sim_prepare_seconds", "Time to sync and sign a block and to build its deliveries."),
+		published: seconds("ferry_sim_publish_delay_seconds",
+			"How long after its planned finality a block was published."),
+		missedSlots: counter("ferry_sim_missed_slots_total",
+			"Slots with no block because the process or its disk was late."),
+		discarded: counter("ferry_sim_discarded_blocks_total", "Unfinalized blocks lost to reorgs."),
 	}
 }

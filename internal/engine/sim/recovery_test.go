@@ -100,7 +100,8 @@ func TestDataThatLacksASignedBlockIsRefused(t *testing.T) {
 		},
 		"holds another block 5": func(f *fixture) {
 			twin := &fixture{t: f.t, Config: f.Config, gateway: f.gateway, sequence: f.sequence}
-			twin.DataDir, twin.Watermark = backup(f.t, f.DataDir), filepath.Join(backup(f.t, filepath.Dir(f.Watermark)), "watermark")
+			twin.DataDir, twin.Watermark = backup(f.t, f.DataDir),
+				filepath.Join(backup(f.t, filepath.Dir(f.Watermark)), "watermark")
 			grow(twin, "fork", 3)
 			grow(f, "later", 1)
 			f.DataDir = twin.DataDir
@@ -132,7 +133,8 @@ func TestFullDiskStopsTheLedgerAndItResumes(t *testing.T) {
 		must(t, s.stop())
 
 		f.inMemory(disktest.FullAfter(disk, room))
-		if err := f.serve().wait(); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "ledger port stopped") {
+		if err := f.serve().wait(); !errors.Is(err, syscall.ENOSPC) ||
+			!strings.Contains(err.Error(), "ledger port stopped") {
 			t.Fatalf("room for %d writes: %v", room, err)
 		}
 

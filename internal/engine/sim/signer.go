@@ -28,7 +28,8 @@ type signer struct {
 func openSigner(config *Config, unused bool) (*signer, error) {
 	file, err := watermark.Open(config.disk, config.Watermark, unused)
 	if errors.Is(err, fs.ErrNotExist) && !unused {
-		return nil, fmt.Errorf("its data holds blocks but its watermark is missing, so nothing shows that the data is the latest; "+
+		return nil, fmt.Errorf("its data holds blocks but its watermark is missing, so nothing shows that the data "+
+			"is the latest; "+
 			"put back the watermark that was kept with the validator keys: %w", err)
 	}
 	if err != nil {
@@ -68,7 +69,8 @@ func (s *signer) quorumOf(root route.TrustRoot) ([]ed25519.PrivateKey, error) {
 		}
 	}
 	if need := quorum.Threshold(len(validators)); len(keys) < need {
-		return nil, fmt.Errorf("the ledger holds the keys of %d of the %d validators and needs %d; add the rest to its key directory", len(keys), len(validators), need)
+		return nil, fmt.Errorf("the ledger holds the keys of %d of the %d validators and needs %d; add the rest to "+
+			"its key directory", len(keys), len(validators), need)
 	}
 	s.keys[string(root.Data)] = keys
 	return keys, nil
@@ -99,7 +101,10 @@ func (s *signer) sign(record *ledgerv1.Block) error {
 }
 
 func headerOf(record *ledgerv1.Block) quorum.Header {
-	return quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: route.Commit(record.GetStatements()).Root()}
+	return quorum.Header{
+		Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(),
+		Commitment: route.Commit(record.GetStatements()).Root(),
+	}
 }
 
 func markOf(header quorum.Header) watermark.Mark {

@@ -38,7 +38,8 @@ func TestABlockWrittenAheadCanBeReplaced(t *testing.T) {
 
 		c = f.mustOpen()
 		if lost, kept := savedAt(c, "lost"), savedAt(c, "kept"); lost != 0 || kept != signed.GetHeight() {
-			t.Errorf("after a power cut the calls are saved at %d and %d, want 0 and %d", lost, kept, signed.GetHeight())
+			t.Errorf("after a power cut the calls are saved at %d and %d, want 0 and %d", lost, kept,
+				signed.GetHeight())
 		}
 		must(t, c.close())
 	}
@@ -54,7 +55,9 @@ func TestALedgerWithoutAssistanceTellsNoPlanAndWorksNoBlockAhead(t *testing.T) {
 	must(t, c.close())
 
 	s := f.serve()
-	batch := txn.Batch{Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")}}
+	batch := txn.Batch{
+		Session: txn.Session{Signer: identity.Public(f.gateway)}, Sequence: 1, Ops: []txn.Op{send("key")},
+	}
 	signed := batch.Sign(txn.Target{Network: f.Network, Ledger: f.Ledger}, f.gateway)
 	response, err := s.Submit(t.Context(), &ledgerv1.SubmitRequest{Transactions: [][]byte{signed}})
 	if must(t, err); len(response.GetCutsInUs()) != 0 {

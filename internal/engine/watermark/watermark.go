@@ -119,7 +119,8 @@ func (f *File) Advance(mark Mark) error {
 		return nil
 	}
 	if mark.Height <= f.mark.Height {
-		return fmt.Errorf("refusing to sign block %d: these keys have signed another block at height %d", mark.Height, f.mark.Height)
+		return fmt.Errorf("refusing to sign block %d: these keys have signed another block at height %d", mark.Height,
+			f.mark.Height)
 	}
 	slot := 1 - f.slot
 	if _, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes)); err != nil {

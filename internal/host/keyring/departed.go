@@ -12,7 +12,8 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// A directory beside that of the secrets has an empty file for each node that may have been given them, named after its key.
+// A directory beside that of the secrets has an empty file for each node that may have been given them, named after
+// its key.
 const siblingsSuffix = "-shared-with"
 
 // departed is the nodes that have left the ledger since this one last started, and the keys that they may hold.

@@ -86,7 +86,8 @@ func TestR19ASecretLastsFromItsProposalUntilItsSuccessorIsFinal(t *testing.T) {
 }
 
 func TestR19AKeyThatADepartedNodeMayHoldIsReplacedOnce(t *testing.T) {
-	stays, leaves := ledger.Node{Key: identity.Public(identity.NewKey())}, ledger.Node{Key: identity.Public(identity.NewKey())}
+	stays, leaves := ledger.Node{Key: identity.Public(identity.NewKey())},
+		ledger.Node{Key: identity.Public(identity.NewKey())}
 	dir := filepath.Join(t.TempDir(), "decryption")
 	restart := func(key route.PublicKey, siblings ...ledger.Node) *keyring.Ring {
 		ring := open(t, keyring.Config{Dir: dir, Siblings: siblings})

@@ -103,7 +103,8 @@ func (r *Ring) ask(ctx context.Context, sibling ledger.Node, public route.Public
 		return nil, err
 	}
 	defer link.Close()
-	response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(ctx, &keyringv1.SecretRequest{PublicKey: public[:]})
+	response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(ctx,
+		&keyringv1.SecretRequest{PublicKey: public[:]})
 	return response.GetSecret(), err
 }
 
@@ -118,7 +119,8 @@ type service struct{ ring *Ring }
 func (s service) Secret(ctx context.Context, request *keyringv1.SecretRequest) (*keyringv1.SecretResponse, error) {
 	caller, known := rpcserver.Caller(ctx)
 	if !known || !slices.ContainsFunc(s.ring.config.Siblings, func(n ledger.Node) bool { return n.Key == caller }) {
-		return nil, connect.NewError(connect.CodePermissionDenied, "only the ledger's own nodes may have its decryption key")
+		return nil, connect.NewError(connect.CodePermissionDenied,
+			"only the ledger's own nodes may have its decryption key")
 	}
 	for _, key := range s.ring.Keys() {
 		if string(key.Public[:]) == string(request.GetPublicKey()) {

@@ -117,7 +117,8 @@ func (p *Pool) placeBatch(c *Candidate) *signer {
 	case len(c.raw) > p.config.MaxBatchBytes():
 		c.refuse(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(c.raw), p.config.MaxBatchBytes()))
 	case next == 0:
-		c.refuse(errors.New("the session is dated before one that this ledger has forgotten; start another, and check the signer's clock"))
+		c.refuse(errors.New("the session is dated before one that this ledger has forgotten; start another, and " +
+			"check the signer's clock"))
 	case c.sequence < next:
 		c.Admission = Duplicate
 	case c.sequence > next:
@@ -143,7 +144,8 @@ func (c *Candidate) Verify() {
 		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
 			err = nil
 		}
-	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil && c.entry.tx.Steps() > c.config.MaxBatchOps() {
+	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil &&
+		c.entry.tx.Steps() > c.config.MaxBatchOps() {
 		err = fmt.Errorf("a batch of %d operations is over the limit of %d", c.entry.tx.Steps(), c.config.MaxBatchOps())
 	} else if err == nil && c.config.Accept != nil {
 		err = c.config.Accept(c.entry.tx)

@@ -50,7 +50,8 @@ func (s *source) deliver(t *testing.T, bodies ...[]byte) []byte {
 	}
 	seal := route.Seal{Network: target.Network, Source: s.name, Destination: target.Ledger, Head: s.head}
 	commitment := route.Commit([][]byte{seal.Statement()})
-	attestation, err := quorum.Attest(rootOf(s.validator), []ed25519.PrivateKey{keyOf(s.validator)}, quorum.Header{Height: s.head.Segment, Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(rootOf(s.validator), []ed25519.PrivateKey{keyOf(s.validator)},
+		quorum.Header{Height: s.head.Segment, Commitment: commitment.Root()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +60,9 @@ func (s *source) deliver(t *testing.T, bodies ...[]byte) []byte {
 
 func calls(count, size int) (body []byte) {
 	for i := range count {
-		m := route.Message{Kind: route.Call, Pair: route.Pair{From: "a", To: "b"}, Index: uint64(i + 1), Body: make([]byte, size)}
+		m := route.Message{
+			Kind: route.Call, Pair: route.Pair{From: "a", To: "b"}, Index: uint64(i + 1), Body: make([]byte, size),
+		}
 		body = m.AppendTo(body)
 	}
 	return body
@@ -131,11 +134,15 @@ func newLedger(t *testing.T, peers ...string) *ledger {
 			Admin:    publicOf(admin),
 			Gateways: []registry.Node{{Name: "g", Key: publicOf(gateway)}, {Name: "h", Key: publicOf(otherGateway)}},
 		},
-		receivers: map[string]route.Receiver{}, frozen: map[string]bool{}, ran: map[txn.Session]uint64{}, links: map[place]route.Cursor{},
+		receivers: map[string]route.Receiver{}, frozen: map[string]bool{}, ran: map[txn.Session]uint64{},
+		links: map[place]route.Cursor{},
 	}}
 	for _, peer := range peers {
-		l.tip.registry.Peers = append(l.tip.registry.Peers, registry.Peer{Name: peer, Accept: registry.Terms{DeliveryBytes: blockBytes / 2}})
-		l.tip.receivers[peer] = route.Receiver{Network: target.Network, Source: peer, Destination: target.Ledger, Root: rootOf(validator)}
+		l.tip.registry.Peers = append(l.tip.registry.Peers,
+			registry.Peer{Name: peer, Accept: registry.Terms{DeliveryBytes: blockBytes / 2}})
+		l.tip.receivers[peer] = route.Receiver{
+			Network: target.Network, Source: peer, Destination: target.Ledger, Root: rootOf(validator),
+		}
 	}
 	verifiers := route.NewVerifiers(map[string]route.Verifier{quorum.Kind: countingVerifier{count: &l.verified}})
 	l.Pool = New(Config{Target: target, Verifiers: verifiers, BlockSteps: blockSteps, BlockBytes: blockBytes}, l.tip)
@@ -159,7 +166,10 @@ func (l *ledger) expectPending(peer string, want uint64) {
 // run makes a block of the transactions, and fails the test if one would have no effect.
 func (l *ledger) run(txs ...*txn.Tx) {
 	l.t.Helper()
-	next := &state{l.tip.registry, maps.Clone(l.tip.receivers), maps.Clone(l.tip.frozen), maps.Clone(l.tip.ran), maps.Clone(l.tip.links)}
+	next := &state{
+		l.tip.registry, maps.Clone(l.tip.receivers), maps.Clone(l.tip.frozen), maps.Clone(l.tip.ran),
+		maps.Clone(l.tip.links),
+	}
 	for _, tx := range txs {
 		if tx.Batch != nil {
 			if next.ran[tx.Batch.Session]++; next.ran[tx.Batch.Session] != tx.Batch.Sequence {

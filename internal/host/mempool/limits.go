@@ -48,7 +48,8 @@ func (c Config) MaxBatchOps() int { return min(txn.MaxBatchOps, max(1, c.BlockSt
 
 // MaxBatchBytes is the half of a block that deliveries cannot claim, or what the largest payload needs.
 func (c Config) MaxBatchBytes() int {
-	return min(cmp.Or(c.BatchBytes, c.BlockBytes), c.BlockBytes, registry.MaxDeliveryBytes, max(c.BlockBytes/2, txn.MaxPayloadBytes+1024))
+	return min(cmp.Or(c.BatchBytes, c.BlockBytes), c.BlockBytes, registry.MaxDeliveryBytes,
+		max(c.BlockBytes/2, txn.MaxPayloadBytes+1024))
 }
 
 func (p *Pool) signerFull(s *signer) bool { return !s.below(p.config.share(queueBlocks, 1)) }

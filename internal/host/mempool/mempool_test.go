@@ -114,7 +114,8 @@ func TestBatchesAreAdmittedInSequence(t *testing.T) {
 	l.expect(batch(gateway, 1, 1, 1), Duplicate)
 
 	l.Drop(l.Pending()[:1])
-	if lost, kept := l.NextSequence(sessionOf(gateway, 1)), l.NextSequence(sessionOf(gateway, 2)); lost != 1 || kept != 2 {
+	if lost, kept := l.NextSequence(sessionOf(gateway, 1)), l.NextSequence(sessionOf(gateway, 2)); lost != 1 ||
+		kept != 2 {
 		t.Fatalf("after a loss the sessions expect %d and %d, want 1 and 2", lost, kept)
 	}
 }
@@ -282,14 +283,17 @@ func TestBlocksGetOnlyWhatTakesEffect_R12(t *testing.T) {
 			for range after {
 				a.deliver(t, calls(1, 1))
 			}
-			raws = append(raws, a.deliver(t, slices.Repeat([][]byte{calls(1, 1)}, count)...), batch(gateway, byte(count), uint64(after+1), 1))
+			raws = append(raws, a.deliver(t, slices.Repeat([][]byte{calls(1, 1)}, count)...),
+				batch(gateway, byte(count), uint64(after+1), 1))
 		}
 	}
 	rapid.Check(t, func(r *rapid.T) {
 		l := newLedger(t, "a")
 		before, last := l.tip, []*txn.Tx(nil)
 		some := func(txs []*txn.Tx) []*txn.Tx {
-			return slices.DeleteFunc(slices.Clone(txs), func(*txn.Tx) bool { return rapid.IntRange(0, 3).Draw(r, "keep") == 0 })
+			return slices.DeleteFunc(slices.Clone(txs), func(*txn.Tx) bool {
+				return rapid.IntRange(0, 3).Draw(r, "keep") == 0
+			})
 		}
 		admit := func(r *rapid.T) { l.Admit(rapid.SampledFrom(raws).Draw(r, "transaction")) }
 		r.Repeat(map[string]func(*rapid.T){

@@ -37,7 +37,9 @@ type turn struct {
 
 // Plan prepares a block.
 func (p *Pool) Plan() *Plan {
-	plan := &Plan{config: p.config, lanes: len(p.lanes), queues: len(p.lanes) + 1 + len(p.signers), afterCrowded: p.crowded}
+	plan := &Plan{
+		config: p.config, lanes: len(p.lanes), queues: len(p.lanes) + 1 + len(p.signers), afterCrowded: p.crowded,
+	}
 	for i, q := range p.queues() {
 		var sum load
 		for _, e := range q.entries {
@@ -81,7 +83,8 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 	deliveryBytes := plan.config.BlockBytes - min(plan.batchBytes, plan.config.BlockBytes/2)
 	offer(plan.deliveries, func(t turn) bool {
 		// Messages past a block's steps could only be written to inboxes, which makes the block slow.
-		useful := block.steps < plan.config.BlockSteps || had[t.queue].steps < plan.config.share(1, max(1, plan.lanes)).steps
+		useful := block.steps < plan.config.BlockSteps ||
+			had[t.queue].steps < plan.config.share(1, max(1, plan.lanes)).steps
 		return useful && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
 	})
 	// New calls give way to a burst that this block can finish: an outcome that waits is a block late for

@@ -57,7 +57,8 @@ type block struct {
 // New returns a ledger's Calls.
 func New(ledger string, since Since) *Calls {
 	c := &Calls{ledger: ledger, since: since}
-	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= len(b.outcomes) }) // the size is positive
+	// the size is positive
+	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= len(b.outcomes) })
 	return c
 }
 
@@ -94,7 +95,9 @@ func (b *block) index() map[event.Place][]byte {
 
 // Complete returns the whole status, given a service's status from broker.View in the block at latest.
 // A key that stays forgotten was either never saved or withdrawn, but nothing proves it.
-func (c *Calls) Complete(history History, latest uint64, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+func (c *Calls) Complete(
+	history History, latest uint64, service string, status *ferryv1.CallStatus,
+) (*ferryv1.CallStatus, error) {
 	switch {
 	case status.GetStage() == ferryv1.Stage_STAGE_FORGOTTEN:
 		return c.search(history, latest, service, status)
@@ -107,17 +110,23 @@ func (c *Calls) Complete(history History, latest uint64, service string, status 
 	}
 	_, from, _ := strings.Cut(status.GetPair().GetFrom(), "/")
 	peer, to, _ := strings.Cut(status.GetPair().GetTo(), "/")
-	place := event.Place{Peer: peer, Pair: route.Pair{From: from, To: to, Lane: uint8(status.GetPair().GetLane())}, Index: status.GetIndex()}
+	place := event.Place{
+		Peer: peer, Pair: route.Pair{From: from, To: to, Lane: uint8(status.GetPair().GetLane())},
+		Index: status.GetIndex(),
+	}
 	r := codec.NewReader(b.records()[place])
 	outcome := event.ReadOutcome(&r)
 	if r.Done() != nil {
-		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger, place.Index, from, peer, to)
+		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger,
+			place.Index, from, peer, to)
 	}
 	return c.status(b, &outcome), nil
 }
 
 // search reads the blocks around a key's date. The broker forgets no key whose call settled outside them.
-func (c *Calls) search(history History, latest uint64, service string, status *ferryv1.CallStatus) (*ferryv1.CallStatus, error) {
+func (c *Calls) search(
+	history History, latest uint64, service string, status *ferryv1.CallStatus,
+) (*ferryv1.CallStatus, error) {
 	var failure error
 	// read gives up on the first failure, since a block that is passed over may be the one.
 	read := func(height uint64) (b *block) {
@@ -173,8 +182,11 @@ func (c *Calls) status(b *block, o *event.Outcome) *ferryv1.CallStatus {
 	savedMs := b.timeMs - o.AgeMs
 	status := &ferryv1.CallStatus{
 		Stage: ferryv1.Stage_STAGE_SETTLED, Key: o.Key, Index: o.Index, ContentDigest: o.Digest[:],
-		Pair:        &ferryv1.Pair{From: c.ledger + "/" + o.Pair.From, To: o.Peer + "/" + o.Pair.To, Lane: uint32(o.Pair.Lane)},
-		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs, CancelSent: o.CancelSent,
+		Pair: &ferryv1.Pair{
+			From: c.ledger + "/" + o.Pair.From, To: o.Peer + "/" + o.Pair.To, Lane: uint32(o.Pair.Lane),
+		},
+		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs,
+		CancelSent:    o.CancelSent,
 		SettledHeight: b.height, SettledUnixMs: b.timeMs, Waived: o.Waived, Parent: event.ParentOf(c.ledger, o.Parent),
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
 	}

@@ -37,7 +37,8 @@ func ClientTLS(key ed25519.PrivateKey, pinned PublicKey) (*tls.Config, error) {
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if got, _ := PeerKey(&state); got != pinned || got.IsZero() {
-			return fmt.Errorf("the server's key is %s, not the pinned key %s: another network may have that address", got, pinned)
+			return fmt.Errorf("the server's key is %s, not the pinned key %s: another network may have that address",
+				got, pinned)
 		}
 		return nil
 	}

@@ -16,7 +16,8 @@ func (l *Ledger) ArchiveURL() (*url.URL, error) {
 	if err != nil || bucket.Scheme != "https" && bucket.Scheme != "http" || bucket.Host == "" ||
 		bucket.User != nil || bucket.RawQuery != "" || strings.Trim(bucket.Path, "/") == "" {
 		// It does not repeat the text, which may hold a password.
-		return nil, errors.New("a bucket is written https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, with no credentials")
+		return nil, errors.New("a bucket is written https://HOST/BUCKET or https://HOST/BUCKET/PREFIX, with no " +
+			"credentials")
 	}
 	return bucket, nil
 }

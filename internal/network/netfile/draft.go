@@ -73,7 +73,8 @@ func (d *Draft) edited() ([]byte, error) {
 		}
 		at, old := fmt.Sprintf("ledgers[%d].", i), was.Ledgers[i]
 		err = errors.Join(err, patch(text, at+"gateways", old.Gateways, l.Gateways),
-			patch(text, at+"former_gateways", old.FormerGateways, l.FormerGateways), patch(text, at+"rotations", old.Rotations, l.Rotations))
+			patch(text, at+"former_gateways", old.FormerGateways, l.FormerGateways),
+			patch(text, at+"rotations", old.Rotations, l.Rotations))
 	}
 	if err != nil {
 		return nil, err

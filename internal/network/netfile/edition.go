@@ -68,7 +68,8 @@ func (n *Network) Add(part *Network, edition int) error {
 			m.Joined = edition
 			n.Members = append(n.Members, m)
 		} else if known.Key != m.Key {
-			conflicts = append(conflicts, fmt.Errorf("the network has a member named %s with another record key", m.Name))
+			conflicts = append(conflicts,
+				fmt.Errorf("the network has a member named %s with another record key", m.Name))
 		}
 	}
 	for _, l := range part.Ledgers {
@@ -153,7 +154,8 @@ func (n *Network) RemoveRelay(name string) bool {
 func (n *Network) RemoveGateway(l *Ledger, name string) bool {
 	at := slices.IndexFunc(l.Gateways, func(g Gateway) bool { return g.Name == name })
 	if at >= 0 {
-		l.FormerGateways = append(l.FormerGateways, Former{name, l.Gateways[at].Key, l.Gateways[at].Joined, n.NextEdition()})
+		l.FormerGateways = append(l.FormerGateways,
+			Former{name, l.Gateways[at].Key, l.Gateways[at].Joined, n.NextEdition()})
 		l.Gateways = slices.Delete(l.Gateways, at, at+1)
 	}
 	return at >= 0

@@ -68,7 +68,8 @@ func (c *checker) engine(at string, l *Ledger) {
 	traits := l.Traits()
 	switch {
 	case traits.Attached && l.TrustRoot == nil:
-		c.addf(at+"engine", "%.80q is not an engine: want %q or %q, or a trust_root for any other", l.Engine, Sim, Comet)
+		c.addf(at+"engine", "%.80q is not an engine: want %q or %q, or a trust_root for any other",
+			l.Engine, Sim, Comet)
 	case traits.Attached:
 		c.add(at+"engine", CheckName(l.Engine))
 		c.add(at+"trust_root.kind", CheckName(l.TrustRoot.Kind))

@@ -139,7 +139,8 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	}
 	for i := range gateways {
 		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)
-		l.Gateways = append(l.Gateways, Gateway{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))})
+		l.Gateways = append(l.Gateways,
+			Gateway{Name: name, Address: hosts.address(host), Key: s.key(s.layout.ProcessKey(name))})
 	}
 
 	token := identity.NewToken()

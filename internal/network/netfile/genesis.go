@@ -18,7 +18,9 @@ import (
 func (n *Network) Genesis(l *Ledger) registry.Genesis {
 	n = n.Written()
 	l = cmp.Or(n.Ledger(l.Name), l)
-	genesis := registry.Genesis{Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators), KeyWindowS: l.KeyWindowS}
+	genesis := registry.Genesis{
+		Admin: registry.Key(l.Admin), Root: n.TrustRoot(l, l.Validators), KeyWindowS: l.KeyWindowS,
+	}
 	genesis.Versions = registry.Versions{Rules: l.Rules, Contracts: l.ContractVersions}
 	for i := range n.Ledgers {
 		if peer := &n.Ledgers[i]; peer.Name != l.Name && peer.Joined <= l.Joined {
@@ -41,10 +43,12 @@ func (n *Network) Genesis(l *Ledger) registry.Genesis {
 	}
 	genesis.Relays, genesis.Gateways = present(relays, l.Joined), present(gateways, l.Joined)
 	for _, s := range l.Services {
-		genesis.Services = append(genesis.Services, registry.Service{Name: s.Name, Contract: s.Contract, Callers: s.Callers, StallLimitMs: s.StallLimitMS})
+		genesis.Services = append(genesis.Services,
+			registry.Service{Name: s.Name, Contract: s.Contract, Callers: s.Callers, StallLimitMs: s.StallLimitMS})
 	}
 	for _, token := range l.Tokens {
-		genesis.Tokens = append(genesis.Tokens, registry.Token{Name: token.Name, Hash: registry.Key(token.Hash), Services: token.Services})
+		genesis.Tokens = append(genesis.Tokens,
+			registry.Token{Name: token.Name, Hash: registry.Key(token.Hash), Services: token.Services})
 	}
 	return genesis
 }

@@ -76,7 +76,8 @@ func (h *hosts) address(host string) string {
 		}
 		h.taken[host]++
 		if port < 1 || port > lastPort {
-			h.err = fmt.Errorf("ports from %d on do not fit between 1 and %d, above which outgoing connections may take them: choose another base port", h.base, lastPort)
+			h.err = fmt.Errorf("ports from %d on do not fit between 1 and %d, above which outgoing connections may "+
+				"take them: choose another base port", h.base, lastPort)
 			return ""
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))

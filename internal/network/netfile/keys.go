@@ -46,7 +46,8 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 			return l.NewValidator(ledger, node)
 		}
 	}
-	return identity.PublicKey{}, fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
+	return identity.PublicKey{},
+		fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
 }
 
 func keyFile(dir string, key identity.PublicKey) string {

@@ -117,7 +117,8 @@ func (n *Network) CheckPart(name string) error {
 	var mistakes []error
 	for _, p := range n.Processes() {
 		if !member.Owns(name, p.Name) {
-			mistakes = append(mistakes, fmt.Errorf("the name of %s's node %s must start with %q", name, p.Name, name+"."))
+			mistakes = append(mistakes,
+				fmt.Errorf("the name of %s's node %s must start with %q", name, p.Name, name+"."))
 		}
 	}
 	return errors.Join(mistakes...)
@@ -135,8 +136,9 @@ func (n *Network) With(records ...*member.Record) *Network {
 		}
 		if next == n {
 			next = &Network{
-				Name: n.Name, Members: slices.Clone(n.Members), Relays: slices.Clone(n.Relays), FormerRelays: n.FormerRelays,
-				Ledgers: slices.Clone(n.Ledgers), written: n.Written(), records: map[string]*member.Record{},
+				Name: n.Name, Members: slices.Clone(n.Members), Relays: slices.Clone(n.Relays),
+				FormerRelays: n.FormerRelays,
+				Ledgers:      slices.Clone(n.Ledgers), written: n.Written(), records: map[string]*member.Record{},
 			}
 			maps.Copy(next.records, n.records)
 		}
@@ -147,7 +149,8 @@ func (n *Network) With(records ...*member.Record) *Network {
 
 func (n *Network) supersededBy(record *member.Record) bool {
 	listed, held := n.Member(record.Name), n.records[record.Name]
-	return listed == nil || listed.Key != record.Key || record.Number > 0 && (held == nil || record.Number > held.Number)
+	return listed == nil || listed.Key != record.Key ||
+		record.Number > 0 && (held == nil || record.Number > held.Number)
 }
 
 func (n *Network) lay(record *member.Record) {
@@ -161,7 +164,8 @@ func (n *Network) lay(record *member.Record) {
 	if err != nil {
 		return // A member that garbles its own record keeps the machines that it had.
 	}
-	n.Relays = append(slices.DeleteFunc(n.Relays, func(r Relay) bool { return member.Owns(record.Name, r.Name) }), part.Relays...)
+	n.Relays = append(slices.DeleteFunc(n.Relays, func(r Relay) bool { return member.Owns(record.Name, r.Name) }),
+		part.Relays...)
 	for _, published := range part.Ledgers {
 		if n.Ledger(record.Name) == nil {
 			published.Validators, published.TrustRoot = nil, nil
@@ -173,7 +177,9 @@ func (n *Network) lay(record *member.Record) {
 				published.Nodes[i].Chain = l.Nodes[at].Chain
 			}
 		}
-		byHand := slices.DeleteFunc(slices.Clone(l.Gateways), func(g Gateway) bool { return member.Owns(record.Name, g.Name) })
+		byHand := slices.DeleteFunc(slices.Clone(l.Gateways), func(g Gateway) bool {
+			return member.Owns(record.Name, g.Name)
+		})
 		l.Nodes, l.Gateways, l.Site = published.Nodes, append(published.Gateways, byHand...), published.Site
 		l.Retired = record.Standing == member.Retired
 	}
@@ -181,7 +187,8 @@ func (n *Network) lay(record *member.Record) {
 
 // Same reports whether two entries give a node the same name, addresses and key.
 func (n Node) Same(other Node) bool {
-	return n.Name == other.Name && n.Address == other.Address && n.ConsensusAddress == other.ConsensusAddress && n.Key == other.Key
+	return n.Name == other.Name && n.Address == other.Address && n.ConsensusAddress == other.ConsensusAddress &&
+		n.Key == other.Key
 }
 
 func (c *checker) members(n *Network) {

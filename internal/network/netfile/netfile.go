@@ -47,7 +47,8 @@ type Ledger struct {
 	EmptyBlocks *bool `toml:"empty_blocks"`
 	// Assist, if false, makes a simulated ledger do nothing for Ferry that another's ledger would not.
 	Assist *bool `toml:"assist,omitempty"`
-	// PhaseMS is how long after each multiple of the interval a CometBFT ledger cuts. If nil, such ledgers are spread evenly.
+	// PhaseMS is how long after each multiple of the interval a CometBFT ledger cuts. If nil, such ledgers are spread
+	// evenly.
 	PhaseMS *int `toml:"phase_ms,omitempty"`
 	// KeyWindowS is how long the ledger at first remembers a dated key after its call has ended. Zero is an hour.
 	KeyWindowS int64 `toml:"key_window_s,omitempty"`
@@ -191,7 +192,8 @@ func (n *Network) Processes() []Process {
 			nodes = append(nodes, Process{RoleLedger, node.Name, node.Key, hostOf(node.Address), l, j, node.Address})
 		}
 		for j, gateway := range l.Gateways {
-			gateways = append(gateways, Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address})
+			gateways = append(gateways,
+				Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address})
 		}
 	}
 	for _, relay := range n.Relays {

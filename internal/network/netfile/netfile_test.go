@@ -80,7 +80,8 @@ func TestGenerate(t *testing.T) {
 		}
 	}
 	token, err := identity.LoadToken(layout.Token("port", netfile.AppToken))
-	if err != nil || identity.HashToken(token) != network.Ledgers[0].Tokens[0].Hash || strings.Contains(text(t, layout), token) {
+	if err != nil || identity.HashToken(token) != network.Ledgers[0].Tokens[0].Hash ||
+		strings.Contains(text(t, layout), token) {
 		t.Errorf("the file should hold the token's hash and not the token: %v", err)
 	}
 	if root := network.Genesis(&network.Ledgers[1]).Root; !root.Equal(comet.Root(quorum.Validators(root.Data))) {
@@ -94,7 +95,9 @@ func TestGenerate(t *testing.T) {
 func TestBadPlanLeavesNothing(t *testing.T) {
 	far := plan("port")
 	far.BasePort = 16383
-	for name, bad := range map[string]netfile.Plan{"path": plan("../port"), "twice": plan("port", "port"), "ports": far} {
+	for name, bad := range map[string]netfile.Plan{
+		"path": plan("../port"), "twice": plan("port", "port"), "ports": far,
+	} {
 		dir := t.TempDir()
 		_, err := netfile.Generate(netfile.In(filepath.Join(dir, "net")), bad)
 		if entries, _ := os.ReadDir(dir); err == nil || len(entries) > 0 {
@@ -134,7 +137,10 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"engine = ", "site = 'Far East'\nengine = ", "ledgers[1].site: "},
 		{bank.Nodes[0].Address, "localhost", "ledgers[1].nodes[0].address: "},
 		{"callers = ['*']", "callers = ['port']", "ledgers[1].services[0].callers[0]: "},
-		{"services = ['*']", "services = ['nope']", `ledgers[1].tokens[0].services[0]: the ledger has no service "nope"`},
+		{
+			"services = ['*']", "services = ['nope']",
+			`ledgers[1].tokens[0].services[0]: the ledger has no service "nope"`,
+		},
 		{"route_calls = 1048576", "route_calls = 10", "ledgers[1].terms.route_calls: is 10"},
 	} {
 		at := strings.LastIndex(good, c.old)

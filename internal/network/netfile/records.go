@@ -44,7 +44,8 @@ func readRecords(path string) (records []*member.Record, err error) {
 func Keep(path string, record *member.Record) error {
 	file, encoded := filepath.Join(recordsDir(path), record.Name+recordExtension), record.Encode()
 	raw, _ := os.ReadFile(file) // A file that cannot be read is replaced.
-	if held, err := member.Decode(raw); bytes.Equal(raw, encoded) || err == nil && errors.Is(record.Follows(held), member.ErrOld) {
+	if held, err := member.Decode(raw); bytes.Equal(raw, encoded) ||
+		err == nil && errors.Is(record.Follows(held), member.ErrOld) {
 		return nil
 	}
 	return writePublic(file, encoded)

@@ -30,7 +30,8 @@ var (
 // CheckName returns an error unless name can name a network, ledger, process, service or token.
 func CheckName(name string) error {
 	if len(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("%.80q is not a name: want 1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a letter or digit", name)
+		return fmt.Errorf("%.80q is not a name: want 1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a "+
+			"letter or digit", name)
 	}
 	return nil
 }
@@ -173,7 +174,8 @@ func (c *checker) processes(at string, l *Ledger) {
 	case traits.Attached && len(l.Nodes) == 0:
 		c.addf(at+"nodes", "is empty: an attached ledger needs an adapter")
 	case traits.Consensus && len(l.Nodes) < len(l.Validators):
-		c.addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes), len(l.Validators))
+		c.addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes),
+			len(l.Validators))
 	}
 	for i, node := range l.Nodes {
 		at := fmt.Sprintf("%snodes[%d].", at, i)
@@ -276,7 +278,8 @@ func (c *checker) key(field string, key identity.PublicKey) {
 
 func (c *checker) address(field, address string) {
 	host, port, err := net.SplitHostPort(address)
-	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || !validHost(host) {
+	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 ||
+		!validHost(host) {
 		c.addf(field, "%.80q is not an address that others can reach: want host:port, such as 127.0.0.1:7001", address)
 		return
 	}

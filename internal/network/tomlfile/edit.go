@@ -49,7 +49,8 @@ func (t *Text) Append(list string, entry any) error {
 	if end, tables := last(pieces, func(p piece) bool { return strings.HasPrefix(p.path, list+"[") && p.top }); tables {
 		text, err := toml.Marshal(map[string]any{key: []any{entry}})
 		headers := regexp.MustCompile(`(?m)^(\[\[?)` + regexp.QuoteMeta(key))
-		t.insert(t.lineEnd(end.end), "\n\n"+strings.TrimSpace(headers.ReplaceAllString(string(text), "${1}"+indexes.ReplaceAllString(list, ""))))
+		t.insert(t.lineEnd(end.end), "\n\n"+
+			strings.TrimSpace(headers.ReplaceAllString(string(text), "${1}"+indexes.ReplaceAllString(list, ""))))
 		return err
 	}
 	text, err := toml.Marshal(struct {
@@ -63,7 +64,9 @@ func (t *Text) Append(list string, entry any) error {
 		t.appendInline(pieces, whole, inline)
 		return nil
 	}
-	switch sibling, found := last(pieces, func(p piece) bool { return p.holder == holder && p.kind == unstable.KeyValue }); {
+	switch sibling, found := last(pieces, func(p piece) bool {
+		return p.holder == holder && p.kind == unstable.KeyValue
+	}); {
 	case !found:
 		return fmt.Errorf("there is no table to hold %s", list)
 	case sibling.top:
@@ -83,7 +86,8 @@ func (t *Text) appendInline(pieces []piece, list piece, entry string) {
 	} else {
 		t.insert(bracket, "\n  "+entry+",\n")
 	}
-	if before, found := last(pieces, func(p piece) bool { return p.holder == list.path }); found && t.data[t.skip(before.end)] != ',' {
+	if before, found := last(pieces, func(p piece) bool { return p.holder == list.path }); found &&
+		t.data[t.skip(before.end)] != ',' {
 		t.insert(before.end, ",")
 	}
 }

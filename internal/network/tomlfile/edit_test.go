@@ -27,7 +27,8 @@ func TestEditsOnlyInsert(t *testing.T) {
 		"[[ships]]\nname = 's'\ncrates = [{name = 'a'}, {name = '} # ,'}] # one\n",
 		"[[ships]]\nname = 's'\ncrates = [\n  # one\n  {name = 'a'}, # two\n  {name = 'b'} # three, }\n]\n",
 		"[[ships]]\nname = 's'\ncrates = [{name = 'a'} # one\n  , {\n name = 'b', # two\n },]\n",
-		"[[ships]]\nname = 's'\n  [[ships.crates]] # one\n  name = '''\na'''\n\n# two\n[[ships.crates]]\n'name' = 'b'\n[[ships]]\nname = 't'\n",
+		"[[ships]]\nname = 's'\n  [[ships.crates]] # one\n  name = '''\na'''\n\n# two\n[[ships.crates]]\n'name' = " +
+			"'b'\n[[ships]]\nname = 't'\n",
 		"ships = [{name = 's'}, {name = 't'}]",
 		"ships = [\n{name = 's', crates = [{name = 'a'}, {name = 'b'}]} # one\n]",
 	} {

@@ -78,7 +78,10 @@ func reword(message string) string {
 	if parts == nil {
 		return message
 	}
-	for _, want := range [][2]string{{"int", "a whole number"}, {"uint", "a whole number"}, {"float", "a number"}, {"string", "text in quotes"}, {"bool", "true or false"}, {"[]", "a list"}} {
+	for _, want := range [][2]string{
+		{"int", "a whole number"}, {"uint", "a whole number"}, {"float", "a number"}, {"string", "text in quotes"},
+		{"bool", "true or false"}, {"[]", "a list"},
+	} {
 		if strings.HasPrefix(parts[2], want[0]) {
 			return fmt.Sprintf("want %s, not a TOML %s", want[1], parts[1])
 		}

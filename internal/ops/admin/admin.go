@@ -50,13 +50,17 @@ func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*
 	key, err := identity.LoadKey(layout.AdminKey(l.Name))
 	if err != nil {
 		return nil, hint.Next(fmt.Errorf("the admin key of ledger %s: %w", l.Name, err),
-			"put the key there from its backup, with mode 600 and this user as its owner, or name another keys directory with --keys")
+			"put the key there from its backup, with mode 600 and this user as its owner, or name another keys "+
+				"directory with --keys")
 	}
 	return dial(network, layout, l, key)
 }
 
 func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
-	config := ledger.Config{Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	config := ledger.Config{
+		Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second,
+		Logger: slog.New(slog.DiscardHandler),
+	}
 	client, err := ledger.Dial(config)
 	if err != nil {
 		return nil, err

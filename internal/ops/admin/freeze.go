@@ -18,7 +18,9 @@ func (a *Admin) LastFreeze(ctx context.Context, peer string) (_ *proof.Evidence,
 		return nil, 0, err
 	}
 	said := proof.Accusation{Height: kept.GetHeight()}
-	request := &ledgerv1.FollowRequest{From: said.Height, To: said.Height, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}}
+	request := &ledgerv1.FollowRequest{
+		From: said.Height, To: said.Height, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES},
+	}
 	err = a.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		said.TimeMs = response.GetBlock().GetTimeUnixMs()
 		for notice, err := range event.Notices(response.GetBlock().GetNotices()) {
@@ -34,7 +36,9 @@ func (a *Admin) LastFreeze(ctx context.Context, peer string) (_ *proof.Evidence,
 	if err != nil {
 		return nil, 0, err
 	}
-	evidence := &proof.Evidence{Format: proof.EvidenceFormat, Ledger: peer, Delivery: kept.GetDelivery(), Accusation: said}
+	evidence := &proof.Evidence{
+		Format: proof.EvidenceFormat, Ledger: peer, Delivery: kept.GetDelivery(), Accusation: said,
+	}
 	return evidence, uint64(max(kept.GetAttestedUnixMs(), said.TimeMs) - said.TimeMs), evidence.ProveFreeze(ctx, a)
 }
 
@@ -47,6 +51,8 @@ func (a *Admin) Thaw(ctx context.Context, peer string) (uint64, error) {
 	}
 	return a.unless(ctx, registry.Change{Thaw: &registry.Thaw{Peer: peer, AheadMs: aheadMs}}, func() bool {
 		now, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
-		return err == nil && slices.ContainsFunc(now.GetRoutes(), func(r *ferryv1.RouteStatus) bool { return r.GetPeer() == peer && r.GetFrozen() == "" })
+		return err == nil && slices.ContainsFunc(now.GetRoutes(), func(r *ferryv1.RouteStatus) bool {
+			return r.GetPeer() == peer && r.GetFrozen() == ""
+		})
 	})
 }

@@ -68,5 +68,7 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 		}
 		calls = append(calls, response.GetCalls()...)
 	}
-	return slices.DeleteFunc(calls, func(call *ferryv1.CallStatus) bool { return call.GetStage() != ferryv1.Stage_STAGE_SAVED }), nil
+	return slices.DeleteFunc(calls, func(call *ferryv1.CallStatus) bool {
+		return call.GetStage() != ferryv1.Stage_STAGE_SAVED
+	}), nil
 }

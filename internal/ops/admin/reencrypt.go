@@ -17,7 +17,9 @@ func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err e
 	if err != nil {
 		return "", 0, err
 	}
-	request := &ledgerv1.FollowRequest{From: retired + 1, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}}
+	request := &ledgerv1.FollowRequest{
+		From: retired + 1, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES},
+	}
 	err = a.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		for notice, err := range event.Notices(response.GetBlock().GetNotices()) {
 			if err != nil {

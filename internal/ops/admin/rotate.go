@@ -25,7 +25,8 @@ func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicK
 		validators = append(validators, identity.PublicKey(key))
 	}
 	if replace < 0 || replace > len(validators) {
-		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators), a.Ledger.Name)
+		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators),
+			a.Ledger.Name)
 	}
 	for i := range cmp.Or(replace, len(validators)) {
 		if validators[i], err = a.layout.Successor(a.Ledger, validators[i]); err != nil {

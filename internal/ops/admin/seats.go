@@ -32,9 +32,10 @@ func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
 		seats.Validators = append(seats.Validators, identity.PublicKey(key))
 	}
 	// A node that fails has no entry.
-	answers, _ := directory.AskEach(ctx, seats.nodes, a.config.Key, func(ctx context.Context, link *directory.Link) (*memberv1.ValidatorsResponse, error) {
-		return link.Validators(ctx, &memberv1.ValidatorsRequest{})
-	})
+	answers, _ := directory.AskEach(ctx, seats.nodes, a.config.Key,
+		func(ctx context.Context, link *directory.Link) (*memberv1.ValidatorsResponse, error) {
+			return link.Validators(ctx, &memberv1.ValidatorsRequest{})
+		})
 	for i, answer := range answers {
 		if answer == nil {
 			continue
@@ -54,20 +55,23 @@ func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
 // is the one that no other node holds.
 func (s *Seats) Of(node string) (int, error) {
 	if keys, answered := s.held[node]; answered {
-		return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(keys, key) }), nil
+		return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(keys, key) }),
+			nil
 	}
 	unheld := slices.Clone(s.Validators)
 	for _, other := range s.nodes {
 		keys, answered := s.held[other.Name]
 		if !answered && other.Name != node {
-			return 0, fmt.Errorf("neither %s nor %s answers, so nothing shows which validator key is whose", node, other.Name)
+			return 0, fmt.Errorf("neither %s nor %s answers, so nothing shows which validator key is whose",
+				node, other.Name)
 		}
 		unheld = slices.DeleteFunc(unheld, func(key identity.PublicKey) bool { return slices.Contains(keys, key) })
 	}
 	if len(unheld) > 1 {
 		return 0, fmt.Errorf("%s does not answer, and no other node holds any of %d validator keys", node, len(unheld))
 	}
-	return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(unheld, key) }), nil
+	return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(unheld, key) }),
+		nil
 }
 
 // Passing returns the validators after one node has taken another's seat, or nil if the other has none.

@@ -90,7 +90,8 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		return plan, 0, err
 	}
 	wanted := inForce.With(plan.Versions).String()
-	if planned := current.Upgrade; planned != nil && wanted == inForce.With(planned.Versions).String() && (plan.Height == 0 || plan.Height == planned.Height) {
+	if planned := current.Upgrade; planned != nil && wanted == inForce.With(planned.Versions).String() &&
+		(plan.Height == 0 || plan.Height == planned.Height) {
 		return *planned, 0, nil
 	}
 	if wanted == inForce.String() {
@@ -145,7 +146,8 @@ func (a *Admin) reportsWithout(ctx context.Context, current *registry.Registry, 
 	reports := slices.DeleteFunc(a.Reports(ctx), func(r Report) bool { return slices.Contains(without, r.Node) })
 	left := len(a.config.Nodes) - len(reports)
 	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); 3*left >= voters {
-		return nil, fmt.Errorf("ledger %s would halt without %d of its %d validating nodes", a.Ledger.Name, left, voters)
+		return nil, fmt.Errorf("ledger %s would halt without %d of its %d validating nodes", a.Ledger.Name,
+			left, voters)
 	}
 	return reports, nil
 }

@@ -52,7 +52,8 @@ func (a *app) adminCommand() *cobra.Command {
 		group("service", "Add services and set their stall limits", a.serviceAddCommand(), a.serviceSetCommand()),
 		group("caller", "Say who may call a service", a.callerAddCommand(), a.callerRemoveCommand()),
 		group("token", "Let apps act as services", a.tokenCreateCommand(), a.tokenRemoveCommand()),
-		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(), a.peerResealCommand(),
+		group("peer", "Register other ledgers", a.peerAddCommand(), a.peerRaiseCommand(), a.peerTrustCommand(),
+			a.peerResealCommand(),
 			a.peerSuspendCommand(), a.peerResumeCommand(), a.peerCallsCommand()),
 		group("node", "Change a ledger's nodes", a.nodeAddCommand(), a.nodeMoveCommand(), a.nodeRemoveCommand()),
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
@@ -87,7 +88,9 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 }
 
 // readCommand completes a command that reads the ledger in its first argument.
-func (a *app) readCommand(cmd *cobra.Command, run func(ctx context.Context, client *admin.Admin, args []string) error) *cobra.Command {
+func (a *app) readCommand(
+	cmd *cobra.Command, run func(ctx context.Context, client *admin.Admin, args []string) error,
+) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, err := a.network()
 		if err != nil {
@@ -105,7 +108,9 @@ func (a *app) readCommand(cmd *cobra.Command, run func(ctx context.Context, clie
 }
 
 // changeCommand completes a command that changes ledgers. What it did change is printed even if it fails.
-func (a *app) changeCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
+func (a *app) changeCommand(
+	cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error,
+) *cobra.Command {
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the change to be final")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		queued, cancel := context.WithTimeout(cmd.Context(), *wait)
@@ -195,7 +200,8 @@ func (a *app) withAdmin(network *netfile.Network, l *netfile.Ledger, use func(*a
 	case hint.Of(err) != "" || errors.As(err, new(usageError)):
 		return err
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
-		return hint.Next(err, "a change may still take effect, once at most: check with `ferry admin show%s %s`", a.pathFlags(), l.Name)
+		return hint.Next(err, "a change may still take effect, once at most: check with `ferry admin show%s %s`",
+			a.pathFlags(), l.Name)
 	case errors.As(err, new(*connect.Error)) && !ledger.Refusal(err):
 		return hint.Next(err, "see whether the ledger runs with `ferry doctor%s`, then run this again", a.pathFlags())
 	}
@@ -235,7 +241,8 @@ func (s *session) save() (err error) {
 }
 
 func (s *session) noAdminKey() error {
-	return hint.Next(fmt.Errorf("%s holds the admin key of no ledger that this applies to", s.layout().Keys), "name the keys directory with --keys")
+	return hint.Next(fmt.Errorf("%s holds the admin key of no ledger that this applies to", s.layout().Keys),
+		"name the keys directory with --keys")
 }
 
 func without(ledgers []*netfile.Ledger, name string) []*netfile.Ledger {

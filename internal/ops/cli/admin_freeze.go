@@ -15,11 +15,13 @@ func (a *app) evidenceCommand() *cobra.Command {
 		Short: "Export what a peer was last frozen for",
 		Long: `Export the proof that a peer was frozen, for anyone to check with "ferry verify".
 
-The file shows nothing of any call, unless --disclose adds the delivery and the reason. Give that one only to the peer.`,
+The file shows nothing of any call, unless --disclose adds the delivery and the reason.
+Give that one only to the peer.`,
 		Args: Arguments(2, 2),
 	}
 	out := cmd.Flags().String("out", "", "write the evidence to this `file` (default standard output)")
-	disclose := cmd.Flags().Bool("disclose", false, "include the delivery's calls and results in the clear, and the reason")
+	disclose := cmd.Flags().Bool("disclose", false,
+		"include the delivery's calls and results in the clear, and the reason")
 	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, args []string) error {
 		evidence, _, err := client.LastFreeze(ctx, args[1])
 		if err == nil && !*disclose {
@@ -49,6 +51,8 @@ Nothing that the peer attested before the thaw can freeze it again. What it atte
 		if _, err := findLedger(s.network, args[1]); err != nil {
 			return err
 		}
-		return s.on(args[0], "thaw "+args[1], func(client *admin.Admin) (uint64, error) { return client.Thaw(ctx, args[1]) })
+		return s.on(args[0], "thaw "+args[1], func(client *admin.Admin) (uint64, error) {
+			return client.Thaw(ctx, args[1])
+		})
 	})
 }

@@ -43,7 +43,8 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	for _, flag := range []string{"--validators=", "--frozen-by-validators=", "--payload="} {
 		o.Expect("verify "+path+" "+flag, 2)
 	}
-	o.Expect("verify "+path+" --frozen-by-validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
+	o.Expect("verify "+path+" --frozen-by-validators "+o.Network().Ledger("port").Validators[0].String(), 1,
+		"NOT proven")
 	bare := evidence
 	bare.Freeze = nil
 	encoded, err := json.Marshal(bare)
@@ -60,7 +61,8 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	}
 
 	// R18: by default the file is fit for a third party.
-	if redacted.Delivery != nil || redacted.Accusation.Reason != "" || bytes.Contains(slices.Concat(redacted.Seal, redacted.Freeze), []byte("echo")) {
+	if redacted.Delivery != nil || redacted.Accusation.Reason != "" ||
+		bytes.Contains(slices.Concat(redacted.Seal, redacted.Freeze), []byte("echo")) {
 		t.Errorf("the evidence discloses calls: %+v", redacted)
 	}
 	verifyRedacted := func(wantCode int, want ...string) {

@@ -20,7 +20,8 @@ func (a *app) nodeAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add LEDGER NAME HOST:PORT --consensus HOST:PORT",
 		Short: "Add a node to a CometBFT ledger, as a spare or in place of another",
-		Long: `Add a node to a CometBFT ledger. On its machine, first run "ferry member fetch" and "ferry member key NAME --node", and start it.
+		Long: `Add a node to a CometBFT ledger.
+On its machine, first run "ferry member fetch" and "ferry member key NAME --node", and start it.
 
 With --replace this waits until it has caught up, gives it the other node's seat among the validators, and removes
 that node, which need not be running. If it is cut short, run it again.`,
@@ -37,7 +38,8 @@ that node, which need not be running. If it is cut short, run it again.`,
 		node := netfile.Node{Name: args[1], Address: args[2], ConsensusAddress: *consensus}
 		switch {
 		case !l.Traits().Consensus:
-			return hint.Next(errors.New("only a CometBFT ledger can be given nodes"), "move one with `ferry admin node move`")
+			return hint.Next(errors.New("only a CometBFT ledger can be given nodes"),
+				"move one with `ferry admin node move`")
 		case !member.Owns(l.Name, node.Name) || *old == node.Name || *consensus == "":
 			return usageError{fmt.Errorf("give --consensus, and a new name that starts with %q", l.Name+".")}
 		case *old != "" && nodeAt(l, *old) < 0 && nodeAt(l, node.Name) < 0:
@@ -105,11 +107,14 @@ func (a *app) nodeMoveCommand() *cobra.Command {
 		Short: "Publish a node's new address or key",
 		Long: `Publish a node's new address or key. It keeps its validator keys.
 
-A running node takes the new address if that is on its machine. If not, stop it afterwards and move its data and keys there.`,
+A running node takes the new address if that is on its machine.
+If not, stop it afterwards and move its data and keys there.`,
 		Args: Arguments(3, 3),
 	}
 	key := new(identity.PublicKey)
-	cmd.Flags().Func("key", "its new public `key` (default the one that it has)", func(text string) error { return key.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("key", "its new public `key` (default the one that it has)", func(text string) error {
+		return key.UnmarshalText([]byte(text))
+	})
 	consensus := cmd.Flags().String("consensus", "", "its new `host:port` for the other CometBFT nodes")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := s.nodesOf(ctx, args[0])
@@ -122,14 +127,17 @@ A running node takes the new address if that is on its machine. If not, stop it 
 				return noNode(l, args[1])
 			}
 			node := &next.Ledgers[0].Nodes[at]
-			node.Address, node.ConsensusAddress, node.Key = args[2], cmp.Or(*consensus, node.ConsensusAddress), cmp.Or(*key, node.Key)
+			node.Address, node.ConsensusAddress, node.Key = args[2], cmp.Or(*consensus, node.ConsensusAddress),
+				cmp.Or(*key, node.Key)
 			return nil
 		})
 	})
 }
 
 func (a *app) nodeRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove LEDGER NAME", Short: "Remove a CometBFT node that is not a validator", Args: Arguments(2, 2)}
+	cmd := &cobra.Command{
+		Use: "remove LEDGER NAME", Short: "Remove a CometBFT node that is not a validator", Args: Arguments(2, 2),
+	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := s.nodesOf(ctx, args[0])
 		if err != nil {
@@ -144,7 +152,8 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 				return err
 			}
 			if seat, err := seats.Of(args[1]); err != nil || seat >= 0 {
-				return hint.Next(cmp.Or(err, fmt.Errorf("%s is a validator", args[1])), "put another node in its place with `ferry admin node add --replace`")
+				return hint.Next(cmp.Or(err, fmt.Errorf("%s is a validator", args[1])),
+					"put another node in its place with `ferry admin node add --replace`")
 			}
 			return nil
 		}); err != nil {
@@ -156,7 +165,9 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 
 func (s *session) removeNode(ctx context.Context, ledger, name string) error {
 	return s.publish(ctx, ledger, "remove node "+name, func(next *draftRecord) error {
-		next.Ledgers[0].Nodes = slices.DeleteFunc(next.Ledgers[0].Nodes, func(n netfile.Node) bool { return n.Name == name })
+		next.Ledgers[0].Nodes = slices.DeleteFunc(next.Ledgers[0].Nodes, func(n netfile.Node) bool {
+			return n.Name == name
+		})
 		return nil
 	})
 }
@@ -170,7 +181,8 @@ func (s *session) nodesOf(ctx context.Context, name string) (*netfile.Ledger, er
 		return nil, err
 	}
 	if s.network.Member(name) == nil {
-		return nil, hint.Next(fmt.Errorf("%s has no record in which to publish its nodes", name), "run `ferry member publish%s %s` first", s.pathFlags(), name)
+		return nil, hint.Next(fmt.Errorf("%s has no record in which to publish its nodes", name),
+			"run `ferry member publish%s %s` first", s.pathFlags(), name)
 	}
 	return s.network.Ledger(name), nil
 }

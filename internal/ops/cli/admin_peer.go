@@ -19,7 +19,10 @@ import (
 )
 
 func (a *app) peerAddCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add PEER", Short: "Register a ledger of the network file, with its trust root and terms", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use: "add PEER", Short: "Register a ledger of the network file, with its trust root and terms",
+		Args: Arguments(1, 1),
+	}
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
 		peer, err := findLedger(s.network, args[0])
 		if err != nil {
@@ -32,7 +35,9 @@ func (a *app) peerAddCommand() *cobra.Command {
 		if ledgers = without(ledgers, peer.Name); len(ledgers) == 0 {
 			return s.noAdminKey()
 		}
-		return s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) })
+		return s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
+			return client.AddPeer(ctx, peer)
+		})
 	})
 }
 
@@ -43,8 +48,9 @@ func (a *app) peerRaiseCommand() *cobra.Command {
 		Long: `Raise the terms with a peer. Terms are never lowered.
 
 The receiving ledger raises --accept first. A sender that raises --send before that is frozen by its peer.`,
-		Example: "  ferry admin peer raise customs port --accept pair_calls=500000\n  ferry admin peer raise port customs --send pair_calls=500000",
-		Args:    Arguments(2, 2),
+		Example: "  ferry admin peer raise customs port --accept pair_calls=500000\n  ferry admin peer raise port " +
+			"customs --send pair_calls=500000",
+		Args: Arguments(2, 2),
 	}
 	accept := cmd.Flags().StringToInt64("accept", nil, "`term=value` that LEDGER accepts from PEER")
 	send := cmd.Flags().StringToInt64("send", nil, "`term=value` that PEER already accepts from LEDGER")
@@ -82,8 +88,10 @@ func (s *session) checkAccepted(ctx context.Context, sender, peer string, send m
 		}
 		for term, value := range send {
 			if value > accepted[term] {
-				return hint.Next(fmt.Errorf("%s accepts only %s=%d from %s, and would freeze it for more", peer, term, accepted[term], sender),
-					"first run `ferry admin peer raise%s %s %s --accept %s=%d`", s.pathFlags(), peer, sender, term, value)
+				return hint.Next(fmt.Errorf("%s accepts only %s=%d from %s, and would freeze it for more", peer, term,
+					accepted[term], sender),
+					"first run `ferry admin peer raise%s %s %s --accept %s=%d`", s.pathFlags(), peer,
+					sender, term, value)
 			}
 		}
 		return nil
@@ -105,13 +113,15 @@ func (a *app) peerTrustCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trust LEDGER PEER {--validators KEY,... | --root DATA}",
 		Short: "Replace a peer's trust root by hand",
-		Long: `Replace a peer's trust root by hand, when it was registered wrongly, has expired, or its keys were stolen.
+		Long: `Replace a peer's trust root by hand, when it was registered wrongly, has expired, or
+its keys were stolen.
 
 A planned rotation needs none of this: it travels on the route.`,
 		Args: Arguments(2, 2),
 	}
 	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` that attest the peer's next segment")
-	data := cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
+	data := cmd.Flags().BytesBase64("root", nil,
+		"in their place, the `data` of an attached ledger's trust root, in base64")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		peer, err := findLedger(s.network, args[1])
 		if err != nil {
@@ -121,7 +131,8 @@ A planned rotation needs none of this: it travels on the route.`,
 		if err != nil {
 			return err
 		}
-		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`", peer.Name, args[0])
+		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`",
+			peer.Name, args[0])
 		return s.on(args[0], "replace the trust root of "+peer.Name, func(client *admin.Admin) (uint64, error) {
 			return client.Admin(ctx, registry.Change{Trust: &registry.Trust{Peer: peer.Name, Root: root}})
 		})
@@ -131,12 +142,14 @@ A planned rotation needs none of this: it travels on the route.`,
 func trustRootOf(network *netfile.Network, l *netfile.Ledger, keys []string, data []byte) (route.TrustRoot, error) {
 	if l.Traits().Attached {
 		if len(data) == 0 || len(keys) > 0 {
-			return route.TrustRoot{}, usageError{fmt.Errorf("%s is a %s ledger: give its --root, and no --validators", l.Name, l.Engine)}
+			return route.TrustRoot{},
+				usageError{fmt.Errorf("%s is a %s ledger: give its --root, and no --validators", l.Name, l.Engine)}
 		}
 		return route.TrustRoot{Kind: l.TrustRoot.Kind, Data: data}, nil
 	}
 	if len(data) > 0 {
-		return route.TrustRoot{}, usageError{fmt.Errorf("%s is a %s ledger: give its --validators, and no --root", l.Name, l.Engine)}
+		return route.TrustRoot{},
+			usageError{fmt.Errorf("%s is a %s ledger: give its --validators, and no --root", l.Name, l.Engine)}
 	}
 	validators, err := parseKeys(keys)
 	return network.TrustRoot(l, validators), err
@@ -153,7 +166,9 @@ and until it names the present ones it takes nothing that is resealed.`,
 		Args: Arguments(2, 2),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		return s.on(args[0], "reseal the route to "+args[1], func(client *admin.Admin) (uint64, error) { return client.Reseal(ctx, args[1]) })
+		return s.on(args[0], "reseal the route to "+args[1], func(client *admin.Admin) (uint64, error) {
+			return client.Reseal(ctx, args[1])
+		})
 	})
 }
 

@@ -16,7 +16,8 @@ func TestARouteGoesOnAfterItsTrustRootIsReplacedByHand(t *testing.T) {
 			heal := o.Partition("k")
 			var rotated struct{ Details struct{ Validators []string } }
 			o.Decode(o.OK("admin", "rotate", "port", "--json"), &rotated)
-			o.Expect("admin peer trust customs port --validators "+strings.Join(rotated.Details.Validators, ","), 0, "peer reseal port customs")
+			o.Expect("admin peer trust customs port --validators "+strings.Join(rotated.Details.Validators, ","), 0,
+				"peer reseal port customs")
 			heal()
 			o.Eventually("doctor", "neglected route: port -> customs")
 

@@ -19,7 +19,8 @@ import (
 
 func keyFlag(cmd *cobra.Command) *identity.PublicKey {
 	key := new(identity.PublicKey)
-	cmd.Flags().Func("key", "its public `key`, if it runs elsewhere (default a key made here)", func(text string) error { return key.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("key", "its public `key`, if it runs elsewhere (default a key made here)",
+		func(text string) error { return key.UnmarshalText([]byte(text)) })
 	return key
 }
 
@@ -41,7 +42,10 @@ func (a *app) processKey(name string, given identity.PublicKey) (identity.Public
 }
 
 func (a *app) relayAddCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add NAME", Short: "Add a relay: by your record if its name starts with yours and a dot", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use: "add NAME", Short: "Add a relay: by your record if its name starts with yours and a dot",
+		Args: Arguments(1, 1),
+	}
 	key := keyFlag(cmd)
 	host := cmd.Flags().String("host", "", "the host whose `ferry up --host` runs it")
 	old := cmd.Flags().String("replace", "", "the `relay` of yours whose place it takes, which may have the same name")
@@ -58,7 +62,8 @@ func (a *app) relayAddCommand() *cobra.Command {
 		case err != nil && known == nil:
 			return err
 		case *old != "":
-			return usageError{errors.New("--replace is for the relays in your own record: add this one, and then remove the other")}
+			return usageError{errors.New("--replace is for the relays in your own record: add this one, and then " +
+				"remove the other")}
 		}
 		if known == nil {
 			if relay.Key, err = a.processKey(relay.Name, *key); err != nil {
@@ -69,16 +74,22 @@ func (a *app) relayAddCommand() *cobra.Command {
 				return err
 			}
 		} else if relay = *known; !key.IsZero() && *key != relay.Key {
-			return hint.Next(fmt.Errorf("relay %s is in the network file with another key", relay.Name), "choose another name, or remove that relay first")
+			return hint.Next(fmt.Errorf("relay %s is in the network file with another key", relay.Name),
+				"choose another name, or remove that relay first")
 		}
 		s.result.Details["key"] = relay.Key
-		s.result.Next = fmt.Sprintf("run `ferry relay%s %s`; other members run `ferry admin relay add %[2]s --key %s`", a.pathFlags(), relay.Name, relay.Key)
-		return s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) })
+		s.result.Next = fmt.Sprintf("run `ferry relay%s %s`; other members run `ferry admin relay add %[2]s --key %s`",
+			a.pathFlags(), relay.Name, relay.Key)
+		return s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) {
+			return client.AddRelay(ctx, relay)
+		})
 	})
 }
 
 // publishRelay adds a relay to its member's record, in place of old if that is named.
-func (s *session) publishRelay(ctx context.Context, owner string, relay netfile.Relay, key identity.PublicKey, old string) error {
+func (s *session) publishRelay(
+	ctx context.Context, owner string, relay netfile.Relay, key identity.PublicKey, old string,
+) error {
 	s.result.Next = fmt.Sprintf("run `ferry relay%s %s`", s.pathFlags(), relay.Name)
 	return s.publish(ctx, owner, "add relay "+relay.Name, func(next *draftRecord) (err error) {
 		known, replaced := next.Relay(relay.Name), next.Relay(old)
@@ -88,7 +99,8 @@ func (s *session) publishRelay(ctx context.Context, owner string, relay netfile.
 		case old == relay.Name && key.IsZero():
 			return usageError{errors.New("give the relay's new --key, or a new name")}
 		case known != nil && old != relay.Name && !key.IsZero() && key != known.Key:
-			return hint.Next(fmt.Errorf("relay %s has another key", relay.Name), "choose another name, or give --replace %s", relay.Name)
+			return hint.Next(fmt.Errorf("relay %s has another key", relay.Name),
+				"choose another name, or give --replace %s", relay.Name)
 		case known != nil && old != relay.Name:
 			relay = *known
 		default:
@@ -97,13 +109,17 @@ func (s *session) publishRelay(ctx context.Context, owner string, relay netfile.
 			}
 		}
 		s.result.Details["key"] = relay.Key
-		next.Relays = append(slices.DeleteFunc(next.Relays, func(r netfile.Relay) bool { return r.Name == old || r.Name == relay.Name }), relay)
+		next.Relays = append(slices.DeleteFunc(next.Relays, func(r netfile.Relay) bool {
+			return r.Name == old || r.Name == relay.Name
+		}), relay)
 		return err
 	})
 }
 
 func (a *app) relayRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove NAME", Short: "Take a relay off the roster, and end its access", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use: "remove NAME", Short: "Take a relay off the roster, and end its access", Args: Arguments(1, 1),
+	}
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
 		ledgers, err := s.chosen()
 		if err != nil {
@@ -114,7 +130,8 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 		if owner != "" {
 			return s.publish(ctx, owner, "remove relay "+args[0], func(next *draftRecord) error {
 				if !next.RemoveRelay(args[0]) {
-					return hint.Next(fmt.Errorf("the record of %s lists no relay %q", owner, args[0]), "`ferry validate` lists the relays")
+					return hint.Next(fmt.Errorf("the record of %s lists no relay %q", owner, args[0]),
+						"`ferry validate` lists the relays")
 				}
 				next.FormerRelays = nil
 				return nil
@@ -126,8 +143,11 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 				return err
 			}
 		}
-		err = s.onEach(ledgers, "remove relay "+args[0], func(client *admin.Admin) (uint64, error) { return client.RemoveRelay(ctx, args[0]) })
-		known := s.network.Relay(args[0]) != nil || slices.ContainsFunc(s.network.FormerRelays, func(f netfile.Former) bool { return f.Name == args[0] }) ||
+		err = s.onEach(ledgers, "remove relay "+args[0], func(client *admin.Admin) (uint64, error) {
+			return client.RemoveRelay(ctx, args[0])
+		})
+		known := s.network.Relay(args[0]) != nil ||
+			slices.ContainsFunc(s.network.FormerRelays, func(f netfile.Former) bool { return f.Name == args[0] }) ||
 			slices.ContainsFunc(s.result.Changes, func(c applied) bool { return c.Height > 0 })
 		if err == nil && !known {
 			s.result.Changes = nil
@@ -138,7 +158,10 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 }
 
 func (a *app) gatewayAddCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add LEDGER NAME HOST:PORT", Short: "Add a gateway: by your record if its name starts with yours and a dot", Args: Arguments(3, 3)}
+	cmd := &cobra.Command{
+		Use:   "add LEDGER NAME HOST:PORT",
+		Short: "Add a gateway: by your record if its name starts with yours and a dot", Args: Arguments(3, 3),
+	}
 	key := keyFlag(cmd)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := findLedger(s.network, args[0])
@@ -148,19 +171,24 @@ func (a *app) gatewayAddCommand() *cobra.Command {
 		gateway := netfile.Gateway{Name: args[1], Address: args[2], Joined: s.draft.NextEdition()}
 		if at := slices.IndexFunc(l.Gateways, func(g netfile.Gateway) bool { return g.Name == gateway.Name }); at >= 0 {
 			if gateway = l.Gateways[at]; gateway.Address != args[2] || !key.IsZero() && *key != gateway.Key {
-				return hint.Next(fmt.Errorf("gateway %s is in the network file with another address or key", gateway.Name), "choose another name, or remove that gateway first")
+				return hint.Next(fmt.Errorf("gateway %s is in the network file with another address or key",
+					gateway.Name), "choose another name, or remove that gateway first")
 			}
 		} else if err := s.addGateway(ctx, l.Name, &gateway, *key); err != nil {
 			return err
 		}
-		s.result.Next = fmt.Sprintf("run `ferry gateway%s %s`, and give apps the new network file", a.pathFlags(), gateway.Name)
+		s.result.Next = fmt.Sprintf("run `ferry gateway%s %s`, and give apps the new network file", a.pathFlags(),
+			gateway.Name)
 		return s.on(l.Name, "add gateway "+gateway.Name, func(client *admin.Admin) (uint64, error) {
-			return client.Set(ctx, registry.Change{SetGateway: &registry.Node{Name: gateway.Name, Key: registry.Key(gateway.Key)}})
+			return client.Set(ctx,
+				registry.Change{SetGateway: &registry.Node{Name: gateway.Name, Key: registry.Key(gateway.Key)}})
 		})
 	})
 }
 
-func (s *session) addGateway(ctx context.Context, ledger string, gateway *netfile.Gateway, key identity.PublicKey) (err error) {
+func (s *session) addGateway(
+	ctx context.Context, ledger string, gateway *netfile.Gateway, key identity.PublicKey,
+) (err error) {
 	owner, err := s.publisher(gateway.Name)
 	if err != nil {
 		return err
@@ -188,21 +216,30 @@ func (s *session) addGateway(ctx context.Context, ledger string, gateway *netfil
 }
 
 func (a *app) gatewayRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove LEDGER NAME", Short: "End a gateway's access, and take it out of the network file", Args: Arguments(2, 2)}
+	cmd := &cobra.Command{
+		Use: "remove LEDGER NAME", Short: "End a gateway's access, and take it out of the network file",
+		Args: Arguments(2, 2),
+	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := netfile.CheckName(args[1]); err != nil {
 			return usageError{err}
 		}
 		if err := s.on(args[0], "remove gateway "+args[1], func(client *admin.Admin) (uint64, error) {
-			known := slices.ContainsFunc(client.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Name == args[1] }) ||
-				slices.ContainsFunc(client.Ledger.FormerGateways, func(f netfile.Former) bool { return f.Name == args[1] })
+			known := slices.ContainsFunc(client.Ledger.Gateways, func(g netfile.Gateway) bool {
+				return g.Name == args[1]
+			}) ||
+				slices.ContainsFunc(client.Ledger.FormerGateways, func(f netfile.Former) bool {
+					return f.Name == args[1]
+				})
 			return client.Remove(ctx, registry.Change{RemoveGateway: args[1]}, known)
 		}); err != nil {
 			return err
 		}
 		if s.network.Owner(args[1]) == args[0] {
 			return s.publish(ctx, args[0], "withdraw gateway "+args[1], func(next *draftRecord) error {
-				next.Ledgers[0].Gateways = slices.DeleteFunc(next.Ledgers[0].Gateways, func(g netfile.Gateway) bool { return g.Name == args[1] })
+				next.Ledgers[0].Gateways = slices.DeleteFunc(next.Ledgers[0].Gateways, func(g netfile.Gateway) bool {
+					return g.Name == args[1]
+				})
 				return nil
 			})
 		}

@@ -12,7 +12,8 @@ func (a *app) reencryptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reencrypt LEDGER",
 		Short: "Replace the key to which peers encrypt their deliveries for a ledger",
-		Long: `Replace the key to which peers encrypt their deliveries for a ledger. Do so if the old one may have leaked.
+		Long: `Replace the key to which peers encrypt their deliveries for a ledger.
+Do so if the old one may have leaked.
 
 The ledger's nodes make the new key and delete the old. Relays tell the peers, which encrypt again all that
 is in flight, so no call is lost. A lost key, and the key of nodes that leave, are replaced without this.`,

@@ -13,7 +13,8 @@ func (a *app) rekeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rekey LEDGER",
 		Short: "Replace a ledger's admin key",
-		Long: `Replace a ledger's admin key with a new one, in the same file. Every copy of the old key then counts for nothing.
+		Long: `Replace a ledger's admin key with a new one, in the same file.
+Every copy of the old key then counts for nothing.
 
 If this is cut short, run it again. The network file keeps the first key, which is part of the genesis.`,
 		Args: Arguments(1, 1),
@@ -25,7 +26,8 @@ If this is cut short, run it again. The network file keeps the first key, which 
 				return 0, hint.Next(err, "keep every file in %s, and run this again", a.layout().LedgerKeys(args[0]))
 			}
 			s.result.Details["admin"], s.result.Details["key_file"] = key, a.layout().AdminKey(args[0])
-			s.result.Next = "back up the new key; if the old one leaked, check what is registered with `ferry admin show`"
+			s.result.Next = "back up the new key; if the old one leaked, check what is registered with `ferry " +
+				"admin show`"
 			return height, nil
 		})
 	})

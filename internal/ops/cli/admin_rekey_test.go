@@ -35,7 +35,8 @@ func TestRekeyShutsOutTheOldAdminKey(t *testing.T) {
 			o.Stop("port.node0")
 			o.Start()
 			o.Eventually("admin show port", "desk echo")
-			if shown := o.OK("admin", "show", "port"); strings.Contains(shown, o.Network().Ledger("port").Admin.String()) {
+			if shown := o.OK("admin", "show", "port"); strings.Contains(shown,
+				o.Network().Ledger("port").Admin.String()) {
 				t.Errorf("the first key is still the admin's:\n%s", shown)
 			}
 		})

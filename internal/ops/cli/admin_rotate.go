@@ -27,7 +27,8 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` of the whole new set")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
 		if l := s.network.Ledger(args[0]); l != nil && l.Traits().Attached {
-			return hint.Next(fmt.Errorf("the validators of %s are not Ferry's to rotate", l.Name), "change them on the %s chain itself", l.Engine)
+			return hint.Next(fmt.Errorf("the validators of %s are not Ferry's to rotate", l.Name),
+				"change them on the %s chain itself", l.Engine)
 		}
 		var validators []identity.PublicKey
 		if cmd.Flags().Changed("validators") {
@@ -41,14 +42,18 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
 			if validators == nil {
 				if validators, err = client.Successors(ctx, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
-					return 0, hint.Next(err, "run `ferry member key NODE` where each node runs, and give the whole new set with --validators")
+					return 0, hint.Next(err,
+						"run `ferry member key NODE` where each node runs, and give the whole new set with "+
+							"--validators")
 				} else if err != nil {
 					return 0, err
 				}
 			}
 			height, err := client.Rotate(ctx, validators)
 			if err != nil && ctx.Err() != nil {
-				return 0, hint.Next(err, "the rotation may still take effect, but the network file lacks it: rotate again before another member joins")
+				return 0, hint.Next(err,
+					"the rotation may still take effect, but the network file lacks it: rotate again before another "+
+						"member joins")
 			}
 			return height, err
 		}); err != nil {

@@ -28,7 +28,8 @@ func (a *app) serviceAddCommand() *cobra.Command {
 		Example: "  ferry admin service add customs/clearance worker --callers port/gate",
 		Args:    Arguments(2, 2),
 	}
-	callers := cmd.Flags().StringSlice("callers", nil, "who may call it: ledger/service, ledger/* or * (default nobody)")
+	callers := cmd.Flags().StringSlice("callers", nil,
+		"who may call it: ledger/service, ledger/* or * (default nobody)")
 	stallLimit := cmd.Flags().Duration("stall-limit", registry.DefaultStallLimit, stallLimitHelp)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, name, err := findService(s.network, args[0])
@@ -38,15 +39,19 @@ func (a *app) serviceAddCommand() *cobra.Command {
 		if *stallLimit < time.Millisecond {
 			return usageError{errors.New("--stall-limit must be at least 1ms")}
 		}
-		service := registry.Service{Name: name, Contract: args[1], Callers: *callers, StallLimitMs: stallLimit.Milliseconds()}
+		service := registry.Service{
+			Name: name, Contract: args[1], Callers: *callers, StallLimitMs: stallLimit.Milliseconds(),
+		}
 		return s.on(l.Name, "add service "+name, func(client *admin.Admin) (uint64, error) {
 			if err := client.AddContract(ctx, service.Contract); err != nil {
 				return 0, adviseUpgrade(err, l.Name+" --contract "+service.Contract+"=VERSION")
 			}
 			return client.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
 				for _, old := range r.Services {
-					if old.Name == name && (old.StallLimit() != service.StallLimit() || !slices.Equal(old.Callers, service.Callers)) {
-						return registry.Change{}, hint.Next(fmt.Errorf("%s exists, with other settings", args[0]), "change it with `ferry admin service set` or `ferry admin caller`")
+					if old.Name == name &&
+						(old.StallLimit() != service.StallLimit() || !slices.Equal(old.Callers, service.Callers)) {
+						return registry.Change{}, hint.Next(fmt.Errorf("%s exists, with other settings", args[0]),
+							"change it with `ferry admin service set` or `ferry admin caller`")
 					}
 				}
 				return registry.Change{SetService: &service}, nil
@@ -56,7 +61,9 @@ func (a *app) serviceAddCommand() *cobra.Command {
 }
 
 func (a *app) serviceSetCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "set LEDGER/SERVICE --stall-limit DURATION", Short: "Set a service's stall limit", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use: "set LEDGER/SERVICE --stall-limit DURATION", Short: "Set a service's stall limit", Args: Arguments(1, 1),
+	}
 	stallLimit := cmd.Flags().Duration("stall-limit", 0, stallLimitHelp)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if *stallLimit < time.Millisecond {
@@ -70,7 +77,9 @@ func (a *app) serviceSetCommand() *cobra.Command {
 }
 
 func (a *app) callerAddCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add LEDGER/SERVICE CALLER", Short: "Allow a caller: ledger/service, ledger/* or *", Args: Arguments(2, 2)}
+	cmd := &cobra.Command{
+		Use: "add LEDGER/SERVICE CALLER", Short: "Allow a caller: ledger/service, ledger/* or *", Args: Arguments(2, 2),
+	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := netfile.CheckCaller(args[1]); err != nil {
 			return usageError{err}
@@ -85,18 +94,22 @@ func (a *app) callerAddCommand() *cobra.Command {
 }
 
 func (a *app) callerRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove LEDGER/SERVICE CALLER", Short: "Take an entry off a service's callers", Args: Arguments(2, 2)}
+	cmd := &cobra.Command{
+		Use: "remove LEDGER/SERVICE CALLER", Short: "Take an entry off a service's callers", Args: Arguments(2, 2),
+	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := netfile.CheckCaller(args[1]); err != nil {
 			return usageError{err}
 		}
 		return s.editService(ctx, args[0], "remove caller "+args[1]+" of", func(service *registry.Service) error {
 			if !slices.Contains(service.Callers, args[1]) {
-				return fmt.Errorf("%s has no entry %s: its callers are %s", args[0], args[1], hint.Some(service.Callers))
+				return fmt.Errorf("%s has no entry %s: its callers are %s", args[0], args[1],
+					hint.Some(service.Callers))
 			}
 			service.Callers = slices.DeleteFunc(service.Callers, func(caller string) bool { return caller == args[1] })
 			if ledger, name, _ := strings.Cut(args[1], "/"); service.Allows(ledger, name) {
-				s.result.Next = fmt.Sprintf("%s can still call, through a wider entry among %s", args[1], hint.Some(service.Callers))
+				s.result.Next = fmt.Sprintf("%s can still call, through a wider entry among %s", args[1],
+					hint.Some(service.Callers))
 			}
 			return nil
 		})
@@ -108,19 +121,23 @@ func (s *session) editService(ctx context.Context, address, verb string, edit fu
 	if err != nil {
 		return err
 	}
-	return s.on(l.Name, verb+" "+name, func(client *admin.Admin) (uint64, error) { return client.EditService(ctx, name, edit) })
+	return s.on(l.Name, verb+" "+name, func(client *admin.Admin) (uint64, error) {
+		return client.EditService(ctx, name, edit)
+	})
 }
 
 func (a *app) tokenCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create LEDGER NAME --services SERVICE,...",
 		Short: "Make a token, or change the services of one",
-		Long:  "Make a token, or change the services of one. The secret goes to a file that only you can read; the ledger learns only its hash.",
-		Args:  Arguments(2, 2),
+		Long: "Make a token, or change the services of one. The secret goes to a file that only you can read; the " +
+			"ledger learns only its hash.",
+		Args: Arguments(2, 2),
 	}
 	services := cmd.Flags().StringSlice("services", nil, "the services that its holder may act as, or * for all")
 	var hash identity.TokenHash
-	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself", func(text string) error { return hash.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself",
+		func(text string) error { return hash.UnmarshalText([]byte(text)) })
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := netfile.CheckName(args[1]); err != nil {
 			return usageError{err}
@@ -131,11 +148,14 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.Apply(ctx, func(r *registry.Registry) (change registry.Change, err error) {
 				for _, name := range *services {
-					if name != "*" && !slices.ContainsFunc(r.Services, func(s registry.Service) bool { return s.Name == name }) {
+					if name != "*" &&
+						!slices.ContainsFunc(r.Services, func(s registry.Service) bool { return s.Name == name }) {
 						return change, fmt.Errorf("ledger %s has no service %q", args[0], name)
 					}
 				}
-				if at := slices.IndexFunc(r.Tokens, func(t registry.Token) bool { return t.Name == args[1] }); at >= 0 && hash == (identity.TokenHash{}) {
+				if at := slices.IndexFunc(r.Tokens, func(t registry.Token) bool {
+					return t.Name == args[1]
+				}); at >= 0 && hash == (identity.TokenHash{}) {
 					hash = identity.TokenHash(r.Tokens[at].Hash)
 					path := s.layout().Token(args[0], args[1])
 					if token, err := identity.LoadToken(path); err == nil && identity.HashToken(token) == hash {
@@ -144,7 +164,9 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 				} else if hash == (identity.TokenHash{}) {
 					hash, err = s.newToken(s.layout().Token(args[0], args[1]))
 				}
-				return registry.Change{SetToken: &registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}}, err
+				return registry.Change{SetToken: &registry.Token{
+					Name: args[1], Hash: registry.Key(hash), Services: *services,
+				}}, err
 			})
 		})
 	})

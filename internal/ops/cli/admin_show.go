@@ -16,7 +16,10 @@ import (
 )
 
 func (a *app) showCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show LEDGER", Short: "Print a ledger's registry, and the versions that each node has", Args: Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use: "show LEDGER", Short: "Print a ledger's registry, and the versions that each node has",
+		Args: Arguments(1, 1),
+	}
 	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, _ []string) error {
 		current, err := client.Current(ctx)
 		if err != nil {
@@ -71,7 +74,8 @@ func writeRegistry(w io.Writer, r *registry.Registry) {
 		} else if record := r.Member(p.Name); record != nil {
 			standing = record.Standing.String()
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d/%d\t%s\n", p.Name, p.Root.Kind, p.Send.PairCalls, p.Accept.PairCalls, p.Send.RouteCalls, p.Accept.RouteCalls, standing)
+		fmt.Fprintf(w, "%s\t%s\t%d/%d\t%d/%d\t%s\n", p.Name, p.Root.Kind, p.Send.PairCalls, p.Accept.PairCalls,
+			p.Send.RouteCalls, p.Accept.RouteCalls, standing)
 	}
 	writeNodes(w, "GATEWAY", r.Gateways)
 	writeNodes(w, "RELAY", r.Relays)

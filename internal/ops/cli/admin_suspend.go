@@ -31,7 +31,10 @@ func (a *app) suspension(suspended bool, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = Arguments(2, 2)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		return s.on(args[0], cmd.Name()+" "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.EditPeer(ctx, args[1], func(peer *registry.Peer) error { peer.Suspended = suspended; return nil })
+			return client.EditPeer(ctx, args[1], func(peer *registry.Peer) error {
+				peer.Suspended = suspended
+				return nil
+			})
 		})
 	})
 }
@@ -74,12 +77,16 @@ The peer may have executed any of them. Only it can say, so no command gives the
 		calls := []openCall{}
 		for _, c := range found {
 			pair := c.GetPair()
-			calls = append(calls, openCall{pair.GetFrom(), pair.GetTo(), pair.GetLane(), c.GetIndex(), c.GetKey(), time.UnixMilli(c.GetSavedUnixMs()).UTC()})
+			calls = append(calls, openCall{
+				pair.GetFrom(), pair.GetTo(), pair.GetLane(), c.GetIndex(), c.GetKey(),
+				time.UnixMilli(c.GetSavedUnixMs()).UTC(),
+			})
 		}
 		return Print(cmd, map[string]any{"calls": calls, "unsettled": unsettled[args[1]]}, func(w io.Writer) {
 			fmt.Fprintln(w, "FROM\tTO\tLANE\tINDEX\tSAVED\tKEY")
 			for _, c := range calls {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%q\n", c.From, c.To, c.Lane, c.Index, c.Saved.Format(time.RFC3339), c.Key)
+				fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%q\n", c.From, c.To, c.Lane, c.Index,
+					c.Saved.Format(time.RFC3339), c.Key)
 			}
 			fmt.Fprintf(w, "\nListed %s, of %d unsettled.\n", count(len(calls), "call"), unsettled[args[1]])
 		})

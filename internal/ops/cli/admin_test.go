@@ -42,7 +42,8 @@ func TestServicesCallersAndTokens(t *testing.T) {
 
 	o.Expect("admin peer raise customs port --accept pair_calls=5", 1, "cannot be lowered")
 	o.Expect("admin peer raise customs port --accept pairs=300000", 2, "unknown field")
-	o.Expect("admin peer raise port customs --send pair_calls=300000", 1, "customs accepts only pair_calls=262144", "--accept pair_calls=300000")
+	o.Expect("admin peer raise port customs --send pair_calls=300000", 1, "customs accepts only pair_calls=262144",
+		"--accept pair_calls=300000")
 	o.Expect("admin peer raise customs port --accept pair_calls=300000", 0)
 	o.Expect("admin peer raise port customs --send pair_calls=300000", 0)
 	o.Expect("admin show customs", 0, "port quorum 262144/300000", "clerk desk")
@@ -130,7 +131,8 @@ func TestCometLedgerRotatesAndHalts(t *testing.T) {
 	o := clitest.New(t)
 	o.OK("member", "init", "bank", "--engine", "comet", "--block-ms", "200", "--relays", "1")
 	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, clitest.Quick...)...)
-	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"), filepath.Join(o.Layout.Dir, "port.member.toml"))
+	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"),
+		filepath.Join(o.Layout.Dir, "port.member.toml"))
 	o.Start()
 	o.Expect("call bank/echo port/echo", 0, "executed")
 	o.Expect("admin rotate bank --replace 1", 0, "final at height")

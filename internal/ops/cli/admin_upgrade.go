@@ -18,11 +18,14 @@ func (a *app) upgradeCommand() *cobra.Command {
 		Use:   "upgrade LEDGER",
 		Short: "Move a ledger to newer rules or contracts, once its nodes have them",
 		Long: "Move a ledger to newer rules or contracts, once its nodes have them.\n\n" +
-			"With no --rules or --contract, it takes the newest rules, and the newest version of each contract in force.",
+			"With no --rules or --contract, it takes the newest rules, and the newest version of each " +
+			"contract in force.",
 		Example: "  ferry admin upgrade bank\n  ferry admin upgrade bank --contract payments=3 --at 120000",
 		Args:    Arguments(1, 1),
 	}
-	request := admin.UpgradeRequest{Upgrade: registry.Upgrade{Versions: registry.Versions{Contracts: map[string]uint32{}}}}
+	request := admin.UpgradeRequest{
+		Upgrade: registry.Upgrade{Versions: registry.Versions{Contracts: map[string]uint32{}}},
+	}
 	flags := cmd.Flags()
 	flags.Uint32Var(&request.Rules, "rules", 0, "the `version` of the broker's rules")
 	flags.Func("contract", "a contract and its version, as `NAME=VERSION`; may be repeated", func(text string) error {
@@ -34,7 +37,8 @@ func (a *app) upgradeCommand() *cobra.Command {
 		return nil
 	})
 	flags.Uint64Var(&request.Height, "at", 0, "the `height` of the first block to run them (default the next)")
-	flags.StringSliceVar(&request.Without, "without", nil, "go ahead though these `nodes` lack them; each stops until it has them")
+	flags.StringSliceVar(&request.Without, "without", nil,
+		"go ahead though these `nodes` lack them; each stops until it has them")
 	cancel := flags.Bool("cancel", false, "call off the upgrade that is planned")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := request.Validate(); err != nil {
@@ -44,7 +48,9 @@ func (a *app) upgradeCommand() *cobra.Command {
 			if !request.Empty() || request.Height != 0 || request.Without != nil {
 				return usageError{errors.New("--cancel calls off the whole upgrade, so give it alone")}
 			}
-			return s.on(args[0], "call off the upgrade", func(client *admin.Admin) (uint64, error) { return client.CancelUpgrade(ctx) })
+			return s.on(args[0], "call off the upgrade", func(client *admin.Admin) (uint64, error) {
+				return client.CancelUpgrade(ctx)
+			})
 		}
 		return s.on(args[0], "upgrade", func(client *admin.Admin) (uint64, error) {
 			plan, height, err := client.Upgrade(ctx, request)
@@ -58,7 +64,9 @@ func (a *app) upgradeCommand() *cobra.Command {
 
 func adviseUpgrade(err error, ledger string) error {
 	if errors.Is(err, admin.ErrNotOnEveryNode) {
-		return hint.Next(err, "install the new build on those nodes, one at a time, or leave them behind with `ferry admin upgrade %s --without NODE`", ledger)
+		return hint.Next(err,
+			"install the new build on those nodes, one at a time, or leave them behind with `ferry admin upgrade %s "+
+				"--without NODE`", ledger)
 	}
 	return err
 }

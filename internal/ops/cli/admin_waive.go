@@ -18,7 +18,8 @@ func (a *app) waiveCommand() *cobra.Command {
 		Short: "Skip the failing callback or rollback handler of one call",
 		Long: `Skip the failing callback or rollback handler of one call, so that its pair's later outcomes apply.
 
-The verdict stands. The handler never runs for that call, so what it would have done, such as a refund, is yours to do.`,
+The verdict stands. The handler never runs for that call, so what it would have done, such as a
+refund, is yours to do.`,
 		Args: Arguments(3, 3),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
@@ -35,9 +36,12 @@ The verdict stands. The handler never runs for that call, so what it would have 
 		if err != nil {
 			return usageError{fmt.Errorf("%q is not an index", args[2])}
 		}
-		return s.on(source.Name, fmt.Sprintf("waive %s -> %s index %d", args[0], args[1], index), func(client *admin.Admin) (uint64, error) {
-			height, err := client.Waive(ctx, registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index})
-			return height, hint.Next(err, "see the pair's counters with `ferry status%s %s %s --lane %d`", s.pathFlags(), args[0], args[1], *lane)
-		})
+		return s.on(source.Name, fmt.Sprintf("waive %s -> %s index %d", args[0], args[1], index),
+			func(client *admin.Admin) (uint64, error) {
+				height, err := client.Waive(ctx,
+					registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index})
+				return height, hint.Next(err, "see the pair's counters with `ferry status%s %s %s --lane %d`",
+					s.pathFlags(), args[0], args[1], *lane)
+			})
 	})
 }

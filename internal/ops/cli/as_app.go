@@ -22,8 +22,11 @@ import (
 
 // appCommand completes a command whose first argument is a service, and that acts as an app would:
 // through a gateway, with a token.
-func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	tokenFile := cmd.Flags().String("token-file", "", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+func (a *app) appCommand(
+	cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error,
+) *cobra.Command {
+	tokenFile := cmd.Flags().String("token-file",
+		"", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
 	cmd.GroupID = GroupInspect
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -37,8 +40,11 @@ func (a *app) appCommand(cmd *cobra.Command, run func(ctx context.Context, c *cl
 		}
 		token := os.Getenv("FERRY_TOKEN")
 		if token == "" || *tokenFile != "" {
-			if token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
-				return hint.Next(err, "give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
+			if token, err = identity.LoadToken(cmp.Or(*tokenFile,
+				a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
+				return hint.Next(err,
+					"give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`",
+					ledger.Name)
 			}
 		}
 		c, err := client.Open(a.layout().File, ledger.Name, token)
@@ -75,7 +81,8 @@ func reach(ctx context.Context, gateways []netfile.Gateway, token string) error 
 			}
 			// A gateway that has only just started, or has lost its ledger, may serve before the wait ends.
 			// Only its own errors have details.
-			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnavailable && len(failure.Details()) > 0 {
+			if failure, ok := errors.AsType[*connect.Error](err); ok && failure.Code() == connect.CodeUnavailable &&
+				len(failure.Details()) > 0 {
 				err = nil
 			}
 			answers <- err

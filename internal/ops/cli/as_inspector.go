@@ -11,7 +11,9 @@ import (
 )
 
 // inspectCommand completes a command that reads ledgers with the admin keys that are here.
-func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error) *cobra.Command {
+func (a *app) inspectCommand(
+	cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error,
+) *cobra.Command {
 	cmd.GroupID = GroupInspect
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, err := a.network()
@@ -38,5 +40,6 @@ func withoutAdminKey(err error) error {
 }
 
 func (a *app) unread(err error) error {
-	return hint.Next(err, "start the network with `ferry up%s`, or see what is wrong with `ferry doctor%[1]s`", a.pathFlags())
+	return hint.Next(err, "start the network with `ferry up%s`, or see what is wrong with `ferry doctor%[1]s`",
+		a.pathFlags())
 }

@@ -28,17 +28,20 @@ func (a *app) callCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "call FROM TO [PAYLOAD]",
 		Short: "Call a service and wait for the outcome",
-		Long:  "Call a service and wait for the outcome. The exit code is 0 only if the call is executed, or with --detach, saved.",
+		Long: "Call a service and wait for the outcome. The exit code is 0 only if the call is executed, or with " +
+			"--detach, saved.",
 		Example: `  ferry call port/echo customs/echo hello
   ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1`,
 		Args: Arguments(2, 3),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&call.Key, "key", "", "the call's key, under which it is saved at most once (default a random one)")
-	flags.StringVar(&call.After, "after", "", "refuse the call unless the one with this `key` is saved on the same pair")
+	flags.StringVar(&call.After,
+		"after", "", "refuse the call unless the one with this `key` is saved on the same pair")
 	flags.Uint8Var(&call.Lane, "lane", 0, "the pair's lane, 0 to 255")
 	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
-	flags.StringVar(&payloadFile, "payload-file", "", "read the payload from this `file`, or from standard input if it is -")
+	flags.StringVar(&payloadFile,
+		"payload-file", "", "read the payload from this `file`, or from standard input if it is -")
 	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
 	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -63,10 +66,12 @@ func (a *app) callCommand() *cobra.Command {
 			status, err = c.Await(ctx, call.From, saved)
 		}
 		if err != nil {
-			return hint.Next(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w", saved.Key, saved.Index, err),
+			return hint.Next(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w",
+				saved.Key, saved.Index, err),
 				"see what it waits for: `ferry trace%s %s`", a.pathFlags(), hint.Quote(saved.Key))
 		}
-		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach || status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach ||
+			status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
 			return err
 		}
 		return ErrReported
@@ -134,7 +139,8 @@ func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error)
 		}
 	}
 	if len(payload) > txn.MaxPayloadBytes {
-		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes), "send the document's hash in its place")
+		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes),
+			"send the document's hash in its place")
 	}
 	return payload, nil
 }
@@ -159,6 +165,7 @@ func writeCall(w io.Writer, call inspect.Call) {
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
 	if call.Verdict != "" {
-		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "), call.Result)
+		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "),
+			call.Result)
 	}
 }

@@ -30,7 +30,8 @@ func (a *app) callsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "calls SERVICE",
 		Short: "List the calls that a service made or received, once they have ended",
-		Long: "Calls lists, oldest first, the calls whose outcomes a service has had, or with --incoming those that it\n" +
+		Long: "Calls lists, oldest first, the calls whose outcomes a service has had, or with --incoming " +
+			"those that it\n" +
 			"has decided. It prints a line for each, which with --json is an object.",
 		Example: `  ferry calls port/gate --since 2027-01-05 --until 2027-01-06
   ferry calls customs/clearance --incoming --peer port --verdict rolled-back --since 2h`,
@@ -40,7 +41,8 @@ func (a *app) callsCommand() *cobra.Command {
 	flags.BoolVar(&req.Incoming, "incoming", false, "list the calls to the service, not those from it")
 	flags.StringVar(&req.Peer, "peer", "", "only calls with this `ledger` or ledger/service")
 	flags.StringVar(&verdict, "verdict", "", "only calls that were `executed`, or rolled-back")
-	flags.StringVar(&since, "since", "", "only calls that ended from this `time` on: a date in UTC, an RFC 3339 time, or an age such as 2h")
+	flags.StringVar(&since, "since", "",
+		"only calls that ended from this `time` on: a date in UTC, an RFC 3339 time, or an age such as 2h")
 	flags.StringVar(&until, "until", "", "only calls that ended before this `time`")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		var errSince, errUntil, errVerdict error
@@ -74,7 +76,8 @@ func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsReque
 	defer cancel()
 	page, err := c.ListCalls(ctx, req)
 	if err != nil {
-		return nil, hint.Next(err, "the listing is not complete; once the cause is put right, --since can skip what was printed")
+		return nil, hint.Next(err,
+			"the listing is not complete; once the cause is put right, --since can skip what was printed")
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	encoder := json.NewEncoder(out)
@@ -93,7 +96,8 @@ func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsReque
 }
 
 func writeEnded(w io.Writer, call inspect.EndedCall) {
-	fmt.Fprintf(w, "%s  %s  index %d  %s", call.Time.Format(timeToMillisecond), call.Pair, call.Index, strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "))
+	fmt.Fprintf(w, "%s  %s  index %d  %s", call.Time.Format(timeToMillisecond), call.Pair, call.Index,
+		strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "))
 	if call.Key != "" {
 		fmt.Fprintf(w, "  key %q", call.Key)
 	} else {

@@ -19,7 +19,10 @@ import (
 )
 
 func (a *app) consoleCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "console", Short: "Serve the web console on loopback, until Ctrl-C", GroupID: GroupInspect, Args: Arguments(0, 0)}
+	cmd := &cobra.Command{
+		Use: "console", Short: "Serve the web console on loopback, until Ctrl-C", GroupID: GroupInspect,
+		Args: Arguments(0, 0),
+	}
 	port := cmd.Flags().Uint16("port", 0, "the `port` to listen on (default any free one)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		network, err := a.network()
@@ -35,7 +38,9 @@ func (a *app) consoleCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := Print(cmd, map[string]string{"console": url}, func(w io.Writer) { fmt.Fprintln(w, "Console:", url) }); err != nil {
+		if err := Print(cmd, map[string]string{"console": url}, func(w io.Writer) {
+			fmt.Fprintln(w, "Console:", url)
+		}); err != nil {
 			return err
 		}
 		return serve(cmd.Context())
@@ -44,7 +49,9 @@ func (a *app) consoleCommand() *cobra.Command {
 }
 
 // openConsole listens, and returns the console's address and the function that serves it.
-func (a *app) openConsole(ctx context.Context, source *console.Source, port uint16) (url string, serve func(context.Context) error, err error) {
+func (a *app) openConsole(
+	ctx context.Context, source *console.Source, port uint16,
+) (url string, serve func(context.Context) error, err error) {
 	token, err := a.consoleToken()
 	if err != nil {
 		return "", nil, err
@@ -77,7 +84,9 @@ func (a *app) consoleToken() (string, error) {
 
 // startConsole serves the console in the background until stop is called. A machine that holds no
 // admin key has nothing to show, and gets no address.
-func (a *app) startConsole(ctx context.Context, network *netfile.Network, port uint16) (url string, stop func() error, err error) {
+func (a *app) startConsole(
+	ctx context.Context, network *netfile.Network, port uint16,
+) (url string, stop func() error, err error) {
 	source, err := console.Open(network, a.layout())
 	if errors.Is(err, inspect.ErrNoAdminKey) {
 		return "", func() error { return nil }, nil

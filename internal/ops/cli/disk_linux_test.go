@@ -40,9 +40,11 @@ func TestFullDiskStopsALedgerWithNothingLost(t *testing.T) {
 			called := make(chan error, 1)
 			go func() {
 				for i := uint64(1); i <= calls; i++ {
-					status, err := app.Call(ctx, client.Call{From: "echo", To: "customs/echo", Key: fmt.Sprint("k", i), Payload: payload})
+					status, err := app.Call(ctx,
+						client.Call{From: "echo", To: "customs/echo", Key: fmt.Sprint("k", i), Payload: payload})
 					if err != nil || status.Index != i || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
-						called <- fmt.Errorf("call %d has index %d and %v: %w", i, status.GetIndex(), status.GetVerdict(), err)
+						called <- fmt.Errorf("call %d has index %d and %v: %w", i, status.GetIndex(),
+							status.GetVerdict(), err)
 						return
 					}
 				}

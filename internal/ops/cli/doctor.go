@@ -24,7 +24,8 @@ if it finds anything.`,
 		if err != nil {
 			return err
 		}
-		if err := Print(cmd, diagnosis, func(w io.Writer) { writeDiagnosis(w, diagnosis, s) }); err != nil || len(diagnosis.Findings) == 0 {
+		if err := Print(cmd, diagnosis, func(w io.Writer) { writeDiagnosis(w, diagnosis, s) }); err != nil ||
+			len(diagnosis.Findings) == 0 {
 			return err
 		}
 		return ErrReported
@@ -49,5 +50,6 @@ func writeDiagnosis(w io.Writer, diagnosis inspect.Diagnosis, s *inspect.Snapsho
 			read++
 		}
 	}
-	fmt.Fprintf(w, "Found %s. Read %d of %s, and %s.\n", count(len(diagnosis.Findings), "problem"), read, count(len(s.Ledgers), "ledger"), count(len(s.Routes), "route"))
+	fmt.Fprintf(w, "Found %s. Read %d of %s, and %s.\n", count(len(diagnosis.Findings), "problem"), read,
+		count(len(s.Ledgers), "ledger"), count(len(s.Routes), "route"))
 }

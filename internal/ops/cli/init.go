@@ -35,13 +35,16 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
 	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
-	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim, "the ledger engine: sim, comet, or one that this binary adds")
-	flags.StringToStringVar(&f.ledger.Chain, "chain", nil, "`setting=value` that tells an added engine how to reach its chain")
+	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim,
+		"the ledger engine: sim, comet, or one that this binary adds")
+	flags.StringToStringVar(&f.ledger.Chain, "chain", nil,
+		"`setting=value` that tells an added engine how to reach its chain")
 	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
 	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
 	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
 	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
-	flags.StringArrayVar(&f.services, "service", nil, "add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
+	flags.StringArrayVar(&f.services, "service", nil,
+		"add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
 }
 
 // buildPlan makes the plan for the named ledgers. Each has an echo service that anyone may call; callers
@@ -69,11 +72,13 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 			return plan, usageError{fmt.Errorf("--service %q: the ledgers are %s", flag, hint.Some(ledgers))}
 		}
 		if contracts := a.contractNames(); !slices.Contains(contracts, contract) {
-			return plan, usageError{fmt.Errorf("--service %q: want NAME=CONTRACT, where this binary's contracts are %s", flag, hint.Some(contracts))}
+			return plan, usageError{fmt.Errorf("--service %q: want NAME=CONTRACT, where this binary's contracts are %s",
+				flag, hint.Some(contracts))}
 		}
 		for i := range plan.Ledgers {
 			if ledger := &plan.Ledgers[i]; !named || ledger.Name == only {
-				ledger.Services = append(ledger.Services, netfile.Service{Name: name, Contract: contract, Callers: callers})
+				ledger.Services = append(ledger.Services,
+					netfile.Service{Name: name, Contract: contract, Callers: callers})
 			}
 		}
 	}
@@ -130,21 +135,27 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 			if err != nil {
 				return err
 			}
-			return Print(cmd, map[string]any{"network": layout.File, "keys": layout.Keys, "ledgers": ledgers, "relays": len(network.Relays)}, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s: %s and %s. Its secrets are in %s.\n\n", layout.File, count(len(ledgers), "ledger"), count(len(network.Relays), "relay"), layout.Keys)
+			return Print(cmd, map[string]any{
+				"network": layout.File, "keys": layout.Keys, "ledgers": ledgers, "relays": len(network.Relays),
+			}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %s and %s. Its secrets are in %s.\n\n", layout.File,
+					count(len(ledgers), "ledger"), count(len(network.Relays), "relay"), layout.Keys)
 				if len(plan.Hosts) > 0 {
-					fmt.Fprintf(w, "Copy %s to each host, and there run:\tferry up%s --host HOST\n", layout.Dir, a.pathFlags())
+					fmt.Fprintf(w, "Copy %s to each host, and there run:\tferry up%s --host HOST\n", layout.Dir,
+						a.pathFlags())
 				} else {
 					fmt.Fprintf(w, "Start it:\tferry up%s\n", a.pathFlags())
 				}
 				if len(ledgers) > 1 {
-					fmt.Fprintf(w, "Then call:\tferry call%s %s/echo %s/echo hello\n", a.pathFlags(), ledgers[0], ledgers[1])
+					fmt.Fprintf(w, "Then call:\tferry call%s %s/echo %s/echo hello\n", a.pathFlags(),
+						ledgers[0], ledgers[1])
 				}
 			})
 		},
 	}
 	flags.register(cmd, 3)
-	cmd.Flags().StringSliceVar(&groups, "ledgers", []string{"port", "customs"}, "the ledgers' `names`; port:3 is port-0, port-1 and port-2")
+	cmd.Flags().StringSliceVar(&groups, "ledgers", []string{"port", "customs"},
+		"the ledgers' `names`; port:3 is port-0, port-1 and port-2")
 	return cmd
 }
 
@@ -157,7 +168,8 @@ func expandLedgers(groups []string) (names []string, err error) {
 		}
 		n, err := strconv.Atoi(size)
 		if err != nil || n < 1 || n > maxGenerated {
-			return nil, usageError{fmt.Errorf("--ledgers %q: want NAME, or NAME:COUNT with a count of 1 to %d", group, maxGenerated)}
+			return nil, usageError{fmt.Errorf("--ledgers %q: want NAME, or NAME:COUNT with a count of 1 to %d", group,
+				maxGenerated)}
 		}
 		for i := range n {
 			names = append(names, fmt.Sprintf("%s-%d", name, i))
@@ -172,7 +184,8 @@ func expandLedgers(groups []string) (names []string, err error) {
 func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error) {
 	network, err := netfile.Generate(layout, plan)
 	if errors.Is(err, fs.ErrExist) {
-		return nil, hint.Next(err, "keys and data are never overwritten: give another --dir, or delete the whole of the old one")
+		return nil, hint.Next(err,
+			"keys and data are never overwritten: give another --dir, or delete the whole of the old one")
 	}
 	return network, hint.Next(err, "correct the flags and run it again")
 }

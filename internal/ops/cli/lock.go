@@ -40,7 +40,8 @@ func (a *app) lock(ctx context.Context, cmd *cobra.Command) (unlock func(), err 
 		select {
 		case <-time.After(lockRetry):
 		case <-ctx.Done():
-			return nil, errors.Join(hint.Next(fmt.Errorf("another command is changing the network of %s", path), "nothing was changed: run this again when it has ended"), dir.Close())
+			return nil, errors.Join(hint.Next(fmt.Errorf("another command is changing the network of %s", path),
+				"nothing was changed: run this again when it has ended"), dir.Close())
 		}
 	}
 }

@@ -22,8 +22,10 @@ import (
 
 func (a *app) memberCommand() *cobra.Command {
 	cmd := group("member", "Form a network from members that share only public files",
-		a.memberInitCommand(), a.memberAssembleCommand(), a.memberListCommand(), a.memberJoinCommand(), a.memberApproveCommand(),
-		a.memberFetchCommand(), a.memberKeyCommand(), a.memberPublishCommand(), a.memberRetireCommand(), a.memberAddCommand(), a.memberExportCommand())
+		a.memberInitCommand(), a.memberAssembleCommand(), a.memberListCommand(), a.memberJoinCommand(),
+		a.memberApproveCommand(),
+		a.memberFetchCommand(), a.memberKeyCommand(), a.memberPublishCommand(), a.memberRetireCommand(),
+		a.memberAddCommand(), a.memberExportCommand())
 	cmd.GroupID = GroupAdmin
 	return cmd
 }
@@ -36,7 +38,8 @@ func (a *app) memberInitCommand() *cobra.Command {
 		Short: "Make one member's keys, and the public file that describes it",
 		Long: `Make the keys of one member's ledger, gateways and relays, and write DIR/NAME.member.toml.
 
-That file is public, and is all that the other members need. Edit its parameters, terms and services before you share it.`,
+That file is public, and is all that the other members need.
+Edit its parameters, terms and services before you share it.`,
 		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000",
 		Args:    Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -53,8 +56,11 @@ That file is public, and is all that the other members need. Edit its parameters
 			layout := a.layout()
 			layout.File = a.memberFile(args[0])
 			return Print(cmd, map[string]string{"member": layout.File, "keys": layout.Keys}, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n", layout.File, layout.Keys)
-				fmt.Fprintf(w, "Swap files with the other members, and give all of them, yours too, to:\tferry member assemble%s FILE...\n", a.pathFlags())
+				fmt.Fprintf(w, "Wrote %s, which is public. The secrets in %s stay with you.\n\n",
+					layout.File, layout.Keys)
+				fmt.Fprintf(w,
+					"Swap files with the other members, and give all of them, yours too, to:\tferry member "+
+						"assemble%s FILE...\n", a.pathFlags())
 			})
 		},
 	}
@@ -87,12 +93,14 @@ func (a *app) memberAssembleCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "assemble FILE...",
 		Short: "Write the network file from the members' files",
-		Long:  "Write the network file from the members' files. Each member runs this itself: the same files, in any order, give the same bytes.",
-		Args:  Arguments(1, maxGenerated),
+		Long: "Write the network file from the members' files. Each member runs this itself: the same files, in any " +
+			"order, give the same bytes.",
+		Args: Arguments(1, maxGenerated),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := a.layout().File
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", path)), "add a member to it with `ferry member add`")
+				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", path)),
+					"add a member to it with `ferry member add`")
 			}
 			network := new(netfile.Network)
 			for _, file := range args {
@@ -106,8 +114,11 @@ func (a *app) memberAssembleCommand() *cobra.Command {
 			if err := network.Create(path); err != nil {
 				return hint.Next(err, "have the members that clash change their files")
 			}
-			return Print(cmd, map[string]any{"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays)}, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s: %s and %s.\n\nStart your part of it:\tferry up%s\n", path, count(len(network.Ledgers), "ledger"), count(len(network.Relays), "relay"), a.pathFlags())
+			return Print(cmd, map[string]any{
+				"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays),
+			}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %s and %s.\n\nStart your part of it:\tferry up%s\n", path,
+					count(len(network.Ledgers), "ledger"), count(len(network.Relays), "relay"), a.pathFlags())
 			})
 		},
 	}
@@ -153,15 +164,20 @@ Each present member runs this on its own copy of the network file. It is safe to
 		var failures []error
 		for _, l := range member.Ledgers {
 			peer := s.network.Ledger(l.Name)
-			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }))
+			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name,
+				func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }))
 		}
 		for _, relay := range member.Relays {
-			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name, func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
+			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name,
+				func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
 		}
 		for _, m := range member.Members {
-			failures = append(failures, s.onEach(ledgers, "approve "+m.Name, func(client *admin.Admin) (uint64, error) { return client.Approve(ctx, s.network.Record(m.Name)) }))
+			failures = append(failures, s.onEach(ledgers, "approve "+m.Name, func(client *admin.Admin) (uint64, error) {
+				return client.Approve(ctx, s.network.Record(m.Name))
+			}))
 		}
-		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes", a.pathFlags())
+		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes",
+			a.pathFlags())
 		return errors.Join(failures...)
 	})
 }
@@ -172,7 +188,8 @@ func (a *app) memberExportCommand() *cobra.Command {
 		Short: "Write your ledgers and relays as they are now, for a newcomer",
 		Long: `Write your ledgers and relays as they are now, for a newcomer to assemble its network file from.
 
-Do not rotate validators between "ferry member add" and this: your route to the newcomer starts with the set in the file.`,
+Do not rotate validators between "ferry member add" and this: your route to the newcomer starts
+with the set in the file.`,
 		Args: Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			network, err := a.network()
@@ -184,13 +201,17 @@ Do not rotate validators between "ferry member add" and this: your route to the 
 			}
 			share := network.Share(a.layout())
 			if len(share.Processes()) == 0 {
-				return hint.Next(fmt.Errorf("%s holds the key of no ledger or relay", a.layout().Keys), "name the keys directory with --keys")
+				return hint.Next(fmt.Errorf("%s holds the key of no ledger or relay", a.layout().Keys),
+					"name the keys directory with --keys")
 			}
 			if err := share.Write(args[0]); err != nil {
 				return err
 			}
-			return Print(cmd, map[string]any{"member": args[0], "ledgers": len(share.Ledgers), "relays": len(share.Relays)}, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"), count(len(share.Relays), "relay"))
+			return Print(cmd, map[string]any{
+				"member": args[0], "ledgers": len(share.Ledgers), "relays": len(share.Relays),
+			}, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"),
+					count(len(share.Relays), "relay"))
 			})
 		},
 	}

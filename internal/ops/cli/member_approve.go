@@ -40,7 +40,8 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		record := roll.Entries[at].Record
 		if known := s.network.Member(record.Name); known != nil && known.Key != record.Key && !*replace {
 			return hint.Next(fmt.Errorf("the network has a member named %s under another record key", record.Name),
-				"give --replace-key only if that very member has told you of a new key: a name is never given to another")
+				"give --replace-key only if that very member has told you of a new key: a name is never "+
+					"given to another")
 		}
 		if err := s.admit(roll.Entries[at]); err != nil {
 			return hint.Next(err, "nothing was registered: take this up with %s", record.Name)
@@ -52,13 +53,17 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		ledgers = without(ledgers, record.Name)
 		s.result.Details["member"] = record.Name
 		if peer := s.network.Ledger(record.Name); peer != nil {
-			if err := s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }); err != nil {
+			if err := s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
+				return client.AddPeer(ctx, peer)
+			}); err != nil {
 				return err
 			}
 			s.result.Next = s.afterRotations(ctx, roll, roll.Entries[at])
 		}
 		// This machine's copy comes last, since the processes that share it take their own ledger's word over it.
-		if err := s.onEach(ledgers, "approve "+record.Name, func(client *admin.Admin) (uint64, error) { return client.Approve(ctx, record) }); err != nil {
+		if err := s.onEach(ledgers, "approve "+record.Name, func(client *admin.Admin) (uint64, error) {
+			return client.Approve(ctx, record)
+		}); err != nil {
 			return err
 		}
 		return s.keep(record)
@@ -102,17 +107,24 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 			steps = append(steps, fmt.Sprintf("%s approves %s too", name, change.Ledger))
 			continue
 		}
-		if part, err := netfile.PartOf(newcomer.Record); err == nil && !part.TrustRoot(&part.Ledgers[0], part.Ledgers[0].Validators).Equal(newcomer.Root) {
-			steps = append(steps, fmt.Sprintf("%[1]s, which has rotated, runs `ferry admin peer reseal %[1]s %[2]s`", name, change.Ledger))
+		if part, err := netfile.PartOf(newcomer.Record); err == nil &&
+			!part.TrustRoot(&part.Ledgers[0], part.Ledgers[0].Validators).Equal(newcomer.Root) {
+			steps = append(steps, fmt.Sprintf("%[1]s, which has rotated, runs `ferry admin peer reseal %[1]s %[2]s`",
+				name, change.Ledger))
 		}
-		_ = s.withAdmin(s.network, s.network.Ledger(change.Ledger), func(client *admin.Admin) error { // This is only advice.
-			own, err := client.Current(ctx)
-			if err == nil && !own.Root.Equal(theirs.Entries[at].Root) {
-				keys := strings.ReplaceAll(strings.Trim(fmt.Sprintf("%x", quorum.Validators(own.Root.Data)), "[]"), " ", ",")
-				steps = append(steps, fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s --validators %[3]s`", name, change.Ledger, keys))
-			}
-			return err
-		})
+		_ = s.withAdmin(s.network, s.network.Ledger(change.Ledger),
+			func(client *admin.Admin) error { // This is only advice.
+				own, err := client.Current(ctx)
+				if err == nil && !own.Root.Equal(theirs.Entries[at].Root) {
+					keys := strings.ReplaceAll(strings.Trim(fmt.Sprintf("%x", quorum.Validators(own.Root.Data)), "[]"),
+						" ",
+						",")
+					steps = append(steps,
+						fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s --validators %[3]s`",
+							name, change.Ledger, keys))
+				}
+				return err
+			})
 	}
 	return strings.Join(steps, "; ")
 }

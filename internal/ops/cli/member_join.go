@@ -27,8 +27,9 @@ func (a *app) memberJoinCommand() *cobra.Command {
 
 The fingerprint is the network's, from that member's "ferry member list". Compare it with other members' too,
 unless you trust that one to name the rest. To edit your terms or services first, run "ferry member init".`,
-		Example: "  ferry member join customs a.port.example:7000 3e6e55a1-… --hosts ferry.customs.example --base-port 7000",
-		Args:    Arguments(3, 3),
+		Example: "  ferry member join customs a.port.example:7000 3e6e55a1-… --hosts ferry.customs.example " +
+			"--base-port 7000",
+		Args: Arguments(3, 3),
 	}
 	flags.register(cmd, 2)
 	cmd.Flags().Lookup("name").Hidden = true
@@ -43,7 +44,8 @@ unless you trust that one to name the rest. To edit your terms or services first
 			return err
 		}
 		if slices.ContainsFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == name }) {
-			return hint.Next(fmt.Errorf("the network has or had a member named %s", name), "choose another name: one is never used twice")
+			return hint.Next(fmt.Errorf("the network has or had a member named %s", name),
+				"choose another name: one is never used twice")
 		}
 		flags.plan.Name = roll.Entries[0].Record.Network
 		roll.Entries = slices.DeleteFunc(roll.Entries, func(e directory.Entry) bool {
@@ -62,17 +64,24 @@ unless you trust that one to name the rest. To edit your terms or services first
 			return err
 		}
 		if network, err = create(path, network, roll); err != nil {
-			return hint.Next(err, "put it right in %s, or leave a member out with --without, and run this again", a.memberFile(name))
+			return hint.Next(err, "put it right in %s, or leave a member out with --without, and run this again",
+				a.memberFile(name))
 		}
 		l := network.Ledger(name)
 		if l == nil || network.Member(name) == nil {
-			return hint.Next(fmt.Errorf("%s describes no ledger with a record key", a.memberFile(name)), "send it to each member, for `ferry member add`")
+			return hint.Next(fmt.Errorf("%s describes no ledger with a record key", a.memberFile(name)),
+				"send it to each member, for `ferry member add`")
 		}
 		own := directory.Entry{Record: network.Record(name), Root: network.TrustRoot(l, l.Validators)}
-		result := map[string]any{"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address, "fingerprint": own.Fingerprint()}
+		result := map[string]any{
+			"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address,
+			"fingerprint": own.Fingerprint(),
+		}
 		return Print(cmd, result, func(w io.Writer) {
-			fmt.Fprintf(w, "Wrote %s, with %s. Your secrets are in %s.\n\n", path, count(len(roll.Entries), "other member"), a.layout().Keys)
-			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(), approveLine(l, own))
+			fmt.Fprintf(w, "Wrote %s, with %s. Your secrets are in %s.\n\n", path,
+				count(len(roll.Entries), "other member"), a.layout().Keys)
+			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
+				approveLine(l, own))
 		})
 	}
 	return cmd
@@ -82,7 +91,8 @@ func (a *app) memberFetchCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "fetch HOST:PORT FINGERPRINT",
 		Short: "Write the network file on a new machine of yours",
-		Long: `Write the network file on a new machine, from a node of your own ledger. If the file is there, bring its records up to date.
+		Long: `Write the network file on a new machine, from a node of your own ledger.
+If the file is there, bring its records up to date.
 
 The fingerprint is the network's, from your "ferry member list".`,
 		Args: Arguments(2, 2),
@@ -104,7 +114,8 @@ The fingerprint is the network's, from your "ferry member list".`,
 				return err
 			}
 			return Print(cmd, map[string]any{"network": path, "members": len(roll.Entries)}, func(w io.Writer) {
-				fmt.Fprintf(w, "%s has the %s that %s knows.\n\nMake a process's key:\tferry member key%s NAME\n", path, count(len(roll.Entries), "member"), roll.Ledger, a.pathFlags())
+				fmt.Fprintf(w, "%s has the %s that %s knows.\n\nMake a process's key:\tferry member key%s NAME\n", path,
+					count(len(roll.Entries), "member"), roll.Ledger, a.pathFlags())
 			})
 		},
 	}
@@ -114,7 +125,8 @@ func checkedRoll(ctx context.Context, address, fingerprint string) (*directory.R
 	roll, err := readRoll(ctx, address)
 	if err == nil && (len(roll.Entries) == 0 || roll.Fingerprint() != fingerprint) {
 		return nil, hint.Next(fmt.Errorf("the members that the node at %s names do not have that fingerprint", address),
-			"nothing was written: it changes with every record, so ask for the network's fingerprint that `ferry member list` shows there now")
+			"nothing was written: it changes with every record, so ask for the network's fingerprint that `ferry "+
+				"member list` shows there now")
 	}
 	return roll, err
 }

@@ -45,18 +45,24 @@ func (a *app) memberListCommand() *cobra.Command {
 			}
 			members := []memberLine{}
 			for _, e := range roll.Entries {
-				members = append(members, memberLine{e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays), e.Fingerprint()})
+				members = append(members, memberLine{
+					e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays), e.Fingerprint(),
+				})
 			}
-			return Print(cmd, map[string]any{"members": members, "address": roll.Address, "fingerprint": roll.Fingerprint()}, func(w io.Writer) {
+			return Print(cmd, map[string]any{
+				"members": members, "address": roll.Address, "fingerprint": roll.Fingerprint(),
+			}, func(w io.Writer) {
 				if len(members) == 0 {
-					fmt.Fprintf(w, "%s has no member's record. `ferry member publish%s %[1]s` makes its own.\n", l.Name, a.pathFlags())
+					fmt.Fprintf(w, "%s has no member's record. `ferry member publish%s %[1]s` makes its own.\n", l.Name,
+						a.pathFlags())
 					return
 				}
 				fmt.Fprintln(w, "MEMBER\tSTANDING\tRECORD\tRELAYS\tFINGERPRINT")
 				for _, m := range members {
 					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, m.Fingerprint)
 				}
-				fmt.Fprintf(w, "\nThe network, for `ferry member join` and `fetch`: %s %s\n", roll.Address, roll.Fingerprint())
+				fmt.Fprintf(w, "\nThe network, for `ferry member join` and `fetch`: %s %s\n", roll.Address,
+					roll.Fingerprint())
 			})
 		},
 	}

@@ -33,7 +33,8 @@ func (a *app) memberPublishCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "publish NAME",
 		Short: "Publish your record: the first, or under a new key",
-		Long: `Publish a record of your machines as this machine knows them. The commands that change them publish by themselves.
+		Long: `Publish a record of your machines as this machine knows them.
+The commands that change them publish by themselves.
 
 Run this once in a network whose file has no members, and with --new-key when your record key is lost or stolen.
 Either way, each other member then approves the key with "ferry member approve".`,
@@ -46,7 +47,8 @@ Either way, each other member then approves the key with "ferry member approve".
 			return usageError{err}
 		}
 		if len(s.network.Part(name).Processes()) == 0 || s.network.Ledger(name) != nil && !s.administers(name) {
-			return hint.Next(fmt.Errorf("%s is not a member that is administered here", name), "name your ledger, and the keys directory with --keys")
+			return hint.Next(fmt.Errorf("%s is not a member that is administered here", name),
+				"name your ledger, and the keys directory with --keys")
 		}
 		if err := s.catchUp(ctx, name); err != nil {
 			return err
@@ -63,7 +65,10 @@ Either way, each other member then approves the key with "ferry member approve".
 				return err
 			}
 		}
-		if err := s.publish(ctx, name, "publish the record", func(next *draftRecord) error { next.NewKey = *newKey; return nil }); err != nil {
+		if err := s.publish(ctx, name, "publish the record", func(next *draftRecord) error {
+			next.NewKey = *newKey
+			return nil
+		}); err != nil {
 			return err
 		}
 		if approved != nil && !*newKey || s.network.Ledger(name) == nil {
@@ -88,7 +93,8 @@ func (s *session) administers(name string) bool {
 func (s *session) publisher(process string) (string, error) {
 	owner := s.network.Owner(process)
 	if _, err := os.Stat(s.layout().RecordKey(owner)); owner != "" && err != nil {
-		return "", hint.Next(fmt.Errorf("%s is %s's to change, and that member's record key is not here: %w", process, owner, err),
+		return "", hint.Next(fmt.Errorf("%s is %s's to change, and that member's record key is not here: %w",
+			process, owner, err),
 			"have %s run this command; the change then spreads by itself", owner)
 	}
 	return owner, nil
@@ -119,7 +125,8 @@ func (s *session) keep(records ...*member.Record) (err error) {
 func (s *session) publish(ctx context.Context, name, change string, edit func(*draftRecord) error) error {
 	key, err := identity.LoadKey(s.layout().RecordKey(name))
 	if err != nil {
-		return hint.Next(fmt.Errorf("the record key of %s: %w", name, err), "run this where that key is; `ferry member publish --help` tells how to make one")
+		return hint.Next(fmt.Errorf("the record key of %s: %w", name, err),
+			"run this where that key is; `ferry member publish --help` tells how to make one")
 	}
 	if err := s.catchUp(ctx, name); err != nil {
 		return err
@@ -138,7 +145,8 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	record.Standing, record.Number = next.Standing, 1
 	if held != nil {
 		if held.Key != identity.Public(key) && !next.NewKey {
-			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s", s.layout().RecordKey(name), name),
+			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s",
+				s.layout().RecordKey(name), name),
 				"restore that key, or run `ferry member publish%s %s --new-key`", s.pathFlags(), name)
 		}
 		record.Number = held.Number
@@ -170,7 +178,8 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 		return nil
 	}
 	l := *s.network.With(record).Ledger(record.Name)
-	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes), func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
+	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes),
+		func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
 		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
 	})
@@ -185,7 +194,8 @@ func (s *session) approval(ctx context.Context, name string) (string, error) {
 	}
 	at := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == name })
 	if at < 0 {
-		return "", hint.Next(fmt.Errorf("a node of %s does not show its record yet", name), "run `ferry member list%s` for its fingerprint", s.pathFlags())
+		return "", hint.Next(fmt.Errorf("a node of %s does not show its record yet", name),
+			"run `ferry member list%s` for its fingerprint", s.pathFlags())
 	}
 	s.result.Details["fingerprint"] = roll.Entries[at].Fingerprint()
 	return approveLine(l, roll.Entries[at]), nil

@@ -25,9 +25,11 @@ func (a *app) memberRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire NAME",
 		Short: "Leave the network, once every open call has settled",
-		Long: `Stop new calls to and from your ledger, wait until the open ones have settled, and then close your routes and relays.
+		Long: `Stop new calls to and from your ledger, wait until the open ones have settled, and
+then close your routes and relays.
 
-Keep your processes running until it ends. If it runs out of --wait, run it again. Your name stays yours, with its counters.`,
+Keep your processes running until it ends. If it runs out of --wait, run it again.
+Your name stays yours, with its counters.`,
 		Args: Arguments(1, 1),
 	}
 	gone := cmd.Flags().StringSlice("without", nil, "do not wait for these `peers`; calls with them stay open")
@@ -35,10 +37,14 @@ Keep your processes running until it ends. If it runs out of --wait, run it agai
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		name := args[0]
 		if s.network.Member(name) == nil {
-			return hint.Next(fmt.Errorf("%.80q has no record in this network", name), "see `ferry member publish --help`")
+			return hint.Next(fmt.Errorf("%.80q has no record in this network", name),
+				"see `ferry member publish --help`")
 		}
 		if *undo {
-			return s.publish(ctx, name, "take new calls", func(next *draftRecord) error { next.Standing = member.Active; return nil })
+			return s.publish(ctx, name, "take new calls", func(next *draftRecord) error {
+				next.Standing = member.Active
+				return nil
+			})
 		}
 		if err := s.publish(ctx, name, "stop new calls", func(next *draftRecord) error {
 			next.Standing = max(next.Standing, member.Retiring)
@@ -48,7 +54,9 @@ Keep your processes running until it ends. If it runs out of --wait, run it agai
 		}
 		if s.network.Record(name).Standing == member.Retiring {
 			if err := until(ctx, func() error { return s.drained(ctx, name, *gone) }); err != nil {
-				return hint.Next(err, "run this again; for a peer that is gone for good, keep the list from `ferry admin peer calls%s %s PEER` and give --without PEER", a.pathFlags(), name)
+				return hint.Next(err,
+					"run this again; for a peer that is gone for good, keep the list from `ferry admin peer calls%s "+
+						"%s PEER` and give --without PEER", a.pathFlags(), name)
 			}
 		}
 		s.result.Next = "stop your processes, and keep the ledger's data: it holds your outcomes and their proofs"
@@ -67,8 +75,10 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	}
 	isGone := func(peer string) bool { return slices.Contains(gone, peer) }
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{s.network.Record(name).Encode()}, Retiring: name}
-	if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request, (*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or may still save some: %s", name, hint.Some(peers))
+	if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request,
+		(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
+		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or may still save some: %s", name,
+			hint.Some(peers))
 	}
 	if s.network.Ledger(name) == nil {
 		return nil

@@ -29,7 +29,8 @@ func TestRelaysOnlyMember(t *testing.T) {
 	t.Parallel()
 	ledgers, fleet := clitest.New(t), clitest.New(t)
 	assemble := []string{
-		"member", "assemble", initMember(ledgers, "port", "--relays", "0"), initMember(ledgers, "bank", "--relays", "0"),
+		"member", "assemble", initMember(ledgers, "port", "--relays", "0"),
+		initMember(ledgers, "bank", "--relays", "0"),
 		initMember(fleet, "fleet", "--relays-only", "--relays", "1"),
 	}
 	ledgers.OK(assemble...)
@@ -83,9 +84,13 @@ func TestCommandsAtOnceLoseNothing(t *testing.T) {
 	o.Must(os.Symlink(target, o.Layout.File))
 
 	const each = 4
-	lines := []string{"admin rotate port", "admin relay remove relay-0", "member add " + initMember(clitest.New(t), "bank", "--relays", "0")}
+	lines := []string{
+		"admin rotate port", "admin relay remove relay-0",
+		"member add " + initMember(clitest.New(t), "bank", "--relays", "0"),
+	}
 	for i := range each {
-		lines = append(lines, fmt.Sprint("admin relay add extra-", i), fmt.Sprint("admin caller add customs/desk port/s", i))
+		lines = append(lines, fmt.Sprint("admin relay add extra-", i),
+			fmt.Sprint("admin caller add customs/desk port/s", i))
 	}
 	var running sync.WaitGroup
 	for _, line := range lines {
@@ -99,7 +104,8 @@ func TestCommandsAtOnceLoseNothing(t *testing.T) {
 
 	o.Expect("admin show customs", 0, "port/s0", "port/s1", "port/s2", "port/s3")
 	text := readFile(o, target)
-	if n := o.Network(); len(n.Relays) != each || len(n.FormerRelays) != 1 || len(n.Ledgers) != 3 || len(n.Ledgers[0].Rotations) != 1 {
+	if n := o.Network(); len(n.Relays) != each || len(n.FormerRelays) != 1 || len(n.Ledgers) != 3 ||
+		len(n.Ledgers[0].Rotations) != 1 {
 		t.Errorf("a change is missing from:\n%s", text)
 	}
 	if info, err := os.Stat(target); err != nil || info.Mode().Perm() != 0o600 || text != readFile(o, o.Layout.File) {

@@ -32,11 +32,14 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 		},
 	}
 	if role != netfile.RoleRelay {
-		cmd.Flags().StringVar(&config.Listen, "listen", "", "listen on this `host:port`, not on the address in the network file")
+		cmd.Flags().StringVar(&config.Listen,
+			"listen", "", "listen on this `host:port`, not on the address in the network file")
 	}
-	cmd.Flags().StringVar(&config.MetricsAddress, "metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
+	cmd.Flags().StringVar(&config.MetricsAddress,
+		"metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
 	cmd.Flags().StringVar(&config.CPUProfile, "cpuprofile", "", "write a CPU profile of the whole run to this `file`")
-	cmd.Flags().StringVar(&logLevel, "log-level", cmp.Or(os.Getenv("FERRY_LOG_LEVEL"), "info"), "debug, info, warn or error, also set by $FERRY_LOG_LEVEL")
+	cmd.Flags().StringVar(&logLevel, "log-level", cmp.Or(os.Getenv("FERRY_LOG_LEVEL"), "info"),
+		"debug, info, warn or error, also set by $FERRY_LOG_LEVEL")
 	return cmd
 }
 

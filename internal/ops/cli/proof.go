@@ -22,7 +22,8 @@ func (a *app) proofCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	out := flags.String("out", "", "write the proof to this `file` (default standard output)")
-	withParent := flags.Bool("with-parent", false, "let the proof of a handler's call show which call's handler made it")
+	withParent := flags.Bool("with-parent", false,
+		"let the proof of a handler's call show which call's handler made it")
 	caller := flags.String("caller", "", "prove the service's own verdict on a call from this `ledger/service`")
 	lane := flags.Uint8("lane", 0, "with --caller, the call's lane")
 	index := flags.Uint64("index", 0, "with --caller, the call's index")
@@ -34,13 +35,16 @@ func (a *app) proofCommand() *cobra.Command {
 		case len(args) == 1 && *caller != "" && *index > 0 && *height > 0 && !*withParent:
 			return nil
 		}
-		return usageError{errors.New("give a KEY to prove an outcome, or else only --caller, --index, --height and any --lane to prove a verdict")}
+		return usageError{errors.New("give a KEY to prove an outcome, or else only --caller, --index, --height and " +
+			"any --lane to prove a verdict")}
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if *caller != "" {
-			proof, err := c.ProveVerdict(ctx, &ferryv1.Pair{From: *caller, To: args[0], Lane: uint32(*lane)}, *index, *height)
+			proof, err := c.ProveVerdict(ctx, &ferryv1.Pair{From: *caller, To: args[0], Lane: uint32(*lane)},
+				*index, *height)
 			if err != nil {
-				return hint.Next(err, "`ferry calls%s %s --incoming` lists each decided call's index and height", a.pathFlags(), hint.Quote(args[0]))
+				return hint.Next(err, "`ferry calls%s %s --incoming` lists each decided call's index and height",
+					a.pathFlags(), hint.Quote(args[0]))
 			}
 			return a.export(cmd, "proof", *out, proof)
 		}
@@ -50,7 +54,8 @@ func (a *app) proofCommand() *cobra.Command {
 		}
 		proof, err := prove(ctx, args[0], args[1])
 		if err != nil {
-			return hint.Next(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is", a.pathFlags(), hint.Quote(args[1]))
+			return hint.Next(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is",
+				a.pathFlags(), hint.Quote(args[1]))
 		}
 		return a.export(cmd, "proof", *out, proof)
 	})

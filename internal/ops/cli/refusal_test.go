@@ -19,7 +19,8 @@ import (
 // logs waits until a process's log has the text.
 func logs(o *clitest.Operator, process, want string) {
 	o.Helper()
-	for deadline := time.Now().Add(time.Minute); !strings.Contains(readFile(o, o.Layout.Log(process)), want); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(readFile(o, o.Layout.Log(process)),
+		want); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			o.Fatalf("%s never logged %q:\n%s", process, want, readFile(o, o.Layout.Log(process)))
 		}
@@ -46,7 +47,8 @@ func TestBadTokensAndOversizedRequestsAreRefused(t *testing.T) {
 	clerk := " --token-file " + o.Layout.Token("port", "clerk")
 	o.Eventually("call port/desk customs/echo"+clerk, "verdict executed")
 	o.Expect("call port/echo customs/echo"+clerk, 1, "is not saved", "token", "echo")
-	o.Expect("call port/echo customs/echo --token-file "+o.Layout.Token("customs", netfile.AppToken), 1, "the token is not registered on ledger port")
+	o.Expect("call port/echo customs/echo --token-file "+o.Layout.Token("customs", netfile.AppToken), 1,
+		"the token is not registered on ledger port")
 
 	const limit = 256 << 10
 	file := filepath.Join(t.TempDir(), "payload")
@@ -61,7 +63,9 @@ func TestBadTokensAndOversizedRequestsAreRefused(t *testing.T) {
 	link, err := client.Dial(gateways[0], token)
 	o.Must(err)
 	defer link.Close()
-	for size, want := range map[int]connect.Code{limit + 1: connect.CodeInvalidArgument, 40 << 20: connect.CodeResourceExhausted} {
+	for size, want := range map[int]connect.Code{
+		limit + 1: connect.CodeInvalidArgument, 40 << 20: connect.CodeResourceExhausted,
+	} {
 		call := &ferryv1.Call{From: "echo", To: "customs/echo", Key: "big", Payload: make([]byte, size)}
 		_, err := link.Call(t.Context(), &ferryv1.CallRequest{Call: call})
 		if t.Log(err); connect.CodeOf(err) != want {
@@ -77,7 +81,8 @@ func TestBadTokensAndOversizedRequestsAreRefused(t *testing.T) {
 // R11
 func TestLedgerRefusesAnEmptyOrOldDisk(t *testing.T) {
 	o := clitest.Running(t)
-	data, old, latest := o.Layout.NodeData("port.node0"), filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "latest")
+	data, old, latest := o.Layout.NodeData("port.node0"), filepath.Join(t.TempDir(), "old"),
+		filepath.Join(t.TempDir(), "latest")
 	o.Stop("port.node0")
 	o.Must(os.CopyFS(old, os.DirFS(data)))
 	o.Start()

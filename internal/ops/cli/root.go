@@ -126,7 +126,9 @@ func (a *app) layout() netfile.Layout {
 // network loads the network file.
 func (a *app) network() (*netfile.Network, error) {
 	network, err := netfile.Load(a.layout().File)
-	return network, a.unloaded(hint.Next(err, "correct the file or put back a good copy, and check it with `ferry validate%s`", a.pathFlags()))
+	return network,
+		a.unloaded(hint.Next(err, "correct the file or put back a good copy, and check it with `ferry validate%s`",
+			a.pathFlags()))
 }
 
 // unloaded explains a failure to open the network file.
@@ -152,8 +154,11 @@ func checkFlags(cmd *cobra.Command, _ []string) error {
 // refuseEmpty catches a shell variable that was not set. Taking it for the default would put secrets
 // in the wrong directory, or send a call under a random key that its sender thinks is fixed.
 func refuseEmpty(cmd *cobra.Command) error {
-	for _, name := range []string{"dir", "network", "keys", "data", "key", "after", "token-file", "payload-file", "host"} {
-		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == "" {
+	for _, name := range []string{
+		"dir", "network", "keys", "data", "key", "after", "token-file", "payload-file", "host",
+	} {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.Type() == "string" &&
+			flag.Value.String() == "" {
 			return usageError{fmt.Errorf("--%s is empty: give it a value, or leave it out", name)}
 		}
 	}
@@ -187,7 +192,9 @@ func findService(network *netfile.Network, address string) (*netfile.Ledger, str
 
 // pathFlags repeats the flags that locate the network, for a command that is suggested next.
 func (a *app) pathFlags() (flags string) {
-	for _, flag := range [][3]string{{"dir", a.paths.Dir, defaultDir()}, {"network", a.paths.File}, {"keys", a.paths.Keys}, {"data", a.paths.Data}} {
+	for _, flag := range [][3]string{
+		{"dir", a.paths.Dir, defaultDir()}, {"network", a.paths.File}, {"keys", a.paths.Keys}, {"data", a.paths.Data},
+	} {
 		if name, value, usual := flag[0], flag[1], flag[2]; value != usual {
 			flags += fmt.Sprintf(" --%s %s", name, hint.Quote(value))
 		}

@@ -127,7 +127,8 @@ func writeRoutes(w io.Writer, routes []inspect.Route) {
 	for _, r := range routes[:min(listed, len(routes))] {
 		source, destination := "-\t-\t-\t-\t-\t-", "-\t-\t-\t-"
 		if e := r.Source; e != nil {
-			source = fmt.Sprintf("%d\t%d\t%d/%d\t%d\t%d\t%d", e.Saved, e.Settled, e.Window.Calls, e.Window.MaxCalls, e.Unsealed, e.Head, e.Acked)
+			source = fmt.Sprintf("%d\t%d\t%d/%d\t%d\t%d\t%d", e.Saved, e.Settled, e.Window.Calls, e.Window.MaxCalls,
+				e.Unsealed, e.Head, e.Acked)
 		}
 		if e := r.Destination; e != nil {
 			destination = fmt.Sprintf("%d\t%d\t%d\t%s", e.Cursor, e.Decided, e.Undecided, cmp.Or(e.Carrier, "-"))
@@ -172,14 +173,20 @@ func writePair(w io.Writer, status *inspect.PairStatus) {
 			continue
 		}
 		if e.AtSource {
-			fmt.Fprintf(w, "\nOn %s, the source:\n  outbound\t%d\tlast index given\n  callback\t%d\tlast outcome applied\n", e.Pair.Source(), e.Outbound, e.Callback)
+			fmt.Fprintf(w,
+				"\nOn %s, the source:\n  outbound\t%d\tlast index given\n  callback\t%d\tlast outcome applied\n",
+				e.Pair.Source(), e.Outbound, e.Callback)
 			fmt.Fprintf(w, "  received\t%d\tlast receipt that arrived\n", e.Received)
 		} else {
-			fmt.Fprintf(w, "\nOn %s, the destination:\n  inbound\t%d\tlast index decided\n", e.Pair.Destination(), e.Inbound)
-			fmt.Fprintf(w, "  received\t%d\tlast call that arrived\n  round\t%d\tof a worker's votes\n", e.Received, e.Round)
+			fmt.Fprintf(w, "\nOn %s, the destination:\n  inbound\t%d\tlast index decided\n",
+				e.Pair.Destination(), e.Inbound)
+			fmt.Fprintf(w, "  received\t%d\tlast call that arrived\n  round\t%d\tof a worker's votes\n",
+				e.Received, e.Round)
 		}
-		fmt.Fprintf(w, "  rollback\t%d\tlast index rolled back\n  unsealed\t%d\tmessages that wait for a segment\n", e.Rollback, e.Unsealed)
-		fmt.Fprintf(w, "  window\t%d\tof %d calls, with %d of %d bytes\n", e.Window.Calls, e.Window.MaxCalls, e.Window.Bytes, e.Window.MaxBytes)
+		fmt.Fprintf(w, "  rollback\t%d\tlast index rolled back\n  unsealed\t%d\tmessages that wait for a segment\n",
+			e.Rollback, e.Unsealed)
+		fmt.Fprintf(w, "  window\t%d\tof %d calls, with %d of %d bytes\n", e.Window.Calls, e.Window.MaxCalls,
+			e.Window.Bytes, e.Window.MaxBytes)
 		if e.Hold != "" {
 			held = append(held, *e)
 		}

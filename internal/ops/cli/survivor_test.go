@@ -24,7 +24,8 @@ func TestALoneSurvivorDoesNotWaitForItsTurn(t *testing.T) {
 	o.Start("port.node0", "port.gateway0", "customs.node0")
 	roster, now := rank.NewRoster(names), time.Duration(time.Now().UnixNano())
 	for place, name := range names {
-		watches := min(roster.Rank(rank.Route("port", "customs"), name), roster.Rank(rank.Route("customs", "port"), name)) < decide.Watchers
+		watches := min(roster.Rank(rank.Route("port", "customs"), name),
+			roster.Rank(rank.Route("customs", "port"), name)) < decide.Watchers
 		if !watches && sweep.Turn(now, place, len(names)) > time.Minute {
 			o.Start(name)
 			break

@@ -14,14 +14,18 @@ import (
 )
 
 func (a *app) traceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "trace KEY", Short: "Show one call's path, and what it now waits for", Args: Arguments(1, 1)}
-	from := cmd.Flags().String("from", "", "look only on this `ledger` or ledger/service (default every ledger whose admin key is here)")
+	cmd := &cobra.Command{
+		Use: "trace KEY", Short: "Show one call's path, and what it now waits for", Args: Arguments(1, 1),
+	}
+	from := cmd.Flags().String("from",
+		"", "look only on this `ledger` or ledger/service (default every ledger whose admin key is here)")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[0]) }
 	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ *netfile.Network, args []string) error {
 		traces, err := in.Trace(cmd.Context(), *from, args[0])
 		if len(traces) == 0 {
 			return cmp.Or(a.unread(err), hint.Next(fmt.Errorf("no call is saved under the key %q", args[0]),
-				"a call that was refused, or is not final yet, leaves no record: resend it under the same key, or `ferry withdraw` the key"))
+				"a call that was refused, or is not final yet, leaves no record: resend it under the same key, or "+
+					"`ferry withdraw` the key"))
 		}
 		return cmp.Or(Print(cmd, map[string]any{"traces": traces}, func(w io.Writer) {
 			for i, trace := range traces {

@@ -81,7 +81,8 @@ func (a *app) upCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
 	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
-	cmd.Flags().Uint16Var(&consolePort, "console-port", 0, "the web console's `port` on loopback (default any free one)")
+	cmd.Flags().Uint16Var(&consolePort, "console-port", 0,
+		"the web console's `port` on loopback (default any free one)")
 	return cmd
 }
 
@@ -126,15 +127,19 @@ func (a *app) share(network *netfile.Network, host string) (mine []netfile.Proce
 		}
 	}
 	if len(mine) == 0 && len(hosts) > 0 {
-		return nil, hint.Next(fmt.Errorf("no process whose key is here runs on host %q", host), "choose from: %s", hint.Some(hosts))
+		return nil, hint.Next(fmt.Errorf("no process whose key is here runs on host %q", host), "choose from: %s",
+			hint.Some(hosts))
 	}
 	if len(mine) == 0 {
-		return nil, hint.Next(fmt.Errorf("%s holds the key of no process to run", a.layout().Keys), "name the keys directory with --keys")
+		return nil, hint.Next(fmt.Errorf("%s holds the key of no process to run", a.layout().Keys),
+			"name the keys directory with --keys")
 	}
 	return mine, nil
 }
 
-func (a *app) printStarted(cmd *cobra.Command, group *launch.Group, processes []netfile.Process, consoleURL string) error {
+func (a *app) printStarted(
+	cmd *cobra.Command, group *launch.Group, processes []netfile.Process, consoleURL string,
+) error {
 	var list []started
 	for _, p := range processes {
 		child := group.Process(p.Name)

@@ -83,7 +83,8 @@ func TestTwoNetworksRunAndResume(t *testing.T) {
 func TestUpRunsOneHostsShare(t *testing.T) {
 	t.Parallel()
 	o := clitest.New(t)
-	o.OK(append([]string{"init", "--relays", "2", "--hosts", "127.0.0.1,localhost", "--base-port", "1"}, clitest.Quick...)...)
+	o.OK(append([]string{"init", "--relays", "2", "--hosts", "127.0.0.1,localhost", "--base-port", "1"},
+		clitest.Quick...)...)
 	// Both names are this machine, so the ports come from a network that was made for it.
 	scratch := clitest.New(t)
 	scratch.OK("init")
@@ -126,8 +127,10 @@ func TestCurlReachesAGateway(t *testing.T) {
 		{[]string{"--cacert", o.Layout.Certificate("customs.gateway0")}, false},
 		{[]string{"--insecure", "--pinnedpubkey", o.Network().Relays[0].Key.CurlPin()}, false},
 	} {
-		output, _ := exec.CommandContext(t.Context(), "curl", append(c.flags, "-sS", "--noproxy", "*", "-d", "{}", "-H", "Content-Type: application/json",
-			"-H", "Authorization: Bearer "+token, "https://"+gateway.Address+"/ferry.v1.GatewayService/Info")...).CombinedOutput()
+		output, _ := exec.CommandContext(t.Context(),
+			"curl", append(c.flags, "-sS", "--noproxy", "*", "-d", "{}", "-H", "Content-Type: application/json",
+				"-H", "Authorization: Bearer "+token,
+				"https://"+gateway.Address+"/ferry.v1.GatewayService/Info")...).CombinedOutput()
 		if strings.Contains(string(output), `"port"`) != c.works {
 			t.Errorf("curl %q: %s", c.flags, output)
 		}
@@ -164,7 +167,8 @@ func TestMistakesSayWhatToTry(t *testing.T) {
 
 	var failure struct{ Error, Next string }
 	stdout, stderr, code := o.Try("status", "--json")
-	if o.Decode(stderr, &failure); code != 1 || stdout != "" || !strings.Contains(failure.Error, "unreachable") || failure.Next == "" {
+	if o.Decode(stderr, &failure); code != 1 || stdout != "" || !strings.Contains(failure.Error, "unreachable") ||
+		failure.Next == "" {
 		t.Errorf("exit code %d, %q, %+v", code, stdout, failure)
 	}
 	o.Must(os.Chmod(o.Layout.ProcessKey("relay-0"), 0o644))

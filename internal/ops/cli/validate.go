@@ -39,13 +39,15 @@ func (a *app) validateCommand() *cobra.Command {
 				entries = append(entries, e)
 			}
 			return Print(cmd, map[string]any{"network": network.Name, "processes": entries}, func(w io.Writer) {
-				fmt.Fprintf(w, "The network %s is valid.\n\nLEDGER\tENGINE\tBLOCK\tFINALITY\tVALIDATORS\tSERVICES\n", network.Name)
+				fmt.Fprintf(w, "The network %s is valid.\n\nLEDGER\tENGINE\tBLOCK\tFINALITY\tVALIDATORS\tSERVICES\n",
+					network.Name)
 				for _, l := range network.Ledgers {
 					finality := l.Finality().String()
 					if !l.Traits().Simulated {
 						finality = "1 block"
 					}
-					fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%d\t%d\n", l.Name, l.Engine, l.Interval(), finality, len(l.Validators), len(l.Services))
+					fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%d\t%d\n", l.Name, l.Engine, l.Interval(), finality,
+						len(l.Validators), len(l.Services))
 				}
 				fmt.Fprintln(w, "\nPROCESS\tROLE\tADDRESS\tKEY")
 				for _, e := range entries {

@@ -40,11 +40,17 @@ type verified struct {
 
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "verify FILE", Short: "Check a proof, or a freeze's evidence, offline, against the validators in the network file", GroupID: GroupInspect, Args: Arguments(1, 1),
+		Use:     "verify FILE",
+		Short:   "Check a proof, or a freeze's evidence, offline, against the validators in the network file",
+		GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
-	payloadFile := cmd.Flags().String("payload", "", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway stores that")
-	cmd.Flags().StringSlice("validators", nil, "trust these `keys`, a later set of the ledger's validators, instead of its first")
-	cmd.Flags().StringSlice("frozen-by-validators", nil, "for evidence, the same `keys` for the ledger that froze its peer")
+	payloadFile := cmd.Flags().String("payload",
+		"", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
+			"stores that")
+	cmd.Flags().StringSlice("validators", nil,
+		"trust these `keys`, a later set of the ledger's validators, instead of its first")
+	cmd.Flags().StringSlice("frozen-by-validators", nil,
+		"for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		// An empty value, as from a script's unset variable, must not pass for a check that was made.
 		withPayload := cmd.Flags().Changed("payload")
@@ -65,7 +71,8 @@ func (a *app) verifyCommand() *cobra.Command {
 		}
 		source := network.Ledger(untrusted.Ledger)
 		if source == nil {
-			return hint.Next(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger), "name the right file with --network")
+			return hint.Next(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger),
+				"name the right file with --network")
 		}
 		sets, err := validatorSets(cmd, "validators", source)
 		if err != nil {
@@ -78,7 +85,8 @@ func (a *app) verifyCommand() *cobra.Command {
 			return a.verifyEvidence(cmd, network, source, sets, encoded)
 		}
 		if cmd.Flags().Changed("frozen-by-validators") {
-			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the proof of a call")}
+			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the " +
+				"proof of a call")}
 		}
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
 		if untrusted.Format == proof.VerdictFormat {
@@ -93,14 +101,20 @@ func (a *app) verifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if stored, isJSON := gateway.StoredJSON(payload); !proven.Sent(payload) && (!isJSON || !proven.Sent(stored)) {
-				return hint.Next(errors.New("NOT proven: the call had another payload"), "compare the file with what was sent, to the last newline")
+			if stored, isJSON := gateway.StoredJSON(payload); !proven.Sent(payload) &&
+				(!isJSON || !proven.Sent(stored)) {
+				return hint.Next(errors.New("NOT proven: the call had another payload"),
+					"compare the file with what was sent, to the last newline")
 			}
 		}
 		result := verified{
 			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
-			Pair:   inspect.Pair{From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
-			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent), PayloadChecked: withPayload,
+			Pair: inspect.Pair{
+				From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To,
+				Lane: proven.Pair.Lane,
+			},
+			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
+			PayloadChecked: withPayload,
 		}
 		if proven.Reason != contract.Executed {
 			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
@@ -111,14 +125,16 @@ func (a *app) verifyCommand() *cobra.Command {
 }
 
 func notProven(err error) error {
-	return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it; check that the network file is this network's, and export the proof again")
+	return hint.Next(fmt.Errorf("NOT proven: %w", err),
+		"do not act on it; check that the network file is this network's, and export the proof again")
 }
 
 // validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
 func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][]identity.PublicKey, error) {
 	if ledger.Traits().Attached {
 		if cmd.Flags().Changed(flag) {
-			return nil, usageError{fmt.Errorf("--%s is not for %s, whose trust root is in the network file", flag, ledger.Name)}
+			return nil, usageError{fmt.Errorf("--%s is not for %s, whose trust root is in the network file", flag,
+				ledger.Name)}
 		}
 		return [][]identity.PublicKey{nil}, nil // Its trust root takes the place of any set.
 	}
@@ -131,7 +147,8 @@ func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][
 		return [][]identity.PublicKey{validators}, nil
 	}
 	if len(ledger.Validators) == 0 {
-		return nil, hint.Next(fmt.Errorf("the network file lacks the validators of %s, which joined later", ledger.Name), "give --%s, or use your admin's copy of the file", flag)
+		return nil, hint.Next(fmt.Errorf("the network file lacks the validators of %s, which joined later",
+			ledger.Name), "give --%s, or use your admin's copy of the file", flag)
 	}
 	sets := [][]identity.PublicKey{ledger.Validators}
 	for _, rotation := range ledger.Rotations {

@@ -45,7 +45,9 @@ func linkedAt(c route.Cursor) linked { return linked{c.Segment, hex.EncodeToStri
 func (l linked) String() string { return fmt.Sprintf("segment %d, link %.64s", l.Segment, l.Link) }
 
 // verifyEvidence tries each set of validators, since evidence does not say which was in office.
-func (a *app) verifyEvidence(cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte) error {
+func (a *app) verifyEvidence(
+	cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte,
+) error {
 	var untrusted proof.Evidence
 	if err := json.Unmarshal(encoded, &untrusted); err != nil {
 		return hint.Next(fmt.Errorf("the file is not evidence: %w", err), "make it with `ferry admin evidence`")
@@ -63,7 +65,8 @@ func (a *app) verifyEvidence(cmd *cobra.Command, network *netfile.Network, sourc
 			return err
 		}
 		result := verifiedEvidence{
-			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height, Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
+			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height,
+			Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
 			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: height, Taken: linkedAt(freeze.Taken),
 		}
 		if sealed.Start != nil {
@@ -72,24 +75,32 @@ func (a *app) verifyEvidence(cmd *cobra.Command, network *netfile.Network, sourc
 		result.Unproven.Reason = untrusted.Accusation.Reason
 		return Print(cmd, result, result.write)
 	}
-	return hint.Next(fmt.Errorf("NOT proven: %w", failure), "if %s has had validators that this network file lacks, give them with --validators", source.Name)
+	return hint.Next(fmt.Errorf("NOT proven: %w", failure),
+		"if %s has had validators that this network file lacks, give them with --validators", source.Name)
 }
 
-func (a *app) verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence) (route.Freeze, uint64, error) {
+func (a *app) verifyFreeze(
+	cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence,
+) (route.Freeze, uint64, error) {
 	by := seal.Destination
 	destination := network.Ledger(by)
 	if destination == nil {
-		return route.Freeze{}, 0, hint.Next(fmt.Errorf("NOT proven: the network file has no ledger %.64q", by), "name the right file with --network")
+		return route.Freeze{}, 0, hint.Next(fmt.Errorf("NOT proven: the network file has no ledger %.64q", by),
+			"name the right file with --network")
 	}
 	sets, err := validatorSets(cmd, "frozen-by-validators", destination)
 	if err != nil {
 		return route.Freeze{}, 0, err
 	}
-	trusted := proof.Trust{Network: network.Name, Ledger: destination.Name, Root: network.TrustRoot(destination, sets[0])}
+	trusted := proof.Trust{
+		Network: network.Name, Ledger: destination.Name, Root: network.TrustRoot(destination, sets[0]),
+	}
 	freeze, height, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
 	if err != nil {
-		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w", untrusted.Ledger, err)
-		return route.Freeze{}, 0, hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by)
+		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w",
+			untrusted.Ledger, err)
+		return route.Freeze{}, 0,
+			hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by)
 	}
 	return freeze, height, nil
 }
@@ -98,7 +109,8 @@ func (a *app) verifyFreeze(cmd *cobra.Command, network *netfile.Network, seal *r
 const lastPrintableMs = 253402300799999
 
 func (v verifiedEvidence) write(w io.Writer) {
-	fmt.Fprintf(w, "proven\tthe validators of %s attested this for %q\nblock\t%d, at %s\n", v.From, v.To, v.Height, v.Time.Format(time.RFC3339Nano))
+	fmt.Fprintf(w, "proven\tthe validators of %s attested this for %q\nblock\t%d, at %s\n", v.From, v.To, v.Height,
+		v.Time.Format(time.RFC3339Nano))
 	if v.Start != nil {
 		fmt.Fprintf(w, "follows\t%s\n", v.Start)
 	}

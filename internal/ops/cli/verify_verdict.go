@@ -29,15 +29,20 @@ type verifiedVerdict struct {
 
 func (a *app) verifyVerdict(cmd *cobra.Command, trusted proof.Trust, untrusted *proof.Proof) error {
 	if cmd.Flags().Changed("payload") {
-		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the destination's proof of a verdict")}
+		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the " +
+			"destination's proof of a verdict")}
 	}
 	proven, err := proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
 	if err != nil {
 		return notProven(err)
 	}
 	result := verifiedVerdict{
-		Pair:  inspect.Pair{From: proven.Peer + "/" + proven.Pair.From, To: trusted.Ledger + "/" + proven.Pair.To, Lane: proven.Pair.Lane},
-		Index: proven.Index, Verdict: "executed", Height: proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
+		Pair: inspect.Pair{
+			From: proven.Peer + "/" + proven.Pair.From, To: trusted.Ledger + "/" + proven.Pair.To,
+			Lane: proven.Pair.Lane,
+		},
+		Index: proven.Index, Verdict: "executed", Height: proven.Height, Time: proven.Time, Payload: proven.Payload,
+		Result: proven.Result,
 	}
 	if proven.Reason != contract.Executed {
 		result.Verdict, result.Reason = "rolled back", proven.Reason.String()
@@ -46,8 +51,10 @@ func (a *app) verifyVerdict(cmd *cobra.Command, trusted proof.Trust, untrusted *
 }
 
 func (v verifiedVerdict) write(w io.Writer) {
-	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(), v.Pair, v.Index)
-	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", strings.TrimSuffix(v.Verdict+": "+v.Reason, ": "), v.Time.Format(timeToMillisecond))
+	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(),
+		v.Pair, v.Index)
+	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", strings.TrimSuffix(v.Verdict+": "+v.Reason, ": "),
+		v.Time.Format(timeToMillisecond))
 	if len(v.Payload)+len(v.Result) > 0 {
 		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
 	}

@@ -20,7 +20,9 @@ func (a *app) versionCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			build := broker.BuildWith(a.Contracts)
-			return Print(cmd, map[string]any{"version": version(), "go": runtime.Version(), "platform": platform, "build": build}, func(w io.Writer) {
+			return Print(cmd, map[string]any{
+				"version": version(), "go": runtime.Version(), "platform": platform, "build": build,
+			}, func(w io.Writer) {
 				fmt.Fprintln(w, "ferry", version(), runtime.Version(), platform)
 				fmt.Fprintln(w, build)
 			})

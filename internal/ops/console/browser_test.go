@@ -48,7 +48,8 @@ func browse(o *clitest.Operator, url string) browser {
 	if err != nil {
 		o.Skip("chromium is not on PATH")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("disable-component-update", true),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
+		chromedp.Flag("disable-component-update", true),
 		chromedp.Env("TZ=Asia/Tokyo"), chromedp.WSURLReadTimeout(patience))
 	ctx, stop := context.WithTimeout(context.Background(), 5*patience)
 	o.Cleanup(stop)
@@ -125,7 +126,8 @@ func (b browser) trace(key string) {
 	b.do(chromedp.SetValue(chromedp.CSS("#key"), key), chromedp.Click(chromedp.CSS("#search button")))
 }
 
-// A map of two ledgers has the route from the first to the second at its top right, and the route back at its bottom left.
+// A map of two ledgers has the route from the first to the second at its top right, and the route back at its bottom
+// left.
 const (
 	routeOut  = "0.9, 0.4"
 	routeBack = "0.4, 0.9"
@@ -134,5 +136,6 @@ const (
 // red is the condition that the map is red at a place, given as fractions of its width and height.
 func red(place string) string {
 	return `((x, y, map = document.getElementById("map")) =>
-		map.getContext("2d").getImageData(x * map.width, y * map.height, 1, 1).data.join() == "198,47,47,255")(` + place + ")"
+		map.getContext("2d").getImageData(x * map.width, y * map.height, 1, 1).data.join() == "198,47,47,255")(` +
+		place + ")"
 }

@@ -50,7 +50,9 @@ func Serve(ctx context.Context, listener net.Listener, source *Source, token str
 	}
 	watcher := newWatcher(source)
 	api := http.NewServeMux()
-	api.HandleFunc("GET /api/overview", func(w http.ResponseWriter, r *http.Request) { reply(w, watcher.overview(r.Context())) })
+	api.HandleFunc("GET /api/overview", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, watcher.overview(r.Context()))
+	})
 	api.Handle("GET /api/trace", traceHandler(source))
 	mux := http.NewServeMux()
 	mux.Handle("GET /api/", withToken(token, api))
@@ -86,7 +88,8 @@ func withToken(token string, next http.Handler) http.Handler {
 	want := identity.HashToken("Bearer " + token)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if got := identity.HashToken(r.Header.Get("Authorization")); subtle.ConstantTimeCompare(got[:], want[:]) != 1 {
-			http.Error(w, "Open the console with the address that `ferry up` or `ferry console` printed: it holds the token.", http.StatusUnauthorized)
+			http.Error(w, "Open the console with the address that `ferry up` or `ferry console` printed: it "+
+				"holds the token.", http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(w, r)

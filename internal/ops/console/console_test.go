@@ -65,7 +65,9 @@ func TestDataNeedsTheToken(t *testing.T) {
 	o := clitest.Running(t)
 	base, token, _ := strings.Cut(serve(o), "#")
 	for _, path := range []string{"api/overview", "api/trace?key=k"} {
-		for offered, want := range map[string]int{"": http.StatusUnauthorized, token + "x": http.StatusUnauthorized, token: http.StatusOK} {
+		for offered, want := range map[string]int{
+			"": http.StatusUnauthorized, token + "x": http.StatusUnauthorized, token: http.StatusOK,
+		} {
 			request, err := http.NewRequestWithContext(o.Context(), http.MethodGet, base+path, nil)
 			o.Must(err)
 			request.Header.Set("Authorization", "Bearer "+offered)

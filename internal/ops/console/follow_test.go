@@ -51,7 +51,8 @@ func TestItLearnsOfAMemberThatJoins(t *testing.T) {
 
 	var roll struct{ Address, Fingerprint string }
 	port.Decode(port.OK("member", "list", "--json"), &roll)
-	joined := bank.OK(slices.Concat([]string{"member", "join", "bank", roll.Address, roll.Fingerprint, "--relays", "1"}, clitest.Quick)...)
+	joined := bank.OK(slices.Concat([]string{"member", "join", "bank", roll.Address, roll.Fingerprint, "--relays", "1"},
+		clitest.Quick)...)
 	bank.Start()
 	port.OK(strings.Fields(regexp.MustCompile(`member approve \S+ [0-9a-f-]+`).FindString(joined))...)
 	page.shows("totals", "2 of 2")

@@ -47,7 +47,8 @@ type cell struct {
 func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *overview {
 	findings := diagnosis.Findings
 	o := &overview{
-		Network: now.Network, Taken: now.Taken, Ledgers: now.Ledgers, Stopped: map[string]inspect.Kind{}, Routes: []cell{}, Relays: now.Relays,
+		Network: now.Network, Taken: now.Taken, Ledgers: now.Ledgers, Stopped: map[string]inspect.Kind{},
+		Routes: []cell{}, Relays: now.Relays,
 		Findings: findings[:min(len(findings), maxRows)], Problems: len(findings), Conclusive: diagnosis.Conclusive,
 		Held: now.Held[:min(len(now.Held), maxRows)],
 	}

@@ -42,7 +42,8 @@ func TestALedgerThatIsDownIsNotTakenForEmpty(t *testing.T) {
 
 	o.Stop("port.node0")
 	page.shows("findings", "unreachable ledger: port")
-	page.holds(has("held", "Not known for port") + "&&" + has("totals", "held pairs ?") + "&&" + red(routeOut) + "&&" + red(routeBack))
+	page.holds(has("held", "Not known for port") + "&&" + has("totals", "held pairs ?") + "&&" + red(routeOut) + "&&" +
+		red(routeBack))
 	page.trace("there")
 	page.shows("traces", "may be on a ledger that did not answer", "port")
 	page.holds("!" + has("traces", "No call"))

@@ -30,7 +30,8 @@ func TestAViewSurvivesALinkAReloadAndBack(t *testing.T) {
 	for range 2 {
 		page.shows("traces", "index 2")
 		page.shows("legend", "segments not delivered")
-		page.holds("document.querySelector('[value=lag]').checked && document.querySelector('#relays button').ariaPressed == 'true'")
+		page.holds("document.querySelector('[value=lag]').checked && document.querySelector('#relays " +
+			"button').ariaPressed == 'true'")
 		page.do(chromedp.Reload())
 	}
 }
@@ -58,7 +59,8 @@ func TestTheMapTakesKeysAndTapsAboveTheFold(t *testing.T) {
 	page.run("document.getElementById('map').focus()")
 	page.do(chromedp.KeyEvent(kb.ArrowRight))
 	page.shows("pointed", "port → customs", "0 unsettled calls", "carried by relay-0")
-	page.holds(`scrollY == 0 && ["map", "pointed", "legend"].every((id) => document.getElementById(id).getBoundingClientRect().bottom <= innerHeight)`)
+	page.holds(`scrollY == 0 && ["map", "pointed", "legend"].every((id) =>
+		document.getElementById(id).getBoundingClientRect().bottom <= innerHeight)`)
 
 	page.do(chromedp.EmulateViewport(390, 800, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	at := evaluate[[]float64](page, `((x, y, box = document.getElementById("map").getBoundingClientRect()) =>

@@ -34,7 +34,8 @@ func TestDemo(t *testing.T) {
 
 func TestDemoNoticesAMissingRefund(t *testing.T) {
 	t.Setenv(forgetRefunds, "1")
-	if _, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err == nil || !strings.Contains(err.Error(), "in escrow 250") {
+	if _, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err == nil ||
+		!strings.Contains(err.Error(), "in escrow 250") {
 		t.Errorf("got %v", err)
 	}
 }

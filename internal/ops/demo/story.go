@@ -31,7 +31,8 @@ type story struct {
 
 func (s *story) tell(ctx context.Context) {
 	s.begin("The port asks customs to clear shipment S1.")
-	s.send(ctx, call(trade.Port, trade.Customs, "declare-s1", trade.Declaration{Shipment: "S1", Goods: "coffee"}), "saved with index 1")
+	s.send(ctx, call(trade.Port, trade.Customs, "declare-s1", trade.Declaration{Shipment: "S1", Goods: "coffee"}),
+		"saved with index 1")
 	s.await(ctx, trade.Port, "declare-s1", `executed: "permit 1"`)
 
 	s.begin("A call that succeeds: the buyer pays 400, the carrier releases S1, and the seller is paid.")
@@ -69,7 +70,8 @@ func call(from, to contract.Address, key string, payload any) client.Call {
 }
 
 func payment(key, shipment string, amount int64) client.Call {
-	return call(trade.Bank, trade.Carrier, key, trade.Payment{Shipment: shipment, Buyer: "buyer", Seller: "seller", Amount: amount})
+	return call(trade.Bank, trade.Carrier, key,
+		trade.Payment{Shipment: shipment, Buyer: "buyer", Seller: "seller", Amount: amount})
 }
 
 func (s *story) begin(title string) {
@@ -144,12 +146,14 @@ func (s *story) accounts(ctx context.Context, buyer, escrow, seller int64) {
 
 func (s *story) counters(ctx context.Context, end contract.Address, want string) {
 	s.check(end.Ledger, want, func() (string, error) {
-		pairs, err := s.clients[end.Ledger].Pairs(ctx, &ferryv1.Pair{From: trade.Bank.String(), To: trade.Carrier.String()})
+		pairs, err := s.clients[end.Ledger].Pairs(ctx,
+			&ferryv1.Pair{From: trade.Bank.String(), To: trade.Carrier.String()})
 		if err != nil {
 			return "", err
 		}
 		if pair := pairs[0]; pair.Source {
-			return fmt.Sprintf("outbound %d, callback %d, rollback %d", pair.Outbound, pair.Callback, pair.Rollback), nil
+			return fmt.Sprintf("outbound %d, callback %d, rollback %d", pair.Outbound, pair.Callback, pair.Rollback),
+				nil
 		}
 		return fmt.Sprintf("inbound %d, rollback %d", pairs[0].Inbound, pairs[0].Rollback), nil
 	})

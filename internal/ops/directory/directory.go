@@ -39,7 +39,9 @@ type Link struct {
 
 // Dial returns a link, on which the caller is known by key. A node with no key is not pinned. It does no I/O.
 func Dial(node netfile.Node, key ed25519.PrivateKey) (*Link, error) {
-	client, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key})
+	client, err := rpc.NewMuxClient(rpc.ClientConfig{
+		Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -78,11 +80,15 @@ type Answers struct {
 }
 
 // Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
-func Exchange(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest) (Answers, error) {
+func Exchange(
+	ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
+) (Answers, error) {
 	all, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
 		return link.Exchange(ctx, request)
 	})
-	answers := Answers{slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes)}
+	answers := Answers{
+		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes),
+	}
 	if !answers.enough(len(answers.list)) {
 		return answers, err
 	}
@@ -93,7 +99,9 @@ func (a Answers) enough(nodes int) bool { return nodes > (a.nodes-1)/3 }
 
 // Agree reports whether enough nodes gave an answer of which this holds.
 func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {
-	return a.enough(len(slices.DeleteFunc(slices.Clone(a.list), func(answer *memberv1.ExchangeResponse) bool { return !holds(answer) })))
+	return a.enough(len(slices.DeleteFunc(slices.Clone(a.list), func(answer *memberv1.ExchangeResponse) bool {
+		return !holds(answer)
+	})))
 }
 
 // Records returns those that enough nodes gave, by name. Of a member's two it takes the later.
@@ -108,7 +116,8 @@ func (a Answers) Records() []*member.Record {
 			}
 			voted[record.Name] = true
 			votes[string(raw)]++
-			if held := agreed[record.Name]; a.enough(votes[string(raw)]) && (held == nil || record.Follows(held) == nil) {
+			if held := agreed[record.Name]; a.enough(votes[string(raw)]) &&
+				(held == nil || record.Follows(held) == nil) {
 				agreed[record.Name] = record
 			}
 		}
@@ -143,9 +152,13 @@ func Keep(file string, network *netfile.Network, records []*member.Record) error
 
 // Push offers a record to every other ledger at once, and returns those that neither have it nor took it.
 // Relays bring it to them later.
-func Push(ctx context.Context, network *netfile.Network, record *member.Record, key ed25519.PrivateKey) (missed []string) {
+func Push(
+	ctx context.Context, network *netfile.Network, record *member.Record, key ed25519.PrivateKey,
+) (missed []string) {
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{record.Encode()}, Held: Held(network)}
-	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool { return answer.GetRefusal() == "" })
+	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool {
+		return answer.GetRefusal() == ""
+	})
 }
 
 // Survey sends a request to every ledger but a member's own, and returns those whose answer is not the one wanted.

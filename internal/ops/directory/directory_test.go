@@ -12,7 +12,8 @@ func TestRecordNeedsOverAThirdOfTheNodes(t *testing.T) {
 	encode := func(name string, key byte, number uint64) []byte {
 		return (&member.Record{Name: name, Key: [32]byte{key}, Number: number}).Encode()
 	}
-	older, later, forged, stranger := encode("bank", 1, 1), encode("bank", 1, 2), encode("bank", 2, 3), encode("stranger", 3, 1)
+	older, later, forged, stranger := encode("bank", 1, 1), encode("bank", 1, 2), encode("bank", 2, 3),
+		encode("stranger", 3, 1)
 	for want, said := range map[uint64][][][]byte{
 		1: {{forged, forged, stranger, stranger}, {older}, {older}, {later}},
 		2: {{older}, {older}, {later}, {later}},

@@ -152,7 +152,8 @@ func (f *follower) home(network *netfile.Network) []netfile.Node {
 			continue
 		}
 		nodes := slices.Clone(l.Nodes)
-		if at := slices.IndexFunc(nodes, func(n netfile.Node) bool { return n.Name == f.Name }); at >= 0 && f.Listen != "" {
+		if at := slices.IndexFunc(nodes, func(n netfile.Node) bool { return n.Name == f.Name }); at >= 0 &&
+			f.Listen != "" {
 			nodes[at].Address = f.Listen
 		}
 		return nodes
@@ -195,7 +196,9 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	return err == nil
 }
 
-func (f *follower) ask(ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest) (_ *memberv1.ExchangeResponse, err error) {
+func (f *follower) ask(
+	ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest,
+) (_ *memberv1.ExchangeResponse, err error) {
 	link := f.links[endpoint{node.Address, node.Key}]
 	if link == nil {
 		if link, err = Dial(node, f.Key); err != nil {

@@ -24,13 +24,15 @@ func (w lineWriter) Write(line []byte) (int, error) {
 func TestRelayFollowsTheNetworkFile(t *testing.T) {
 	t.Parallel()
 	layout := netfile.In(t.TempDir())
-	network, err := netfile.Generate(layout, netfile.Plan{Name: "test", Relays: 1, Ledgers: []netfile.LedgerPlan{{Ledger: netfile.Ledger{Name: "port"}}}})
+	network, err := netfile.Generate(layout,
+		netfile.Plan{Name: "test", Relays: 1, Ledgers: []netfile.LedgerPlan{{Ledger: netfile.Ledger{Name: "port"}}}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	log, changes := make(lineWriter, 8), make(chan *netfile.Network, 8)
 	config := directory.Config{
-		File: layout.File, Network: &netfile.Network{Name: network.Name}, Stamp: netfile.Stamp(layout.File), Name: "relay-0", Relay: true,
+		File: layout.File, Network: &netfile.Network{Name: network.Name}, Stamp: netfile.Stamp(layout.File),
+		Name: "relay-0", Relay: true,
 		Logger: slog.New(slog.NewTextHandler(log, nil)), Changed: func(network *netfile.Network) { changes <- network },
 	}
 	var follower sync.WaitGroup
@@ -51,11 +53,13 @@ func TestRelayFollowsTheNetworkFile(t *testing.T) {
 		}
 	}
 
-	network.Relays = append(network.Relays, netfile.Relay{Name: "newcomer", Key: identity.Public(identity.NewKey()), Joined: 1})
+	network.Relays = append(network.Relays,
+		netfile.Relay{Name: "newcomer", Key: identity.Public(identity.NewKey()), Joined: 1})
 	if err := network.Write(layout.File); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-changes; len(got.Relays) != 2 || got.Relays[0].Name != "relay-0" || got.Relays[1].Name != "newcomer" || len(got.Ledger("port").Nodes) != 1 {
+	if got := <-changes; len(got.Relays) != 2 || got.Relays[0].Name != "relay-0" || got.Relays[1].Name != "newcomer" ||
+		len(got.Ledger("port").Nodes) != 1 {
 		t.Errorf("got %v", got)
 	}
 }

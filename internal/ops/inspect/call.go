@@ -60,7 +60,8 @@ func (d Data) MarshalJSON() ([]byte, error) {
 
 // Printable returns the data as it is, or quoted if it holds anything that a terminal might act on.
 func (d Data) Printable() string {
-	if text := string(d); utf8.Valid(d) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+	if text := string(d); utf8.Valid(d) &&
+		!strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return text
 	}
 	return strconv.Quote(string(d))

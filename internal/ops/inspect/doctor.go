@@ -163,7 +163,8 @@ func (v *visit) ledger(l *Ledger) {
 		v.add(Finding{
 			Kind: StuckHandler, Subject: l.Name, From: l.Name,
 			Problem: fmt.Sprintf("it makes no block, because this has not returned: %q", l.StuckHandler),
-			Next:    "correct the contract, keeping its version, and restart every node with it; docs/runbook.md has the conditions",
+			Next: "correct the contract, keeping its version, and restart every node with it; docs/runbook.md has " +
+				"the conditions",
 		})
 		return
 	}
@@ -175,7 +176,8 @@ func (v *visit) ledger(l *Ledger) {
 		v.add(Finding{
 			Kind: HaltedLedger, Subject: l.Name, From: l.Name,
 			Problem: fmt.Sprintf("it answers, but has stayed at height %d for %v", l.Height, waited),
-			Next:    "read its log and check its disk; on CometBFT, more than two thirds of the validators must run and reach each other",
+			Next: "read its log and check its disk; on CometBFT, more than two thirds of the validators must run " +
+				"and reach each other",
 		})
 	}
 }
@@ -191,16 +193,19 @@ func (v *visit) route(r *Route) {
 	}
 	if w := r.Source.Window; w.Calls > 0 && (w.Calls >= w.MaxCalls/2 || w.Bytes >= w.MaxBytes/2) {
 		v.add(routeFinding(FullRoute, r,
-			fmt.Sprintf("%d of %d calls and %d of %d bytes are unsettled, and a service is refused at half", w.Calls, w.MaxCalls, w.Bytes, w.MaxBytes),
+			fmt.Sprintf("%d of %d calls and %d of %d bytes are unsettled, and a service is refused at half", w.Calls,
+				w.MaxCalls, w.Bytes, w.MaxBytes),
 			"it clears as receipts arrive; look for a stalled pair or a neglected route between the two ledgers"))
 	}
 	switch {
 	case r.Destination == nil && destination.Read():
 		v.add(unregistered(r))
 	case r.Lag() > 0:
-		if waited, late := v.overdue(waitKey{NeglectedRoute, r.From, r.To}, r.Destination.Pending, leg(v.ledgers[r.To])+slack); late {
+		if waited, late := v.overdue(waitKey{NeglectedRoute, r.From, r.To}, r.Destination.Pending,
+			leg(v.ledgers[r.To])+slack); late {
 			v.add(routeFinding(NeglectedRoute, r,
-				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To, r.Destination.Pending, waited), relayAdvice(r)))
+				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
+					r.Destination.Pending, waited), relayAdvice(r)))
 		}
 	case r.Destination == nil && r.Source.Window.Calls > 0:
 		v.unanswered(r)

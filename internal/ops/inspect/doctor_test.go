@@ -17,7 +17,9 @@ func healthy(n uint64) *inspect.Snapshot {
 		Ledgers: []inspect.Ledger{{Name: "a", Own: true, Height: n}, {Name: "b", Own: true, Height: n}},
 		Routes: []inspect.Route{{
 			From: "a", To: "b",
-			Source:      &inspect.RouteSource{Head: n + 1, Saved: n + 1, Window: inspect.Window{Calls: 1, MaxCalls: 1000, MaxBytes: 100}},
+			Source: &inspect.RouteSource{
+				Head: n + 1, Saved: n + 1, Window: inspect.Window{Calls: 1, MaxCalls: 1000, MaxBytes: 100},
+			},
 			Destination: &inspect.RouteDestination{Cursor: n, Pending: n},
 		}},
 	}
@@ -31,14 +33,24 @@ func TestDoctor(t *testing.T) {
 		change func(s *inspect.Snapshot, second uint64)
 		want   string
 	}{
-		"busy":              {func(*inspect.Snapshot, uint64) {}, ""},
-		"busy, one end":     {func(s *inspect.Snapshot, _ uint64) { foreign(s) }, ""},
-		"cursor stands":     {func(s *inspect.Snapshot, _ uint64) { stop(s) }, "neglected route a -> b"},
-		"halt explains it":  {func(s *inspect.Snapshot, _ uint64) { stop(s); s.Ledgers[1].Height = 1 }, "halted ledger b"},
-		"freeze explains":   {func(s *inspect.Snapshot, _ uint64) { stop(s); s.Routes[0].Destination.Frozen = "fork" }, "frozen route a -> b"},
-		"not a peer":        {func(s *inspect.Snapshot, _ uint64) { s.Routes[0].Destination = nil }, "unregistered peer a -> b"},
-		"idle by design":    {func(s *inspect.Snapshot, _ uint64) { s.Ledgers[0].Height = 1 }, ""},
-		"half a route open": {func(s *inspect.Snapshot, _ uint64) { s.Routes[0].Source.Window.Bytes = 50 }, "full route a -> b"},
+		"busy":          {func(*inspect.Snapshot, uint64) {}, ""},
+		"busy, one end": {func(s *inspect.Snapshot, _ uint64) { foreign(s) }, ""},
+		"cursor stands": {func(s *inspect.Snapshot, _ uint64) { stop(s) }, "neglected route a -> b"},
+		"halt explains it": {func(s *inspect.Snapshot, _ uint64) {
+			stop(s)
+			s.Ledgers[1].Height = 1
+		}, "halted ledger b"},
+		"freeze explains": {func(s *inspect.Snapshot, _ uint64) {
+			stop(s)
+			s.Routes[0].Destination.Frozen = "fork"
+		}, "frozen route a -> b"},
+		"not a peer": {func(s *inspect.Snapshot, _ uint64) {
+			s.Routes[0].Destination = nil
+		}, "unregistered peer a -> b"},
+		"idle by design": {func(s *inspect.Snapshot, _ uint64) { s.Ledgers[0].Height = 1 }, ""},
+		"half a route open": {func(s *inspect.Snapshot, _ uint64) {
+			s.Routes[0].Source.Window.Bytes = 50
+		}, "full route a -> b"},
 		"a validator idles": {func(s *inspect.Snapshot, _ uint64) {
 			s.Ledgers[1].Validators = &inspect.Validators{Total: 4, Signing: 3, Idle: []string{"b.node1"}}
 		}, "lost redundancy b"},
@@ -60,22 +72,30 @@ func TestDoctor(t *testing.T) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n, Hold: inspect.HoldWorker, HeldMS: 900}}
 		}, ""},
 		"each call stalls until its limit": {func(s *inspect.Snapshot, n uint64) {
-			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n / 3, Rollback: n / 3, Hold: inspect.HoldNotReady, HeldMS: 1000 * int64(n%3)}}
+			s.Held = []inspect.PairEnd{{
+				Pair: pair, Inbound: n / 3, Rollback: n / 3, Hold: inspect.HoldNotReady, HeldMS: 1000 * int64(n%3),
+			}}
 		}, "stalled pair a/x -> b/y"},
 		"worker refuses each call": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n, Rollback: n, Hold: inspect.HoldWorker, HeldMS: 900}}
 		}, ""},
 		"worker gone, calls expire": {func(s *inspect.Snapshot, n uint64) {
-			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n / 20, Rollback: n / 20, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%20)}}
+			s.Held = []inspect.PairEnd{{
+				Pair: pair, Inbound: n / 20, Rollback: n / 20, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%20),
+			}}
 		}, "stalled pair a/x -> b/y"},
 		"own relay gone": {func(s *inspect.Snapshot, _ uint64) {
-			s.Relays = []inspect.Relay{{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}}}
+			s.Relays = []inspect.Relay{
+				{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}},
+			}
 		}, "process down a.relay0"},
 		"worker gone": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n)}}
 		}, "stalled pair a/x -> b/y"},
 	} {
-		doctor := inspect.NewDoctor(&netfile.Network{Ledgers: []netfile.Ledger{{Name: "a", BlockMS: 1000, EmptyBlocks: new(false)}, {Name: "b", BlockMS: 1000}}})
+		doctor := inspect.NewDoctor(&netfile.Network{Ledgers: []netfile.Ledger{
+			{Name: "a", BlockMS: 1000, EmptyBlocks: new(false)}, {Name: "b", BlockMS: 1000},
+		}})
 		concluded := false
 		for second := uint64(1); second < 90; second++ {
 			s := healthy(second)

@@ -66,7 +66,8 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
 	if l.Refused {
-		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every earlier copy", l.Name)
+		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every "+
+			"earlier copy", l.Name)
 	} else if l.Own {
 		f.Next = "read its log and check the network path to it; if it is down, start it with `ferry up`"
 		if at := slices.IndexFunc(l.Down, func(d Down) bool { return d.Role == netfile.RoleLedger }); at >= 0 {
@@ -80,40 +81,55 @@ func frozen(r *Route) Finding {
 	// A ledger that was put back in time takes its peer's honest ack for a lie.
 	if strings.Contains(r.Destination.Frozen, "that this ledger never made") {
 		return routeFinding(FrozenRoute, r,
-			fmt.Sprintf("%s and %s disagree on what %[2]s has sent, so %[2]s takes nothing from %[1]s and saves no new call to it: %[3]q", r.From, r.To, r.Destination.Frozen),
-			fmt.Sprintf("first find out whether %s itself was restored from a backup, and if so stop it and put back its latest data; otherwise ask the admin of %s, and then run `ferry admin thaw %[1]s %[2]s`", r.To, r.From))
+			fmt.Sprintf("%s and %s disagree on what %[2]s has sent, so %[2]s takes nothing from %[1]s and saves no "+
+				"new call to it: %[3]q", r.From, r.To, r.Destination.Frozen),
+			fmt.Sprintf("first find out whether %s itself was restored from a backup, and if so stop it and put back "+
+				"its latest data; otherwise ask the admin of %s, and then run `ferry admin thaw %[1]s %[2]s`",
+				r.To, r.From))
 	}
 	return routeFinding(FrozenRoute, r,
-		fmt.Sprintf("%s contradicted itself, so %s takes nothing from it and saves no new call to it: %q", r.From, r.To, r.Destination.Frozen),
-		fmt.Sprintf("show the admin of %[1]s what `ferry admin evidence %[2]s %[1]s` exports, and find out whether it was restored or its keys were stolen; "+
-			"once it continues from segment %[3]d of the true route, run `ferry admin thaw %[2]s %[1]s`", r.From, r.To, r.Destination.Cursor))
+		fmt.Sprintf("%s contradicted itself, so %s takes nothing from it and saves no new call to it: %q", r.From, r.To,
+			r.Destination.Frozen),
+		fmt.Sprintf("show the admin of %[1]s what `ferry admin evidence %[2]s %[1]s` exports, and find out whether "+
+			"it was restored or its keys were stolen; "+
+			"once it continues from segment %[3]d of the true route, run `ferry admin thaw %[2]s %[1]s`", r.From, r.To,
+			r.Destination.Cursor))
 }
 
 func unregistered(r *Route) Finding {
-	return routeFinding(UnregisteredPeer, r, fmt.Sprintf("%s does not have %s as a peer, so it takes no delivery from it", r.To, r.From),
+	return routeFinding(UnregisteredPeer, r,
+		fmt.Sprintf("%s does not have %s as a peer, so it takes no delivery from it", r.To, r.From),
 		fmt.Sprintf("run `ferry admin peer add %s --ledger %s`", r.From, r.To))
 }
 
 func relayAdvice(r *Route) string {
-	advice := fmt.Sprintf("make sure that a relay runs which reaches both %s and %s and is registered on both", r.From, r.To)
+	advice := fmt.Sprintf("make sure that a relay runs which reaches both %s and %s and is registered on both",
+		r.From, r.To)
 	if r.Destination != nil && r.Destination.Carrier != "" {
 		advice += "; the last to carry it was " + r.Destination.Carrier + ", so read its log"
 	}
-	return advice + fmt.Sprintf("; if relays run and log nothing, %s may lack the encryption key of %s, as docs/privacy.md explains", r.From, r.To)
+	return advice +
+		fmt.Sprintf("; if relays run and log nothing, %s may lack the encryption key of %s, as "+
+			"docs/privacy.md explains", r.From, r.To)
 }
 
 // hold explains why the head of a pair does not move.
 func hold(e *PairEnd) Finding {
-	f := Finding{Kind: StalledPair, Subject: e.Pair.String(), From: e.Pair.Source(), To: e.Pair.Destination(), Pair: e.Pair}
+	f := Finding{
+		Kind: StalledPair, Subject: e.Pair.String(), From: e.Pair.Source(), To: e.Pair.Destination(), Pair: e.Pair,
+	}
 	held, behind := e.HeldFor().Round(100*time.Millisecond), e.Received-min(e.Received, e.Head())
 	switch e.Hold {
 	case HoldHandler:
 		f.Kind = FailingHandler
-		f.Problem = fmt.Sprintf("the handler of %s for index %d has failed for %v: %q", e.Pair.From, e.Head(), held, e.HoldDetail)
-		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry admin waive %s %d`", e.Pair.arguments(), e.Head())
+		f.Problem = fmt.Sprintf("the handler of %s for index %d has failed for %v: %q", e.Pair.From, e.Head(), held,
+			e.HoldDetail)
+		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry "+
+			"admin waive %s %d`", e.Pair.arguments(), e.Head())
 	case HoldWorker:
 		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)
-		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its deadline or the stall limit", e.Pair.To)
+		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its "+
+			"deadline or the stall limit", e.Pair.To)
 	case HoldUnacked:
 		f.Problem = fmt.Sprintf("index %d has waited %v for %s to ack earlier results", e.Head(), held, f.From)
 		f.Next = fmt.Sprintf("check both routes with `ferry status %s %s`", f.From, f.To)
@@ -122,7 +138,8 @@ func hold(e *PairEnd) Finding {
 		if e.HoldDetail != "" {
 			f.Problem += fmt.Sprintf(": %q", e.HoldDetail)
 		}
-		f.Next = "give the contract what it waits for, or have the caller cancel the call; otherwise it is rolled back at its deadline or the stall limit"
+		f.Next = "give the contract what it waits for, or have the caller cancel the call; otherwise it is rolled " +
+			"back at its deadline or the stall limit"
 	}
 	if behind > 0 {
 		f.Problem += fmt.Sprintf("; waiting behind it: %d", behind)

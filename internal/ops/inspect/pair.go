@@ -39,8 +39,10 @@ type PairEnd struct {
 
 func pairEndOf(s *ferryv1.PairStatus, blockTime time.Time) *PairEnd {
 	end := &PairEnd{
-		Pair: pairOf(s.Pair), AtSource: s.Source, Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound, Rollback: s.Rollback,
-		Received: s.Received, Unsealed: s.Unsealed, Round: s.Round, Window: windowOf(s.Window), Hold: words(s.Hold), HoldDetail: s.HoldDetail,
+		Pair: pairOf(s.Pair), AtSource: s.Source, Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound,
+		Rollback: s.Rollback,
+		Received: s.Received, Unsealed: s.Unsealed, Round: s.Round, Window: windowOf(s.Window), Hold: words(s.Hold),
+		HoldDetail: s.HoldDetail,
 	}
 	if end.Hold != "" && s.HeldSinceUnixMs != 0 {
 		end.HeldMS = max(0, blockTime.UnixMilli()-s.HeldSinceUnixMs)
@@ -91,7 +93,8 @@ func (in *Inspector) pairEnd(ctx context.Context, pair Pair, l *Ledger) (end *Pa
 	}
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
-	response, err := in.admins[l.Name].Pairs(ctx, &ledgerv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: pair.From, To: pair.To, Lane: uint32(pair.Lane)}}})
+	response, err := in.admins[l.Name].Pairs(ctx,
+		&ledgerv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: pair.From, To: pair.To, Lane: uint32(pair.Lane)}}})
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,8 @@ func (v *visit) relay(r *Relay) {
 		v.add(Finding{
 			Kind: ProcessDown, Subject: r.Name, From: r.Misses[0],
 			Problem: "it is not connected to " + hint.Some(r.Misses),
-			Next:    fmt.Sprintf("read its log, which names a ledger that refuses it; if it is down, start it with `ferry relay %s`", r.Name),
+			Next: fmt.Sprintf("read its log, which names a ledger that refuses it; if it is down, start it with "+
+				"`ferry relay %s`", r.Name),
 		})
 	}
 }

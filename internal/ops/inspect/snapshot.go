@@ -161,7 +161,9 @@ type reading struct {
 func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
-	s := &Snapshot{Network: in.network.Name, Taken: time.Now(), Ledgers: []Ledger{}, Routes: []Route{}, Held: []PairEnd{}}
+	s := &Snapshot{
+		Network: in.network.Name, Taken: time.Now(), Ledgers: []Ledger{}, Routes: []Route{}, Held: []PairEnd{},
+	}
 	processes := map[string][]netfile.Process{}
 	for _, p := range in.network.Processes() {
 		if in.probes[p.Name] != nil {
@@ -254,8 +256,9 @@ func (s *Snapshot) merge(readings []*reading) {
 			r.Unsettled += status.Saved - status.Settled
 			r.Undecided += status.Undecided
 			route(r.Name, status.Peer).Source = &RouteSource{
-				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled, Unsealed: status.Unsealed,
-				Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
+				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
+				Unsealed: status.Unsealed,
+				Window:   windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
 			}
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,

@@ -90,7 +90,8 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 		}
 		for i, status := range response.Calls[:min(len(batch), len(response.Calls))] {
 			// An old dated key is forgotten at every service that never had it, which says nothing.
-			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND && (status.Stage != ferryv1.Stage_STAGE_FORGOTTEN || service != "") {
+			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND &&
+				(status.Stage != ferryv1.Stage_STAGE_FORGOTTEN || service != "") {
 				traces = append(traces, Trace{Service: ledger + "/" + batch[i].Service, Call: CallOf(status)})
 			}
 		}
@@ -184,9 +185,11 @@ func (t *Trace) waitOnRoute(s *Snapshot, from, to, what string) {
 	case r.Destination.Frozen != "":
 		t.blame(frozen(&r))
 	case r.Lag() > 0:
-		t.WaitsFor = fmt.Sprintf("a relay to carry %s from %s, which has sealed segment %d, to %s, which has %d", what, from, r.Source.Head, to, r.Destination.Pending)
+		t.WaitsFor = fmt.Sprintf("a relay to carry %s from %s, which has sealed segment %d, to %s, which has %d", what,
+			from, r.Source.Head, to, r.Destination.Pending)
 		t.Next = "if it does not move, " + relayAdvice(&r)
 	default:
-		t.WaitsFor, t.Next = fmt.Sprintf("a final block of %s with the delivery that holds %s", to, what), "if it does not move, run `ferry doctor`"
+		t.WaitsFor, t.Next = fmt.Sprintf("a final block of %s with the delivery that holds %s", to, what),
+			"if it does not move, run `ferry doctor`"
 	}
 }

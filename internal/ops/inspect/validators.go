@@ -35,7 +35,8 @@ func (v *visit) validators(l *Ledger) {
 		v.add(Finding{
 			Kind: DoubleSigner, Subject: l.Name, From: l.Name,
 			Problem: fmt.Sprintf("validator %.100q has signed two conflicting votes, which the nodes' logs hold", key),
-			Next:    fmt.Sprintf("find the machines that have that key, and replace it with `ferry admin rotate %s`", l.Name),
+			Next: fmt.Sprintf("find the machines that have that key, and replace it with `ferry admin rotate %s`",
+				l.Name),
 		})
 	}
 	// A node that is down has a finding of its own.
@@ -48,9 +49,11 @@ func (v *visit) validators(l *Ledger) {
 	if _, late := v.overdue(waitKey{LostRedundancy, l.Name, ""}, 0, leg(v.ledgers[l.Name])); late {
 		v.add(Finding{
 			Kind: LostRedundancy, Subject: l.Name, From: l.Name,
-			Problem: fmt.Sprintf("%d of its %d validators sign, and a block needs over two thirds; running but not signing: %q",
+			Problem: fmt.Sprintf("%d of its %d validators sign, and a block needs over two thirds; running but not "+
+				"signing: %q",
 				seen.Signing, seen.Total, running),
-			Next: "read those nodes' logs: each needs a key of the present set, and a path to the others' consensus ports",
+			Next: "read those nodes' logs: each needs a key of the present set, and a path to the others' " +
+				"consensus ports",
 		})
 	}
 }

@@ -51,9 +51,12 @@ func Specs(layout netfile.Layout, processes []netfile.Process) []Spec {
 		specs[i] = Spec{
 			Name: p.Name,
 			Role: p.Role,
-			Args: []string{string(p.Role), p.Name, "--dir", layout.Dir, "--network", layout.File, "--keys", layout.Keys, "--data", layout.Data},
-			Env:  runtimeEnv(p.Role, counts[p.Role], runtime.GOMAXPROCS(0)),
-			Log:  layout.Log(p.Name),
+			Args: []string{
+				string(p.Role), p.Name, "--dir", layout.Dir, "--network", layout.File, "--keys", layout.Keys,
+				"--data", layout.Data,
+			},
+			Env: runtimeEnv(p.Role, counts[p.Role], runtime.GOMAXPROCS(0)),
+			Log: layout.Log(p.Name),
 		}
 	}
 	return specs

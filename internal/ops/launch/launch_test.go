@@ -75,7 +75,8 @@ func TestFailureToStartSaysWhy(t *testing.T) {
 	var group launch.Group
 	t.Cleanup(func() { _ = group.Stop() })
 	err := group.StartAll(t.Context(), []launch.Spec{spec(t, "mute"), spec(t, "fail")})
-	if err == nil || !strings.Contains(err.Error(), "exit status 3") || !strings.Contains(err.Error(), "the disk is empty") {
+	if err == nil || !strings.Contains(err.Error(), "exit status 3") ||
+		!strings.Contains(err.Error(), "the disk is empty") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -91,7 +92,8 @@ func TestSuperviseStartsAgain(t *testing.T) {
 			cancel()
 		}
 	})
-	if next := group.Process("serve"); next == first || next.WaitReady(t.Context()) != nil || !strings.Contains(events[0], "killed") {
+	if next := group.Process("serve"); next == first || next.WaitReady(t.Context()) != nil ||
+		!strings.Contains(events[0], "killed") {
 		t.Errorf("events: %q", events)
 	}
 }
@@ -128,7 +130,8 @@ func TestSuperviseMovesALongLogAside(t *testing.T) {
 	group.Supervise(ctx, false, func(string) { cancel() })
 	cancel()
 	old, _ := os.ReadFile(long.Log + ".1")
-	if present, err := os.ReadFile(long.Log); err != nil || len(present) > 0 || string(old) != earlier+"the disk is empty\n" {
+	if present, err := os.ReadFile(long.Log); err != nil || len(present) > 0 ||
+		string(old) != earlier+"the disk is empty\n" {
 		t.Errorf("the log has %d bytes and the old one %d: %v", len(present), len(old), err)
 	}
 }

@@ -167,5 +167,6 @@ func (p *Process) Failure() error {
 		tail, _ = io.ReadAll(log)
 	}
 	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")
-	return fmt.Errorf("%s ended (%v); %s ends:\n  %s", p.Name, p.State(), p.Log, strings.Join(lines[max(0, len(lines)-tailLines):], "\n  "))
+	return fmt.Errorf("%s ended (%v); %s ends:\n  %s", p.Name, p.State(), p.Log,
+		strings.Join(lines[max(0, len(lines)-tailLines):], "\n  "))
 }

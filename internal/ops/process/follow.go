@@ -68,7 +68,8 @@ func (p *process) in(network *netfile.Network) (netfile.Process, bool) {
 // every change as it runs, and hands its routes over when it is taken off the roster.
 func (p *process) staysIn(network *netfile.Network) bool {
 	now, listed := p.in(network)
-	return p.Role == netfile.RoleRelay || listed && now.Address == p.Address && slices.EqualFunc(now.Ledger.Nodes, p.Ledger.Nodes, netfile.Node.Same)
+	return p.Role == netfile.RoleRelay ||
+		listed && now.Address == p.Address && slices.EqualFunc(now.Ledger.Nodes, p.Ledger.Nodes, netfile.Node.Same)
 }
 
 // follow runs the process whenever the network lists it, and starts it afresh when its address or its
@@ -84,7 +85,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		place, listed := p.in(seen)
 		if !listed {
 			if !waiting {
-				p.Logger.Warn("waiting until the network lists this process under its key", "key", identity.Public(p.PrivateKey))
+				p.Logger.Warn("waiting until the network lists this process under its key",
+					"key", identity.Public(p.PrivateKey))
 			}
 			waiting = true
 			continue
@@ -98,7 +100,9 @@ func (p *process) follow(ctx context.Context, run runner) error {
 				next.Listener, err = rpcserver.Listen(ctx, bound)
 			}
 			if err != nil {
-				return hint.Next(err, "%s may be running already; if not, stop what has that address, change it in %s, or give --listen", p.Name, p.Layout.File)
+				return hint.Next(err,
+					"%s may be running already; if not, stop what has that address, change it in %s, or give --listen",
+					p.Name, p.Layout.File)
 			}
 			bound = next.Listener.Addr().String()
 		}

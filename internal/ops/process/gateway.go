@@ -28,7 +28,9 @@ func runGateway(ctx context.Context, p *process) error {
 		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {
-		return hint.Next(err, "if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data", l.Name)
+		return hint.Next(err,
+			"if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data",
+			l.Name)
 	}
 	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
 		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)

@@ -42,7 +42,8 @@ func runLedger(ctx context.Context, p *process) error {
 	}
 	run := engines[p.Ledger.Engine]
 	if run == nil {
-		return hint.Next(fmt.Errorf("this binary has no engine %q, which ledger %s needs", p.Ledger.Engine, p.Ledger.Name),
+		return hint.Next(fmt.Errorf("this binary has no engine %q, which ledger %s needs", p.Ledger.Engine,
+			p.Ledger.Name),
 			"run the node with the binary that registers that engine; see docs/engines.md")
 	}
 	if err := checkState(p); err != nil {
@@ -71,7 +72,8 @@ func keepName(p *process) error {
 		})
 		p.Ready = func(is bool) { record(); ready(is) }
 	} else if string(served) != p.Network.Name {
-		return hint.Next(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served, p.Layout.File, p.Network.Name),
+		return hint.Next(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served,
+			p.Layout.File, p.Network.Name),
 			"put the name back: a network that has started cannot be renamed")
 	}
 	return nil
@@ -86,7 +88,9 @@ func afterLedger(err error) error {
 		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+
 			"to keep the keys read-only, give that a link named state, as docs/deployment.md shows")
 	}
-	return hint.Next(err, "check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes through each cause")
+	return hint.Next(err,
+		"check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes "+
+			"through each cause")
 }
 
 // keyringOf describes where a node of a replicated ledger finds the ledger's decryption key.

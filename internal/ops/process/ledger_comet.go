@@ -13,18 +13,21 @@ import (
 
 func runComet(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
-	consensus, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
+	consensus, err := new(net.ListenConfig).Listen(ctx,
+		"tcp", cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
 	if err != nil {
 		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
 	}
 	var nodes []comet.Node
 	for _, node := range l.Nodes {
-		nodes = append(nodes, comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
+		nodes = append(nodes,
+			comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
 	earlier := 0
 	for _, other := range p.Network.Ledgers {
 		// Members' files may list ledgers in different orders.
-		if other.Engine == comet.Name && cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
+		if other.Engine == comet.Name &&
+			cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
 			earlier++
 		}
 	}
@@ -33,13 +36,16 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		phase = time.Duration(*l.PhaseMS) * time.Millisecond
 	}
 	return comet.Run(ctx, comet.Config{
-		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Contracts: p.Contracts, Verifiers: p.Verifiers,
-		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
-		Nodes: nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
+		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
+		GenesisTime: time.UnixMilli(l.GenesisUnixMS),
+		Contracts:   p.Contracts, Verifiers: p.Verifiers,
+		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
+		EmptyBlocks: l.MakesEmptyBlocks(),
+		Nodes:       nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name),
 		Keyring: keyringOf(p), History: past,
-		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger, Metrics: p.Metrics,
+		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger,
+		Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,
 	})

@@ -19,12 +19,16 @@ func historyOf(p *process) (history.Config, error) {
 	keyFile := p.Layout.ArchiveKey(p.Name)
 	secret, err := identity.LoadToken(keyFile)
 	if err != nil {
-		return config, hint.Next(fmt.Errorf("ledger %s has an archive, and this node lacks its key: %w", p.Ledger.Name, err),
-			"copy it from another node of the ledger; only if none ever had one, make it with `(umask 077; openssl rand -hex 32 > %s)`", hint.Quote(keyFile))
+		return config,
+			hint.Next(fmt.Errorf("ledger %s has an archive, and this node lacks its key: %w", p.Ledger.Name, err),
+				"copy it from another node of the ledger; only if none ever had one, make it with `(umask "+
+					"077; openssl "+
+					"rand -hex 32 > %s)`", hint.Quote(keyFile))
 	}
 	bucket, _ := p.Ledger.ArchiveURL() // The file was checked when it was loaded.
 	config.Archive, err = archive.Open(archive.Config{
-		Bucket: bucket, Dir: p.Layout.ArchiveDir(p.Ledger), Network: p.Network.Name, Ledger: p.Ledger.Name, Secret: secret,
+		Bucket: bucket, Dir: p.Layout.ArchiveDir(p.Ledger), Network: p.Network.Name, Ledger: p.Ledger.Name,
+		Secret: secret,
 	})
 	if err != nil {
 		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err), "see docs/history.md")

@@ -10,7 +10,9 @@ import (
 )
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
-var stateFiles = []string{"watermark", "last-signed", "last-signed.json", "network", "decryption", "decryption-shared-with"}
+var stateFiles = []string{
+	"watermark", "last-signed", "last-signed.json", "network", "decryption", "decryption-shared-with",
+}
 
 // checkState refuses a state directory that is missing, or that hides what the node wrote beside its keys.
 // To start without a watermark that exists could be to sign twice. Nothing is copied, since the copy left
@@ -22,7 +24,8 @@ func checkState(p *process) error {
 	}
 	if _, err := os.ReadDir(state); err != nil {
 		return hint.Next(fmt.Errorf("the state directory of %s cannot be read: %w", p.Name, err),
-			"mount or bring the directory that %s leads to; make an empty one only for a node that has never run", state)
+			"mount or bring the directory that %s leads to; make an empty one only for a node that has never run",
+			state)
 	}
 	var left []string
 	for _, name := range stateFiles {
@@ -31,8 +34,10 @@ func checkState(p *process) error {
 		}
 	}
 	if len(left) > 0 {
-		return hint.Next(fmt.Errorf("%s has a state directory, but what it wrote earlier is still beside its keys", p.Name),
-			"with the node stopped, run `mv -n %s %s/`; of a file that is in both places, keep the newer", strings.Join(left, " "), hint.Quote(state))
+		return hint.Next(fmt.Errorf("%s has a state directory, but what it wrote earlier is still beside its keys",
+			p.Name),
+			"with the node stopped, run `mv -n %s %s/`; of a file that is in both places, keep the newer",
+			strings.Join(left, " "), hint.Quote(state))
 	}
 	return nil
 }

@@ -32,7 +32,8 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		case <-changed:
 		}
 		if run, _ := stuck.Load().(string); run != "" && ctx.Err() != nil {
-			return hint.Next(fmt.Errorf("stopped without waiting for %s", run), "see \"Stuck handler\" in docs/runbook.md")
+			return hint.Next(fmt.Errorf("stopped without waiting for %s", run),
+				"see \"Stuck handler\" in docs/runbook.md")
 		}
 	}
 }

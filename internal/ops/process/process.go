@@ -57,7 +57,9 @@ type Config struct {
 // A runner runs one role until ctx ends, and then returns nil.
 type runner func(context.Context, *process) error
 
-var runners = map[netfile.Role]runner{netfile.RoleLedger: runLedger, netfile.RoleGateway: runGateway, netfile.RoleRelay: runRelay}
+var runners = map[netfile.Role]runner{
+	netfile.RoleLedger: runLedger, netfile.RoleGateway: runGateway, netfile.RoleRelay: runRelay,
+}
 
 // process is what a ledger node, a gateway or a relay is given to run with.
 type process struct {
@@ -117,7 +119,8 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 			})
 		}
 	}
-	p.Logger.Info("starting", "network", p.Network.Name, "address", p.Address, "metrics", server.Address(), "pid", os.Getpid())
+	p.Logger.Info("starting", "network", p.Network.Name, "address", p.Address, "metrics", server.Address(),
+		"pid", os.Getpid())
 	p.Latest.set(p.Network)
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -144,7 +147,9 @@ func (p *process) identify(role netfile.Role, name string) (err error) {
 		p.PrivateKey, err = identity.LoadKeyFor(p.Layout.ProcessKey(name), p.Key)
 		err = hint.Next(err, "run %s on the machine that made its key, or name the keys directory with --keys", name)
 	}
-	otherRole := slices.ContainsFunc(p.Network.Processes(), func(other netfile.Process) bool { return other.Name == name && other.Role != role })
+	otherRole := slices.ContainsFunc(p.Network.Processes(), func(other netfile.Process) bool {
+		return other.Name == name && other.Role != role
+	})
 	if err != nil && !otherRole && netfile.CheckName(name) == nil && p.Network.Owner(name) != "" {
 		if key, keyErr := identity.LoadKey(p.Layout.ProcessKey(name)); keyErr == nil {
 			p.Process, p.PrivateKey, err = netfile.Process{Role: role, Name: name}, key, nil
@@ -171,5 +176,6 @@ func Find(network *netfile.Network, role netfile.Role, name string) (netfile.Pro
 	if len(ofLedger) == 1 {
 		return ofLedger[0], nil
 	}
-	return netfile.Process{}, hint.Next(fmt.Errorf("the network file has no %s process named %q", role, name), "choose from: %s", hint.Some(names))
+	return netfile.Process{}, hint.Next(fmt.Errorf("the network file has no %s process named %q", role, name),
+		"choose from: %s", hint.Some(names))
 }

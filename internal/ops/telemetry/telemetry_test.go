@@ -21,7 +21,8 @@ func TestEndpoints(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		if body, _ := io.ReadAll(response.Body); response.StatusCode != status || !strings.Contains(string(body), text) {
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != status ||
+			!strings.Contains(string(body), text) {
 			t.Errorf("%s: %d %.80q, want %d with %q", path, response.StatusCode, body, status, text)
 		}
 	}

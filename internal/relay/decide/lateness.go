@@ -15,7 +15,8 @@ const (
 	// The nodes of a busy ledger end a block at times that differ by up to busyFactor times its execution.
 	busyFactor    = 2
 	maxBusySpread = 5 * time.Second
-	// WaitStrains is what a standby adds to its wait: a delivery passes a source, an owner and a destination that are all late.
+	// WaitStrains is what a standby adds to its wait: a delivery passes a source, an owner and a destination that are
+	// all late.
 	WaitStrains    = 4
 	timeoutStrains = 8
 )

@@ -60,7 +60,9 @@ type script struct {
 
 var (
 	carriers = map[string]decide.Carrier{"self": decide.Self, "higher": decide.Higher, "lower": decide.Lower}
-	answers  = map[string]decide.Answer{"accepted": decide.Accepted, "duplicate": decide.Duplicate, "refused": decide.Refused}
+	answers  = map[string]decide.Answer{
+		"accepted": decide.Accepted, "duplicate": decide.Duplicate, "refused": decide.Refused,
+	}
 )
 
 func (s *script) play(words []string) string {
@@ -102,8 +104,10 @@ func (s *script) play(words []string) string {
 		s.route.Head(now, head)
 	case "cursor":
 		s.route.Cursor(now, decide.Cursor{
-			Pending: uint64(s.number(args[0])), Link: link, Blocked: has("blocked"), Previewed: uint64(s.number(options["previewed"])),
-			Carrier: carriers[options["by"]], Offered: uint64(s.number(options["offered"])), Answer: answers[options["answer"]],
+			Pending: uint64(s.number(args[0])), Link: link, Blocked: has("blocked"),
+			Previewed: uint64(s.number(options["previewed"])),
+			Carrier:   carriers[options["by"]], Offered: uint64(s.number(options["offered"])),
+			Answer: answers[options["answer"]],
 		})
 	case "fetched":
 		var parcels []decide.Parcel

@@ -63,7 +63,8 @@ type opened struct {
 // Open does no I/O, so a node starts while its archive is down.
 func Open(config Config) (*Archive, error) {
 	if len(config.Secret) < leastSecretBytes {
-		return nil, fmt.Errorf("the archive's key has %d characters, and needs at least %d", len(config.Secret), leastSecretBytes)
+		return nil, fmt.Errorf("the archive's key has %d characters, and needs at least %d", len(config.Secret),
+			leastSecretBytes)
 	}
 	purpose := codec.AppendBytes(codec.AppendBytes([]byte(formatLine), config.Network), config.Ledger)
 	key, err := hkdf.Key(sha256.New, []byte(config.Secret), nil, string(purpose), 32)

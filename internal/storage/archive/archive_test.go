@@ -51,7 +51,10 @@ func startS3(t *testing.T) (config Config, stop func()) {
 	t.Setenv("AWS_SESSION_TOKEN", "")
 	t.Setenv("AWS_REGION", "")
 	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
-	server.Env = []string{"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_UPDATE=off", "MINIO_BROWSER=off"}
+	server.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off",
+	}
 	must(t, server.Start())
 	stop = func() { _, _ = server.Process.Kill(), server.Wait() }
 	t.Cleanup(stop)
@@ -73,7 +76,10 @@ func write(t *testing.T, a *Archive) (blocks []*ledgerv1.Block) {
 	t.Helper()
 	writer := a.Begin(65)
 	for i, size := range []int{0, 10, 2 * partBytes, partBytes / 3, partBytes / 3, partBytes / 2, 10} {
-		blocks = append(blocks, &ledgerv1.Block{Height: uint64(65 + i), Outcomes: bytes.Repeat([]byte("invoice;"), size/8), Attestation: []byte(rand.Text())})
+		blocks = append(blocks, &ledgerv1.Block{
+			Height: uint64(65 + i), Outcomes: bytes.Repeat([]byte("invoice;"), size/8),
+			Attestation: []byte(rand.Text()),
+		})
 		must(t, writer.Add(t.Context(), blocks[i]))
 	}
 	must(t, writer.Finish(t.Context(), []byte("note")))
@@ -100,7 +106,8 @@ func TestBothKindsOfBucket(t *testing.T) {
 			// A second writer replaces the manifest, and leaves the first one true.
 			write(t, a)
 			for _, want := range blocks {
-				if got, err := a.Block(ctx, manifest, want.Height); err != nil || !proto.Equal(got, want) || string(manifest.Note) != "note" {
+				if got, err := a.Block(ctx, manifest, want.Height); err != nil || !proto.Equal(got, want) ||
+					string(manifest.Note) != "note" {
 					t.Errorf("block %d came back changed: %v", want.Height, err)
 				}
 			}

@@ -40,7 +40,8 @@ func openS3(address *url.URL) (b *s3, err error) {
 
 func (b *s3) put(ctx context.Context, name string, content []byte) error {
 	options := minio.PutObjectOptions{DisableMultipart: true}
-	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content), int64(len(content)), options)
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
+		int64(len(content)), options)
 	return err
 }
 

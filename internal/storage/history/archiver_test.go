@@ -22,7 +22,9 @@ const (
 
 func awaitForgotten(t *testing.T, n *node, d *disk) {
 	t.Helper()
-	until(t, "all is archived", func() bool { return d.gone() == forgettable && n.archived.Load() == chainBlocks/SpanBlocks })
+	until(t, "all is archived", func() bool {
+		return d.gone() == forgettable && n.archived.Load() == chainBlocks/SpanBlocks
+	})
 }
 
 func checkReads(t *testing.T, n *node, blocks []*ledgerv1.Block) {
@@ -93,7 +95,8 @@ func TestANodeKeepsWhatTheArchiveHasWrong(t *testing.T) {
 			must(t, writer.Add(t.Context(), block))
 		}
 		must(t, writer.Finish(t.Context(), whole.encode()))
-		if warning := <-start(t, Config{Archive: a, Verify: verify}, d).warnings; !strings.Contains(warning, "another "+name) || d.gone() != 0 {
+		if warning := <-start(t, Config{Archive: a, Verify: verify}, d).warnings; !strings.Contains(warning,
+			"another "+name) || d.gone() != 0 {
 			t.Errorf("it forgot %d blocks, and said %s", d.gone(), warning)
 		}
 	}

@@ -22,16 +22,19 @@ func checkFind(t *testing.T, n *node, blocks []*ledgerv1.Block, topics [][]topic
 		request := &ledgerv1.FindRequest{
 			From: from, To: last - rapid.Uint64Range(0, last-from).Draw(t, "short"),
 			Incoming: rapid.Bool().Draw(t, "incoming"), RolledBack: rapid.Bool().Draw(t, "rolled back"),
-			Services:    rapid.SliceOfN(rapid.SampledFrom([]string{"s0", "s1", "s2", "s3", "none"}), 0, 3).Draw(t, "services"),
+			Services: rapid.SliceOfN(rapid.SampledFrom([]string{"s0", "s1", "s2", "s3", "none"}),
+				0, 3).Draw(t, "services"),
 			Peer:        rapid.SampledFrom([]string{"", "p0", "p2", "none"}).Draw(t, "peer"),
 			SinceUnixMs: rapid.Int64Range(0, blocks[last].TimeUnixMs+1).Draw(t, "since"),
 		}
 		var want, got []uint64
 		for height := from; height <= request.To; height++ {
-			if blocks[height].TimeUnixMs >= request.SinceUnixMs && slices.ContainsFunc(topics[height], func(c topic) bool {
-				return c.incoming == request.Incoming && (c.rolledBack || !request.RolledBack) && (request.Peer == "" || c.peer == request.Peer) &&
-					(len(request.Services) == 0 || slices.Contains(request.Services, c.service))
-			}) {
+			if blocks[height].TimeUnixMs >= request.SinceUnixMs &&
+				slices.ContainsFunc(topics[height], func(c topic) bool {
+					return c.incoming == request.Incoming && (c.rolledBack || !request.RolledBack) &&
+						(request.Peer == "" || c.peer == request.Peer) &&
+						(len(request.Services) == 0 || slices.Contains(request.Services, c.service))
+				}) {
 				want = append(want, height)
 			}
 		}
@@ -105,7 +108,9 @@ func BenchmarkFind(b *testing.B) {
 func BenchmarkIndex(b *testing.B) {
 	block := new(ledgerv1.Block)
 	for i := range 1000 {
-		outcome := event.Outcome{Place: event.Place{Peer: string(rune('0' + i%59)), Pair: route.Pair{From: string(rune('a' + i%17))}}}
+		outcome := event.Outcome{Place: event.Place{
+			Peer: string(rune('0' + i%59)), Pair: route.Pair{From: string(rune('a' + i%17))},
+		}}
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 	}
 	n := start(b, Config{IndexDir: b.TempDir()}, &disk{blocks: []*ledgerv1.Block{nil}})

@@ -40,20 +40,27 @@ func drawChain(heights int) (blocks []*ledgerv1.Block, topics [][]topic) {
 	blocks, topics = make([]*ledgerv1.Block, heights+1), make([][]topic, heights+1)
 	for height := 1; height <= heights; height++ {
 		block := &ledgerv1.Block{
-			Height: uint64(height), TimeUnixMs: blocks[height-1].GetTimeUnixMs() + random.Int64N(3), Statements: [][]byte{{byte(height)}},
+			Height: uint64(height), TimeUnixMs: blocks[height-1].GetTimeUnixMs() + random.Int64N(3),
+			Statements: [][]byte{{byte(height)}},
 		}
 		for service, oneIn := range []int{1, 3, 30, 300} {
 			for range 2 {
 				if random.IntN(oneIn) != 0 {
 					continue
 				}
-				t := topic{random.IntN(2) == 0, random.IntN(5) == 0, fmt.Sprint("s", service), fmt.Sprint("p", random.IntN(3))}
+				t := topic{
+					random.IntN(2) == 0, random.IntN(5) == 0, fmt.Sprint("s", service), fmt.Sprint("p", random.IntN(3)),
+				}
 				reason := map[bool]contract.Reason{true: contract.Refused}[t.rolledBack]
 				if topics[height] = append(topics[height], t); t.incoming {
-					verdict := event.Verdict{Place: event.Place{Peer: t.peer, Pair: route.Pair{From: "far", To: t.service}}, Reason: reason}
+					verdict := event.Verdict{
+						Place: event.Place{Peer: t.peer, Pair: route.Pair{From: "far", To: t.service}}, Reason: reason,
+					}
 					block.Verdicts = verdict.AppendTo(block.Verdicts)
 				} else {
-					outcome := event.Outcome{Place: event.Place{Peer: t.peer, Pair: route.Pair{From: t.service, To: "far"}}, Reason: reason}
+					outcome := event.Outcome{
+						Place: event.Place{Peer: t.peer, Pair: route.Pair{From: t.service, To: "far"}}, Reason: reason,
+					}
 					block.Outcomes = outcome.AppendTo(block.Outcomes)
 				}
 			}
@@ -135,7 +142,9 @@ func (n *node) awaitIndex(t testing.TB) {
 }
 
 func openArchive(t *testing.T, dir string) *archive.Archive {
-	a, err := archive.Open(archive.Config{Dir: dir, Network: "harbour", Ledger: "port", Secret: "a secret of more than 26 characters"})
+	a, err := archive.Open(archive.Config{
+		Dir: dir, Network: "harbour", Ledger: "port", Secret: "a secret of more than 26 characters",
+	})
 	must(t, err)
 	return a
 }

@@ -110,7 +110,8 @@ func (h *History) resume() error {
 		return fmt.Errorf("read the index of the history, which may be deleted: %w", err)
 	}
 	if archived > 0 && h.archive == nil {
-		return fmt.Errorf("blocks up to %d were moved to an archive, and the network file names none: put the ledger's `archive` back", archived*SpanBlocks)
+		return fmt.Errorf("blocks up to %d were moved to an archive, and the network file names none: put the "+
+			"ledger's `archive` back", archived*SpanBlocks)
 	}
 	h.indexed = indexed
 	h.archived.Store(archived)

@@ -47,7 +47,8 @@ func openIndex(config Config, logger *slog.Logger) (index, error) {
 	}
 	open := func() (*pebble.DB, error) {
 		options := store.PebbleOptions(disk, logger, func(err error) {
-			logger.Error("the index of the history is failing: stop the node and delete it, and it is made again", "dir", dir, "error", err)
+			logger.Error("the index of the history is failing: stop the node and delete it, and it is made again",
+				"dir", dir, "error", err)
 		})
 		options.CacheSize, options.MemTableSize = indexMemoryBytes, indexMemoryBytes
 		// Each flush is small and covers every key, so it must not have much to be merged with.
@@ -165,11 +166,12 @@ func (x index) firstSince(timeMs int64) (height uint64, err error) {
 // answers returns the indexed blocks from a height on that answer a question, until it has enough.
 func (x index) answers(question topic, from uint64, enough int) (heights []uint64, err error) {
 	name := question.appendTo(nil)
-	err = x.between(key(answerKind, name, spanOf(from)), key(answerKind, name, math.MaxUint64), func(entries *pebble.Iterator) {
-		for more := entries.First(); more && len(heights) < enough; more = entries.Next() {
-			heights = appendHeights(heights, spanIn(entries.Key()), binary.BigEndian.Uint64(entries.Value()), from)
-		}
-	})
+	err = x.between(key(answerKind, name, spanOf(from)), key(answerKind, name, math.MaxUint64),
+		func(entries *pebble.Iterator) {
+			for more := entries.First(); more && len(heights) < enough; more = entries.Next() {
+				heights = appendHeights(heights, spanIn(entries.Key()), binary.BigEndian.Uint64(entries.Value()), from)
+			}
+		})
 	return heights, err
 }
 

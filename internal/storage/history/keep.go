@@ -40,14 +40,17 @@ func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 
 // keepIfNeeded keeps the blocks that prove a ledger's encryption key, before they leave the node.
 func (h *History) keepIfNeeded(block *ledgerv1.Block) error {
-	if slices.ContainsFunc(block.GetStatements(), route.KeyTopic.Matches) || slices.ContainsFunc(block.GetStatements(), route.RotationTopic.Matches) {
+	if slices.ContainsFunc(block.GetStatements(), route.KeyTopic.Matches) ||
+		slices.ContainsFunc(block.GetStatements(), route.RotationTopic.Matches) {
 		return h.keep(block)
 	}
 	return nil
 }
 
 func (h *History) keep(block *ledgerv1.Block) error {
-	encoded, err := proto.Marshal(&ledgerv1.Block{Height: block.GetHeight(), Statements: block.GetStatements(), Attestation: block.GetAttestation()})
+	encoded, err := proto.Marshal(&ledgerv1.Block{
+		Height: block.GetHeight(), Statements: block.GetStatements(), Attestation: block.GetAttestation(),
+	})
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,11 @@ func (h *History) register(metrics prometheus.Registerer) error {
 	}
 	return errors.Join(
 		behind("ferry_history_unindexed_blocks", "Blocks that streams and listings must still scan.", h.indexedHeight),
-		behind("ferry_history_unarchived_blocks", "Blocks that this node has not found in the archive; 0 if there is none.", func() uint64 {
-			if h.archive == nil {
-				return h.latest.Load().GetHeight()
-			}
-			return h.archived.Load() * SpanBlocks
-		}))
+		behind("ferry_history_unarchived_blocks",
+			"Blocks that this node has not found in the archive; 0 if there is none.", func() uint64 {
+				if h.archive == nil {
+					return h.latest.Load().GetHeight()
+				}
+				return h.archived.Load() * SpanBlocks
+			}))
 }

@@ -36,7 +36,8 @@ func (t topic) appendTo(out []byte) []byte {
 func (t topic) questions() (questions []topic) {
 	for _, rolledBack := range slices.Compact([]bool{false, t.rolledBack}) {
 		for _, service := range []string{"", t.service} {
-			questions = append(questions, topic{t.incoming, rolledBack, service, ""}, topic{t.incoming, rolledBack, service, t.peer})
+			questions = append(questions, topic{t.incoming, rolledBack, service, ""},
+				topic{t.incoming, rolledBack, service, t.peer})
 		}
 	}
 	return questions

@@ -23,7 +23,8 @@ func (s *Store) WriteAhead(record *ledgerv1.Block) error {
 	pending, next := s.pending, s.height+1
 	s.mu.Unlock()
 	if len(pending) == 0 || record.GetHeight() != next {
-		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next, len(pending))
+		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next,
+			len(pending))
 	}
 	var err error
 	if s.ahead.record != nil {

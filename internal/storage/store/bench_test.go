@@ -68,7 +68,8 @@ func BenchmarkRandomKeys(b *testing.B) {
 					nowCPU, nowWritten := usage()
 					ops := int64(tenth * perBlock)
 					b.Logf("%d keys: %v and %d bytes written each, %d bytes kept, %d files of keys", block*perBlock,
-						(nowCPU-cpu)/time.Duration(ops), (nowWritten-written)/ops, bytesIn(dir)/int64(block*perBlock), s.keyFiles())
+						(nowCPU-cpu)/time.Duration(ops), (nowWritten-written)/ops, bytesIn(dir)/int64(block*perBlock),
+						s.keyFiles())
 					cpu, written = nowCPU, nowWritten
 				}
 			}

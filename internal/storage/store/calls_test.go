@@ -41,7 +41,8 @@ func (l *storedLedger) step(b *testing.B, transactions [][]byte) (deliveries [][
 	out := making.End()
 	d.Seal()
 	commitment := route.Commit(out.Statements)
-	attestation, err := quorum.Attest(l.View().Registry().Root, l.Keys, quorum.Header{Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(l.View().Registry().Root, l.Keys,
+		quorum.Header{Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: commitment.Root()})
 	must(b, err)
 	record := &ledgerv1.Block{
 		Height: l.Env.Height, Results: out.Events.Results, Outcomes: out.Events.Outcomes, Verdicts: out.Events.Verdicts,
@@ -51,7 +52,8 @@ func (l *storedLedger) step(b *testing.B, transactions [][]byte) (deliveries [][
 	must(b, l.store.Attest(record))
 	must(b, l.store.Forget(l.Env.Height))
 	for i, segment := range out.Segments {
-		deliveries = append(deliveries, route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
+		deliveries = append(deliveries,
+			route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
 	}
 	return deliveries, out.Stats.Applied
 }
@@ -60,12 +62,17 @@ func (l *storedLedger) step(b *testing.B, transactions [][]byte) (deliveries [][
 // It logs the cost of each tenth of the run, for both ends together. Give it -benchtime 200000000x.
 func BenchmarkCalls(b *testing.B) {
 	const perBlock, perBatch = 10_000, 1000
-	for name, newKey := range map[string]func(time.Time) string{"own": func(time.Time) string { return rand.Text() }, "dated": txn.NewDatedKey} {
+	for name, newKey := range map[string]func(time.Time) string{
+		"own": func(time.Time) string { return rand.Text() }, "dated": txn.NewDatedKey,
+	} {
 		b.Run(name, func(b *testing.B) {
-			accept := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) { return []byte("cleared"), nil }}
+			accept := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) {
+				return []byte("cleared"), nil
+			}}
 			var ends []*storedLedger
 			for _, l := range brokertest.New(b, registry.DefaultTerms(100_000, 48<<20, time.Second),
-				brokertest.Spec{Name: "a"}, brokertest.Spec{Name: "b", Services: map[string]contract.Contract{"gate": accept}}) {
+				brokertest.Spec{Name: "a"},
+				brokertest.Spec{Name: "b", Services: map[string]contract.Contract{"gate": accept}}) {
 				l.Env.Steps, l.Env.Bytes = 100_000, 48<<20
 				end := &storedLedger{Ledger: l, dir: b.TempDir()}
 				end.store, ends = mustOpen(b, end.dir, Options{}), append(ends, end)
@@ -84,7 +91,8 @@ func BenchmarkCalls(b *testing.B) {
 				for batch := range perBlock / perBatch {
 					for i := range ops {
 						ops[i] = txn.Op{
-							Kind: txn.Send, Service: broker.Echo, Key: newKey(source.Env.Time), Body: payloads[100*(batch*perBatch+i):][:100],
+							Kind: txn.Send, Service: broker.Echo, Key: newKey(source.Env.Time),
+							Body: payloads[100*(batch*perBatch+i):][:100],
 							Peer: contract.Address{Ledger: "b", Service: "gate"}, Lane: uint8(mathrand.IntN(256)),
 						}
 					}
@@ -100,7 +108,8 @@ func BenchmarkCalls(b *testing.B) {
 					state := source.store.tables.bytes.Load() + destination.store.tables.bytes.Load()
 					calls := int64(settled - reported)
 					fmt.Printf("%d calls: %v and %d bytes written each; state %d MB, all files %d MB\n", settled,
-						(nowCPU-cpu)/time.Duration(calls), (nowWritten-written)/calls, state/1e6, (bytesIn(source.dir)+bytesIn(destination.dir))/1e6)
+						(nowCPU-cpu)/time.Duration(calls), (nowWritten-written)/calls, state/1e6,
+						(bytesIn(source.dir)+bytesIn(destination.dir))/1e6)
 					cpu, written, reported = nowCPU, nowWritten, settled
 				}
 			}

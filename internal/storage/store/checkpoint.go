@@ -31,7 +31,8 @@ func (s *Store) rotateIfFull() error {
 	select {
 	case <-s.checkpointing:
 	default:
-		if full.weight < stallGenerationFactor*s.options.GenerationBytes || len(full.blocks) <= minHeavyGenerationBlocks {
+		if full.weight < stallGenerationFactor*s.options.GenerationBytes ||
+			len(full.blocks) <= minHeavyGenerationBlocks {
 			return nil
 		}
 		<-s.checkpointing

@@ -45,7 +45,8 @@ func (d directory) numbered(prefix string) ([]uint64, error) {
 	}
 	var firsts []uint64
 	for _, name := range names {
-		if first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil && name == numberedName(prefix, first) {
+		if first, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil &&
+			name == numberedName(prefix, first) {
 			firsts = append(firsts, first)
 		}
 	}
@@ -119,7 +120,8 @@ func (d directory) format() (salt, error) {
 	_, err = fmt.Sscanf(string(text), formatText, &version, &s)
 	switch {
 	case version > formatVersion:
-		return 0, fmt.Errorf("it has format %d and this program reads up to format %d; run the release that wrote it", version, formatVersion)
+		return 0, fmt.Errorf("it has format %d and this program reads up to format %d; run the release that wrote it",
+			version, formatVersion)
 	case err != nil || version < 1:
 		return 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
 	case version < formatVersion:

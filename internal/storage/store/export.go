@@ -31,7 +31,8 @@ func (s *Store) Export(height uint64) (*Export, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if height < s.epoch.earliest || height > s.height {
-		return nil, fmt.Errorf("export block %d: %w: the store has %d to %d", height, ErrNoState, s.epoch.earliest, s.height)
+		return nil, fmt.Errorf("export block %d: %w: the store has %d to %d", height, ErrNoState,
+			s.epoch.earliest, s.height)
 	}
 	s.exports.Add(1)
 	e := &Export{store: s, snapshot: &Snapshot{epoch: s.epoch.hold(), committed: height}}

@@ -80,7 +80,8 @@ func (e *encoder) encode(reserved int, record *ledgerv1.Block) (parts [][]byte, 
 		parts = append(parts, protowire.AppendVarint(head, uint64(len(value.Bytes()))), value.Bytes())
 		return true
 	})
-	parts[0], err = proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...), rest.Interface())
+	parts[0], err = proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...),
+		rest.Interface())
 	if cap(parts[0]) <= keptBufferBytes {
 		e.buffer = parts[0]
 	}

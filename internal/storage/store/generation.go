@@ -33,7 +33,9 @@ func newGeneration(base uint64) *generation {
 
 // successor returns the next generation, with room for as much as this one holds.
 func (g *generation) successor() *generation {
-	return &generation{base: g.height(), slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4)}
+	return &generation{
+		base: g.height(), slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4),
+	}
 }
 
 // get reads a key as it was at a height, which is not below the base.

@@ -54,7 +54,9 @@ func scriptedState(height uint64) kv.Memory {
 }
 
 func recordAt(height uint64, attestation string) *ledgerv1.Block {
-	return &ledgerv1.Block{Height: height, Logs: fmt.Appendf(nil, "logs of %d", height), Attestation: []byte(attestation)}
+	return &ledgerv1.Block{
+		Height: height, Logs: fmt.Appendf(nil, "logs of %d", height), Attestation: []byte(attestation),
+	}
 }
 
 func mustOpen(t testing.TB, path string, options Options) *Store {
@@ -99,7 +101,8 @@ func fill(t testing.TB, s *Store, height uint64) {
 
 func differs(got kv.Reader, want kv.Memory) error {
 	for i := range scriptKeys {
-		if key := scriptKey(i); !bytes.Equal(got.Get(key), want.Get(key)) || (got.Get(key) == nil) != (want.Get(key) == nil) {
+		if key := scriptKey(i); !bytes.Equal(got.Get(key), want.Get(key)) ||
+			(got.Get(key) == nil) != (want.Get(key) == nil) {
 			return fmt.Errorf("%s is %q, want %q", key, got.Get(key), want.Get(key))
 		}
 	}
@@ -130,7 +133,8 @@ func checkScriptedAfter(t testing.TB, s *Store, leastHeight, forgotten uint64) {
 	for h := forgotten + 1; h <= s.Height(); h++ {
 		record, err := s.Block(h)
 		must(t, err)
-		if want := recordAt(h, "signed"); !bytes.Equal(record.GetLogs(), want.GetLogs()) || string(record.GetAttestation()) != "signed" {
+		if want := recordAt(h, "signed"); !bytes.Equal(record.GetLogs(), want.GetLogs()) ||
+			string(record.GetAttestation()) != "signed" {
 			t.Fatalf("block %d is %v", h, record)
 		}
 	}

@@ -26,7 +26,8 @@ func (s *Store) BeginImport(record *ledgerv1.Block) (*Import, error) {
 		return nil, err
 	}
 	if record.GetHeight() <= max(1, s.Height()) || len(s.pending) > 0 {
-		return nil, fmt.Errorf("import block %d: the store is at %d, and %d are sealed", record.GetHeight(), s.Height(), len(s.pending))
+		return nil, fmt.Errorf("import block %d: the store is at %d, and %d are sealed", record.GetHeight(), s.Height(),
+			len(s.pending))
 	}
 	attested, err := s.history.sync()
 	if err != nil {

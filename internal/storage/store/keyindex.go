@@ -78,7 +78,8 @@ func (x *keyIndex) openFiles() error {
 	widest := map[uint64]uint64{}
 	for _, name := range names {
 		var first, last uint64
-		if _, err := fmt.Sscanf(name, keyFileName, &first, &last); err == nil && name == (span{first - 1, last}).name(keyFileName) && last <= x.numbers.last {
+		if _, err := fmt.Sscanf(name, keyFileName, &first, &last); err == nil &&
+			name == (span{first - 1, last}).name(keyFileName) && last <= x.numbers.last {
 			widest[first-1] = max(widest[first-1], last)
 		}
 	}
@@ -138,7 +139,9 @@ func (x *keyIndex) create(numbers span) (*newKeyFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &newKeyFile{Writer: keyfile.NewWriter(file, uint32(x.salt)), span: numbers, index: x, close: sync.OnceValue(file.Close)}, nil
+	return &newKeyFile{
+		Writer: keyfile.NewWriter(file, uint32(x.salt)), span: numbers, index: x, close: sync.OnceValue(file.Close),
+	}, nil
 }
 
 // finish makes the file durable under its name.

@@ -54,7 +54,8 @@ func TestRefusalLeavesTheKeys(t *testing.T) {
 	if _, err := Open("data", Options{FS: disk}); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
-	if after, _ := disk.List("data/" + keysName); len(before) == 0 || !slices.Equal(slices.Sorted(slices.Values(after)), slices.Sorted(slices.Values(before))) {
+	if after, _ := disk.List("data/" + keysName); len(before) == 0 ||
+		!slices.Equal(slices.Sorted(slices.Values(after)), slices.Sorted(slices.Values(before))) {
 		t.Fatalf("%v became %v", before, after)
 	}
 }

@@ -91,7 +91,8 @@ func (l *blockLog) trim(height uint64, keepBytes int64) error {
 		return err
 	}
 	for i := 0; i+1 < len(firsts) && firsts[i+1] <= height+1; i++ {
-		if err := l.dir.fs.Rename(l.dir.join(logName(firsts[i])), l.dir.join(numberedName(keptPrefix, firsts[i]))); err != nil {
+		if err := l.dir.fs.Rename(l.dir.join(logName(firsts[i])),
+			l.dir.join(numberedName(keptPrefix, firsts[i]))); err != nil {
 			return err
 		}
 		// Otherwise a crash could bring back this file without the next, and leave a gap.

@@ -31,7 +31,8 @@ type mark struct {
 }
 
 func (m *mark) encode() []byte {
-	return append(codec.AppendUints(nil, m.height, m.whole, m.keyFiles.after, m.keyFiles.last, m.attested), m.imported...)
+	return append(codec.AppendUints(nil, m.height, m.whole, m.keyFiles.after, m.keyFiles.last, m.attested),
+		m.imported...)
 }
 
 func readMark(db *pebble.DB) (mark, error) {

@@ -72,7 +72,8 @@ func (s *Store) recover(dir directory) (err error) {
 	}
 	s.height = trimmed + uint64(len(blocks))
 	if checkpoint < trimmed || checkpoint > s.height {
-		return fmt.Errorf("%w: the state is at block %d, but the log runs from after %d to %d", ErrCorrupt, checkpoint, trimmed, s.height)
+		return fmt.Errorf("%w: the state is at block %d, but the log runs from after %d to %d", ErrCorrupt, checkpoint,
+			trimmed, s.height)
 	}
 	if err := s.history.recover(trimmed); err != nil {
 		return err

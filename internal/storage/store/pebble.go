@@ -21,7 +21,9 @@ func PebbleOptions(disk vfs.FS, logger *slog.Logger, failed func(error)) *pebble
 		DisableWAL:         true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { failed(fmt.Errorf("compact the state: %w", err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { failed(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				failed(fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
+			},
 		},
 	}
 	options.Experimental.FileCacheShards = 1
@@ -60,6 +62,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf must not return. Pebble calls it when it cannot write its manifest; the log still holds
 // every block that the manifest lacks.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.logger.Error("stopping: the state cannot be written; no finalized block is lost", "cause", fmt.Sprintf(format, args...))
+	l.logger.Error("stopping: the state cannot be written; no finalized block is lost",
+		"cause", fmt.Sprintf(format, args...))
 	os.Exit(1)
 }

@@ -75,7 +75,9 @@ func (d *Draft) readTables() {
 			cold[i], cold[permanent], permanent = cold[permanent], at, permanent+1
 		}
 	}
-	slices.SortFunc(cold[permanent:], func(a, b uint32) int { return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b])) })
+	slices.SortFunc(cold[permanent:], func(a, b uint32) int {
+		return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b]))
+	})
 	err := tables.read(func(c *cursor) {
 		for i, at := range cold {
 			if i < permanent && i%groupKeys == 0 {

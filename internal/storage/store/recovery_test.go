@@ -147,7 +147,8 @@ func TestFullDiskAtTheManifestExitsAndLosesNothing(t *testing.T) {
 	}
 	dir := t.TempDir()
 	heights, err := child(t, dir).Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 || !strings.Contains(string(exit.Stderr), syscall.ENOSPC.Error()) {
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 ||
+		!strings.Contains(string(exit.Stderr), syscall.ENOSPC.Error()) {
 		t.Fatalf("the child ended with %v after %s", err, heights)
 	}
 	s := mustOpen(t, dir, Options{})
@@ -184,12 +185,16 @@ func flip(at int) func([]byte) []byte {
 func TestTornTailIsCut(t *testing.T) {
 	const body = 5000
 	for name, tear := range map[string]func(frame []byte) []byte{
-		"half a header":  func(frame []byte) []byte { return frame[:10] },
-		"half a body":    func(frame []byte) []byte { return frame[:body/2] },
-		"zeros":          func(frame []byte) []byte { return make([]byte, len(frame)) },
-		"a lost header":  func(frame []byte) []byte { clear(frame[:512]); return frame },
-		"a lost sector":  func(frame []byte) []byte { clear(frame[512:1024]); return frame },
-		"a forged frame": func(frame []byte) []byte { clear(frame[:512]); salt(0).putHeader(frame[512:], 99, 0); return frame },
+		"half a header": func(frame []byte) []byte { return frame[:10] },
+		"half a body":   func(frame []byte) []byte { return frame[:body/2] },
+		"zeros":         func(frame []byte) []byte { return make([]byte, len(frame)) },
+		"a lost header": func(frame []byte) []byte { clear(frame[:512]); return frame },
+		"a lost sector": func(frame []byte) []byte { clear(frame[512:1024]); return frame },
+		"a forged frame": func(frame []byte) []byte {
+			clear(frame[:512])
+			salt(0).putHeader(frame[512:], 99, 0)
+			return frame
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, lastLog, height := filled(t)
@@ -225,7 +230,9 @@ func TestCorruptionIsRefused(t *testing.T) {
 		"no offsets":              {offsetsName, nil},
 		"no format":               {formatName, nil},
 		"a blank format":          {formatName, func([]byte) []byte { return nil }},
-		"another salt":            {formatName, func([]byte) []byte { return fmt.Appendf(nil, formatText, formatVersion, 1) }},
+		"another salt": {formatName, func([]byte) []byte {
+			return fmt.Appendf(nil, formatText, formatVersion, 1)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, log, _ := filled(t)

@@ -101,7 +101,8 @@ func (r *run) append(w *writer, record *ledgerv1.Block) error {
 // advance makes the frame at the end readable.
 func (r *run) advance(frameBytes int) error {
 	end := r.end + int64(frameBytes)
-	if _, err := r.offsets.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(end)), 8*int64(r.height.Load()+1-r.first)); err != nil {
+	if _, err := r.offsets.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(end)),
+		8*int64(r.height.Load()+1-r.first)); err != nil {
 		return err
 	}
 	r.end = end

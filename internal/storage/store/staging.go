@@ -43,7 +43,8 @@ func (s *staged) nextTable() {
 		return
 	}
 	s.paths = append(s.paths, t.staging.join(name))
-	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options.MakeWriterOptions(0, t.db.TableFormat()))
+	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		t.options.MakeWriterOptions(0, t.db.TableFormat()))
 }
 
 func (s *staged) closeTable() {

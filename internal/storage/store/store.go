@@ -152,7 +152,9 @@ func (s *Store) Attested() uint64 { return s.history.last().height.Load() }
 func (s *Store) Unattested() []*ledgerv1.Block {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	records := slices.DeleteFunc(s.unattested, func(record *ledgerv1.Block) bool { return record.GetHeight() <= s.Attested() })
+	records := slices.DeleteFunc(s.unattested, func(record *ledgerv1.Block) bool {
+		return record.GetHeight() <= s.Attested()
+	})
 	s.unattested = nil
 	return records
 }

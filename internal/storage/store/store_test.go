@@ -43,7 +43,8 @@ func TestAgreesWithAMap(t *testing.T) {
 			for range rapid.IntRange(0, 20).Draw(t, "operations") {
 				key := scriptKey(rapid.IntRange(0, 15).Draw(t, "key"))
 				if rapid.Bool().Draw(t, "prefetch") {
-					d.Prefetch(slices.Values(rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 2*groupKeys), scriptKey), 0, 2*groupKeys).Draw(t, "wished")))
+					d.Prefetch(slices.Values(rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 2*groupKeys), scriptKey), 0,
+						2*groupKeys).Draw(t, "wished")))
 				}
 				switch value := rapid.SliceOfN(rapid.Byte(), 0, 2).Draw(t, "value"); len(value) {
 				case 0:
@@ -161,7 +162,8 @@ func TestLargeBlockSpansSeveralTables(t *testing.T) {
 func TestCheckpointOrdersAnyKeys(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		prefix := make([]byte, rapid.SampledFrom([]int{0, 5, 16, 600}).Draw(t, "prefix"))
-		keys := rapid.SliceOfDistinct(rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 20), func(k []byte) string { return string(k) }).Draw(t, "keys")
+		keys := rapid.SliceOfDistinct(rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 20),
+			func(k []byte) string { return string(k) }).Draw(t, "keys")
 		var writes []byte
 		var want, got []string
 		for _, key := range keys {

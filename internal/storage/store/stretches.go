@@ -19,7 +19,9 @@ type stretches struct {
 func findStretches(db *pebble.DB) (stretches, error) {
 	levels, err := db.SSTables()
 	s := stretches{ahead: slices.Concat(levels...)}
-	slices.SortFunc(s.ahead, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
+	slices.SortFunc(s.ahead, func(a, b pebble.SSTableInfo) int {
+		return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey)
+	})
 	for i := range s.ahead {
 		s.least += s.ahead[i].Size
 	}

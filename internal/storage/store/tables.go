@@ -114,7 +114,9 @@ type cursor struct {
 }
 
 func (t *tables) pin() (*pinnedTables, error) {
-	origin, err := t.db.NewIter(&pebble.IterOptions{UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
+	origin, err := t.db.NewIter(&pebble.IterOptions{
+		UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1},
+	})
 	if err != nil {
 		return nil, err
 	}

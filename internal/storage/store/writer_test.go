@@ -24,8 +24,13 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{GenerationBytes: 1 << 30})
 	var records []*ledgerv1.Block
-	for i, size := range []int{1, directBytes, uncopiedBytes - 1, directBytes/4 - 1, 2*directBufferBytes + pageBytes + 7, 10} {
-		record := &ledgerv1.Block{Height: uint64(i + 1), Outcomes: noise(size), Logs: noise(size + 1), Statements: [][]byte{noise(uncopiedBytes)}}
+	for i, size := range []int{
+		1, directBytes, uncopiedBytes - 1, directBytes/4 - 1, 2*directBufferBytes + pageBytes + 7, 10,
+	} {
+		record := &ledgerv1.Block{
+			Height: uint64(i + 1), Outcomes: noise(size), Logs: noise(size + 1),
+			Statements: [][]byte{noise(uncopiedBytes)},
+		}
 		d := s.Begin()
 		d.Set(largeKey(i), record.GetLogs())
 		d.Set(largeKey(100+i), record.GetOutcomes())
@@ -39,7 +44,8 @@ func TestFramesOfAnySizeComeBackFromRealFiles(t *testing.T) {
 		final := s.Final()
 		defer final.Release()
 		for i, want := range records {
-			if !bytes.Equal(final.Get(largeKey(i)), want.GetLogs()) || !bytes.Equal(final.Get(largeKey(100+i)), want.GetOutcomes()) {
+			if !bytes.Equal(final.Get(largeKey(i)), want.GetLogs()) ||
+				!bytes.Equal(final.Get(largeKey(100+i)), want.GetOutcomes()) {
 				t.Errorf("the writes of block %d came back changed", want.GetHeight())
 			}
 		}

@@ -87,11 +87,13 @@ func New(t testing.TB, terms registry.Terms, specs ...Spec) []*Ledger {
 	for _, spec := range specs {
 		keys, root := Validators(spec.Name)
 		genesis := registry.Genesis{
-			Admin: public(Key("admin")), Root: root, Gateways: []registry.Node{{Name: "gateway", Key: public(Key("gateway"))}},
+			Admin: public(Key("admin")), Root: root,
+			Gateways: []registry.Node{{Name: "gateway", Key: public(Key("gateway"))}},
 		}
 		for _, peer := range specs {
 			if _, root := Validators(peer.Name); peer.Name != spec.Name {
-				genesis.Peers = append(genesis.Peers, registry.Peer{Name: peer.Name, Root: root, Send: terms, Accept: terms})
+				genesis.Peers = append(genesis.Peers,
+					registry.Peer{Name: peer.Name, Root: root, Send: terms, Accept: terms})
 			}
 		}
 		names := []string{broker.Echo, broker.Worker}
@@ -100,12 +102,17 @@ func New(t testing.TB, terms registry.Terms, specs ...Spec) []*Ledger {
 		}
 		slices.Sort(names)
 		for _, name := range names {
-			genesis.Services = append(genesis.Services, registry.Service{Name: name, Contract: name, Callers: []string{"*"}})
+			genesis.Services = append(genesis.Services,
+				registry.Service{Name: name, Contract: name, Callers: []string{"*"}})
 		}
 		l := &Ledger{
 			Name: spec.Name, State: kv.Memory{}, Keys: keys, t: t, sequences: map[txn.Session]uint64{},
-			Broker: broker.New(broker.Config{Network: Network, Ledger: spec.Name, Contracts: spec.Services, Verifier: Verifiers()}),
-			Env:    broker.Env{Time: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Interval: time.Second, Steps: 20000, Bytes: 32 << 20},
+			Broker: broker.New(broker.Config{
+				Network: Network, Ledger: spec.Name, Contracts: spec.Services, Verifier: Verifiers(),
+			}),
+			Env: broker.Env{
+				Time: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Interval: time.Second, Steps: 20000, Bytes: 32 << 20,
+			},
 		}
 		if err := l.Broker.Genesis(l.State, genesis); err != nil {
 			t.Fatal(err)
@@ -146,7 +153,9 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 		block.Errors = append(block.Errors, err)
 	}
 	block.Output = making.End()
-	header := quorum.Header{Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: route.Commit(block.Statements).Root()}
+	header := quorum.Header{
+		Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: route.Commit(block.Statements).Root(),
+	}
 	var err error
 	if block.Attestation, err = quorum.Attest(root, l.Keys, header); err != nil {
 		l.t.Fatal(err)
@@ -197,7 +206,8 @@ func (l *Ledger) Delivery(peer string, first, last uint64) []byte {
 		bodies = append(bodies, segment.Body)
 	}
 	block := l.Blocks[segment.Height-1]
-	return route.EncodeDelivery(start.Previous, bodies, route.Commit(block.Statements).Prove(segment.Position, block.Attestation))
+	return route.EncodeDelivery(start.Previous, bodies,
+		route.Commit(block.Statements).Prove(segment.Position, block.Attestation))
 }
 
 // Pending is a delivery for each segment that the destination lacks.

@@ -14,7 +14,8 @@ func (l *Ledger) Lookup(service, key string) *ferryv1.CallStatus {
 		return &ledgerv1.Block{Height: height, TimeUnixMs: block.TimeMs, Outcomes: block.Events.Outcomes}, nil
 	}
 	fromTheStart := func(int64) (uint64, error) { return 1, nil }
-	status, err := recall.New(l.Name, fromTheStart).Complete(history, uint64(len(l.Blocks)), service, l.View().LookupKey(service, key))
+	status, err := recall.New(l.Name, fromTheStart).Complete(history, uint64(len(l.Blocks)), service,
+		l.View().LookupKey(service, key))
 	if err != nil {
 		l.t.Fatal(err)
 	}

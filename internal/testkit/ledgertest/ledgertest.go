@@ -126,7 +126,8 @@ const (
 func NewWorld(peers ...string) *World {
 	w := &World{
 		Spec: Spec{
-			Network: "conformance", Ledger: "subject", Verifiers: attest.NewVerifiers(), BlockSteps: 2000, BlockBytes: 4 << 20,
+			Network: "conformance", Ledger: "subject", Verifiers: attest.NewVerifiers(), BlockSteps: 2000,
+			BlockBytes: 4 << 20,
 			Contracts: map[string]contract.Contract{
 				mirrorService: {Query: func(_ contract.Reader, input []byte) ([]byte, error) { return input, nil }},
 			},

@@ -37,19 +37,21 @@ func checkRoles(s *session) {
 			"Survey":    errorOf(c.Survey(s.ctx, &ledgerv1.SurveyRequest{})),
 			"Info":      errorOf(c.Info(s.ctx, &ledgerv1.InfoRequest{})),
 			"Submit":    errorOf(c.Submit(s.ctx, &ledgerv1.SubmitRequest{})),
-			"Follow":    c.Follow(s.ctx, &ledgerv1.FollowRequest{From: 1, To: 1}, func(*ledgerv1.FollowResponse) error { return nil }),
-			"Find":      errorOf(c.Find(s.ctx, &ledgerv1.FindRequest{From: 1, To: 1})),
-			"Lookup":    errorOf(c.Lookup(s.ctx, &ledgerv1.LookupRequest{})),
-			"Pairs":     errorOf(c.Pairs(s.ctx, &ledgerv1.PairsRequest{})),
-			"Held":      errorOf(c.Held(s.ctx, &ledgerv1.HeldRequest{})),
-			"Routes":    errorOf(c.Routes(s.ctx, &ledgerv1.RoutesRequest{})),
-			"Inbox":     errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
-			"Registry":  errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
-			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
+			"Follow": c.Follow(s.ctx, &ledgerv1.FollowRequest{From: 1, To: 1},
+				func(*ledgerv1.FollowResponse) error { return nil }),
+			"Find":     errorOf(c.Find(s.ctx, &ledgerv1.FindRequest{From: 1, To: 1})),
+			"Lookup":   errorOf(c.Lookup(s.ctx, &ledgerv1.LookupRequest{})),
+			"Pairs":    errorOf(c.Pairs(s.ctx, &ledgerv1.PairsRequest{})),
+			"Held":     errorOf(c.Held(s.ctx, &ledgerv1.HeldRequest{})),
+			"Routes":   errorOf(c.Routes(s.ctx, &ledgerv1.RoutesRequest{})),
+			"Inbox":    errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
+			"Registry": errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
+			"Query":    errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute Survey Info")
-	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry Query Evidence")
+	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
+		"Query Evidence")
 	for _, caller := range []struct {
 		name    string
 		client  *ledger.Client
@@ -63,7 +65,8 @@ func checkRoles(s *session) {
 		{"no key", s.dial(nil), nil, connect.CodeUnauthenticated},
 	} {
 		results := try(caller.client)
-		if methods := ledgerv1.File_ferry_ledger_v1_ledger_proto.Services().Get(0).Methods().Len(); methods != len(results) {
+		methods := ledgerv1.File_ferry_ledger_v1_ledger_proto.Services().Get(0).Methods().Len()
+		if methods != len(results) {
 			s.Fatalf("the service has %d methods, and this check tries %d", methods, len(results))
 		}
 		for method, err := range results {
@@ -105,21 +108,30 @@ func checkRevocation(s *session) {
 
 func checkLimits(s *session) {
 	huge := [][]byte{make([]byte, rpc.DefaultMaxMessageBytes+1)}
-	s.wantCode("an oversized Submit", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})), connect.CodeResourceExhausted)
-	s.wantCode("a relay's oversized Submit", errorOf(s.relay.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})), connect.CodePermissionDenied)
+	s.wantCode("an oversized Submit", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})),
+		connect.CodeResourceExhausted)
+	s.wantCode("a relay's oversized Submit",
+		errorOf(s.relay.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: huge})), connect.CodePermissionDenied)
 	c := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
 	_ = c.stream.Send(&ledgerv1.CarryRequest{Deliveries: huge})
 	s.wantCode("an oversized Carry request", c.end(), connect.CodeResourceExhausted)
 
 	many := slices.Repeat([]*ledgerv1.CallRef{{}}, 50_000)
-	s.wantCode("50,000 look-ups", errorOf(s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: many})), connect.CodeResourceExhausted)
-	s.wantCode("a batch of nonsense", errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{[]byte("nonsense")}})), connect.CodeInvalidArgument)
-	s.wantCode("an unknown route", errorOf(s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: "nobody"})), connect.CodeNotFound)
-	s.wantCode("a pair with no names", errorOf(s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Pairs: []*ledgerv1.InboxRead{{}}})), connect.CodeInvalidArgument)
+	s.wantCode("50,000 look-ups", errorOf(s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: many})),
+		connect.CodeResourceExhausted)
+	s.wantCode("a batch of nonsense",
+		errorOf(s.gateway.Submit(s.ctx, &ledgerv1.SubmitRequest{Transactions: [][]byte{[]byte("nonsense")}})),
+		connect.CodeInvalidArgument)
+	s.wantCode("an unknown route", errorOf(s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: "nobody"})),
+		connect.CodeNotFound)
+	s.wantCode("a pair with no names",
+		errorOf(s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Pairs: []*ledgerv1.InboxRead{{}}})),
+		connect.CodeInvalidArgument)
 
 	limit := int(s.info().GetMaxBatchOps())
 	s.send("largest", limit, 0)
-	if _, _, err := s.gateway.Transact(s.ctx, slices.Repeat([]txn.Op{Send(s.name, echoService, "k", nil)}, limit+1)...); err == nil {
+	if _, _, err := s.gateway.Transact(s.ctx,
+		slices.Repeat([]txn.Op{Send(s.name, echoService, "k", nil)}, limit+1)...); err == nil {
 		s.Error("a batch of one operation over the limit ran")
 	}
 }
@@ -128,7 +140,10 @@ func checkLimits(s *session) {
 func checkBatches(s *session) {
 	id, from := NewSession(s.Gateway), s.info().GetHeight()+1
 	sign := func(ledger string, sequence uint64) []byte {
-		batch := txn.Batch{Session: id, Sequence: sequence, Ops: []txn.Op{Send(s.name, echoService, s.name+string(rune('0'+sequence)), nil)}}
+		batch := txn.Batch{
+			Session: id, Sequence: sequence,
+			Ops: []txn.Op{Send(s.name, echoService, s.name+string(rune('0'+sequence)), nil)},
+		}
 		return batch.Sign(txn.Target{Network: s.Network, Ledger: ledger}, s.Gateway)
 	}
 	submit := func(want ledgerv1.Admission, next uint64, batches ...[]byte) {
@@ -145,7 +160,9 @@ func checkBatches(s *session) {
 	submit(accepted, 3, first, second)
 
 	ran, done := uint64(0), errors.New("done")
-	err := s.gateway.Follow(s.ctx, &ledgerv1.FollowRequest{From: from, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS}}, func(response *ledgerv1.FollowResponse) error {
+	err := s.gateway.Follow(s.ctx, &ledgerv1.FollowRequest{
+		From: from, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS},
+	}, func(response *ledgerv1.FollowResponse) error {
 		for batch, err := range event.Results(response.GetBlock().GetResults()) {
 			if must(s.T, err); batch.Session != id {
 				continue
@@ -171,10 +188,11 @@ var allSections = []ledgerv1.Section{1, 2, 3, 4, 5, 6, ledgerv1.Section_SECTION_
 
 func (s *session) blocks(from, to uint64, sections ...ledgerv1.Section) (blocks []*ledgerv1.Block) {
 	s.Helper()
-	must(s.T, s.gateway.Follow(s.ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}, func(response *ledgerv1.FollowResponse) error {
-		blocks = append(blocks, response.GetBlock())
-		return nil
-	}))
+	must(s.T, s.gateway.Follow(s.ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections},
+		func(response *ledgerv1.FollowResponse) error {
+			blocks = append(blocks, response.GetBlock())
+			return nil
+		}))
 	return blocks
 }
 
@@ -186,7 +204,8 @@ func (s *session) sameBlock(a, b *ledgerv1.Block) bool {
 	root := s.registry().Root
 	bare := func(block *ledgerv1.Block) *ledgerv1.Block {
 		attested, err := s.Verifiers.Attested(root, block.GetAttestation())
-		if err != nil || attested.Height != block.GetHeight() || attested.Commitment != route.Commit(block.GetStatements()).Root() {
+		if err != nil || attested.Height != block.GetHeight() ||
+			attested.Commitment != route.Commit(block.GetStatements()).Root() {
 			s.Errorf("the attestation of block %d proves %+v, with error %v", block.GetHeight(), attested, err)
 		}
 		block = proto.CloneOf(block)
@@ -210,7 +229,8 @@ func checkFollow(s *session) {
 			s.Errorf("the time of block %d runs backwards", block.GetHeight())
 		}
 		for position := range block.GetStatements() {
-			if _, err := s.Verifiers.Check(root, route.Commit(block.GetStatements()).Prove(position, block.GetAttestation())); err != nil {
+			if _, err := s.Verifiers.Check(root,
+				route.Commit(block.GetStatements()).Prove(position, block.GetAttestation())); err != nil {
 				s.Errorf("statement %d of block %d: %v", position, block.GetHeight(), err)
 			}
 		}
@@ -229,7 +249,8 @@ func checkReads(s *session) {
 	s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS).deliver(s.peer.Call(workerService, "job"), accepted)
 	pair := &ferryv1.Pair{From: s.name + "/" + echoService, To: s.Ledger + "/" + workerService}
 	s.await("the call to wait in its inbox", func() bool {
-		inbox, err := s.gateway.Inbox(s.ctx, &ledgerv1.InboxRequest{Service: workerService, Pairs: []*ledgerv1.InboxRead{{Pair: pair, Limit: 2}}})
+		inbox, err := s.gateway.Inbox(s.ctx,
+			&ledgerv1.InboxRequest{Service: workerService, Pairs: []*ledgerv1.InboxRead{{Pair: pair, Limit: 2}}})
 		must(s.T, err)
 		calls := inbox.GetInboxes()[0].GetCalls()
 		return len(calls) == 1 && string(calls[0].GetPayload()) == "job"

@@ -66,7 +66,9 @@ type memoryBlock struct {
 func NewMemory(t *testing.T, spec Spec) *Memory {
 	m := &Memory{t: t, spec: spec, key: identity.NewKey()}
 	m.Node = ledger.Node{Name: "memory", Address: "127.0.0.1:0", Key: identity.Public(m.key)}
-	m.broker = broker.New(broker.Config{Network: spec.Network, Ledger: spec.Ledger, Contracts: spec.Contracts, Verifier: spec.Verifiers})
+	m.broker = broker.New(broker.Config{
+		Network: spec.Network, Ledger: spec.Ledger, Contracts: spec.Contracts, Verifier: spec.Verifiers,
+	})
 	m.spec.Genesis.Root = m.NextRoot()
 	m.blocks = []memoryBlock{{record: &ledgerv1.Block{}, state: kv.Memory{}}}
 	must(t, m.broker.Genesis(m.blocks[0].state, m.spec.Genesis))
@@ -139,7 +141,10 @@ func (m *Memory) Execute() {
 }
 
 func (m *Memory) env(height uint64, now time.Time) broker.Env {
-	return broker.Env{Height: height, Time: now, Interval: time.Second, Steps: m.spec.BlockSteps, Bytes: m.spec.BlockBytes, Proposal: m.Host.Proposal()}
+	return broker.Env{
+		Height: height, Time: now, Interval: time.Second, Steps: m.spec.BlockSteps, Bytes: m.spec.BlockBytes,
+		Proposal: m.Host.Proposal(),
+	}
 }
 
 // Undo loses the last block, which is not final, with its transactions unless they are kept.
@@ -167,7 +172,10 @@ func (m *Memory) Prepare() (*host.Publication, error) {
 }
 
 func (m *Memory) attest(record *ledgerv1.Block, root route.TrustRoot) (err error) {
-	header := quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: route.Commit(record.GetStatements()).Root()}
+	header := quorum.Header{
+		Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(),
+		Commitment: route.Commit(record.GetStatements()).Root(),
+	}
 	record.Attestation, err = quorum.Attest(root, m.validators, header)
 	return err
 }

@@ -37,7 +37,9 @@ type Peer struct {
 func (w *World) NewPeer(t *testing.T, name string, root route.TrustRoot) *Peer {
 	t.Helper()
 	p := &Peer{t: t, world: w, name: name, state: kv.Memory{}, validator: w.Validators[name]}
-	p.broker = broker.New(broker.Config{Network: w.Network, Ledger: name, Contracts: w.Contracts, Verifier: w.Verifiers})
+	p.broker = broker.New(broker.Config{
+		Network: w.Network, Ledger: name, Contracts: w.Contracts, Verifier: w.Verifiers,
+	})
 	genesis := w.members()
 	genesis.Root, genesis.Peers = rootOf(p.validator), []registry.Peer{w.peer(w.Ledger, root)}
 	must(t, p.broker.Genesis(p.state, genesis))
@@ -112,7 +114,9 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 	p.t.Helper()
 	p.height++
 	now := time.Now()
-	env := broker.Env{Height: p.height, Time: now, Interval: time.Second, Steps: p.world.BlockSteps, Bytes: p.world.BlockBytes}
+	env := broker.Env{
+		Height: p.height, Time: now, Interval: time.Second, Steps: p.world.BlockSteps, Bytes: p.world.BlockBytes,
+	}
 	env.Proposal.Key = p.key.Public
 	_, _ = rand.Read(env.Proposal.Seed[:])
 	block := p.broker.Begin(p.state, env)
@@ -133,7 +137,8 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 		p.Announcement = route.EncodeAnnouncement(nil, commitment.Prove(at, attestation).Append(nil))
 	}
 	for i, segment := range out.Segments {
-		deliveries = append(deliveries, route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
+		deliveries = append(deliveries,
+			route.EncodeDelivery(segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation)))
 	}
 	return deliveries
 }
@@ -146,7 +151,10 @@ func (p *Peer) Receiver() route.Receiver {
 
 // Send is the operation by which the echo service calls another ledger's service.
 func Send(peer, service, key string, payload []byte) txn.Op {
-	return txn.Op{Kind: txn.Send, Service: echoService, Key: key, Peer: contract.Address{Ledger: peer, Service: service}, Body: payload}
+	return txn.Op{
+		Kind: txn.Send, Service: echoService, Key: key, Peer: contract.Address{Ledger: peer, Service: service},
+		Body: payload,
+	}
 }
 
 // NewSession returns a session that the signer has not used.

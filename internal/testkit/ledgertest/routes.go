@@ -13,20 +13,23 @@ import (
 
 func (s *session) lookup(key string) *ferryv1.CallStatus {
 	s.Helper()
-	response, err := s.gateway.Lookup(s.ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: echoService, Key: s.name + "/" + key}}})
+	response, err := s.gateway.Lookup(s.ctx,
+		&ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: echoService, Key: s.name + "/" + key}}})
 	must(s.T, err)
 	return response.GetCalls()[0]
 }
 
 // checkOutgoing carries a call there and back on pushes alone.
 func checkOutgoing(s *session) {
-	owner, standby := s.carry(s.relay, ledgerv1.Interest_INTEREST_DELIVERIES), s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
+	owner, standby := s.carry(s.relay, ledgerv1.Interest_INTEREST_DELIVERIES),
+		s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
 	if a, b := owner.head(), standby.head(); a.GetSegment() != 0 || b.GetSegment() != 0 {
 		s.Fatalf("a new route's heads are %v and %v", a, b)
 	}
 	s.send("call", 1, 10)
 	full, bare := owner.head(), standby.head()
-	if bare.GetSegment() != 1 || !bytes.Equal(bare.GetLink(), full.GetLink()) || bare.GetDelivery() != nil || int(bare.GetBytes()) != len(full.GetDelivery()) {
+	if bare.GetSegment() != 1 || !bytes.Equal(bare.GetLink(), full.GetLink()) || bare.GetDelivery() != nil ||
+		int(bare.GetBytes()) != len(full.GetDelivery()) {
 		s.Fatalf("the standby got %v, and the owner %v", bare, full)
 	}
 	if stage := s.lookup("call/0").GetStage(); stage != ferryv1.Stage_STAGE_SAVED {
@@ -34,7 +37,8 @@ func checkOutgoing(s *session) {
 	}
 	owner.deliver(s.peer.Block(s.peer.Open(full.GetDelivery()))[0], accepted)
 	s.await("the outcome", func() bool { return s.lookup("call/0").GetStage() == ferryv1.Stage_STAGE_SETTLED })
-	if call := s.lookup("call/0"); call.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED || len(call.GetResult()) != 10 {
+	if call := s.lookup("call/0"); call.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED ||
+		len(call.GetResult()) != 10 {
 		s.Errorf("the call ended as %v", call)
 	}
 
@@ -46,8 +50,10 @@ func checkOutgoing(s *session) {
 
 // checkIncoming offers deliveries in every order, and sees that each takes effect once.
 func checkIncoming(s *session) {
-	owner, standby := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS), s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
-	if cursor := standby.cursor(); cursor.GetPending() != 0 || !bytes.Equal(cursor.GetTrustRoot(), rootOf(s.Validators[s.name]).Encode()) {
+	owner, standby := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS),
+		s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
+	if cursor := standby.cursor(); cursor.GetPending() != 0 ||
+		!bytes.Equal(cursor.GetTrustRoot(), rootOf(s.Validators[s.name]).Encode()) {
 		s.Fatalf("a new route's cursor is %v", cursor)
 	}
 	first, second := s.peer.Call(echoService, "first"), s.peer.Call(echoService, "second")
@@ -63,7 +69,8 @@ func checkIncoming(s *session) {
 	}
 	owner.deliver(second, duplicate)
 	for _, offered := range []uint64{1, 2, 2} {
-		if notice := standby.cursor(); notice.GetOffered() != offered || notice.GetPending() != offered || notice.GetCarrier() != s.name || notice.GetAdmission() != 0 {
+		if notice := standby.cursor(); notice.GetOffered() != offered || notice.GetPending() != offered ||
+			notice.GetCarrier() != s.name || notice.GetAdmission() != 0 {
 			s.Fatalf("the standby heard %v, want segment %d offered by %s", notice, offered, s.name)
 		}
 	}
@@ -74,13 +81,16 @@ func checkIncoming(s *session) {
 	must(s.T, err)
 	if !slices.ContainsFunc(survey.GetCursors(), func(c *ledgerv1.Cursor) bool {
 		return c.GetPeer() == s.name && c.GetPending() == 2 && c.GetIncluded() == 2 && c.GetCarrier() == s.name
-	}) || !slices.ContainsFunc(survey.GetHeads(), func(h *ledgerv1.Head) bool { return h.GetPeer() == s.name && h.GetSegment() > 0 }) {
+	}) || !slices.ContainsFunc(survey.GetHeads(), func(h *ledgerv1.Head) bool {
+		return h.GetPeer() == s.name && h.GetSegment() > 0
+	}) {
 		s.Errorf("the survey lacks the route's cursor or the receipts' head: %v", survey)
 	}
 	survey, err = s.relay.Survey(s.ctx, &ledgerv1.SurveyRequest{Brief: true})
 	must(s.T, err)
 	brief := survey.GetBrief()
-	if at := slices.Index(strings.Fields(brief.GetPeers()), s.name); at < 0 || brief.Cursors[at] != 2 || brief.Heads[at] == 0 || !brief.Open[at] {
+	if at := slices.Index(strings.Fields(brief.GetPeers()), s.name); at < 0 || brief.Cursors[at] != 2 ||
+		brief.Heads[at] == 0 || !brief.Open[at] {
 		s.Errorf("the brief survey lacks them: %v", survey)
 	}
 }
@@ -104,7 +114,8 @@ func checkBacklog(s *session) {
 	s.await("every outcome", func() bool { return s.routes().GetSettled() == blocks+large })
 	response, err := s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name})
 	if must(s.T, err); len(response.GetDeliveries()) > 0 || response.GetHead().GetSegment() == 0 {
-		s.Errorf("after the ack, a read from the start has %d deliveries and head %v", len(response.GetDeliveries()), response.GetHead())
+		s.Errorf("after the ack, a read from the start has %d deliveries and head %v", len(response.GetDeliveries()),
+			response.GetHead())
 	}
 }
 

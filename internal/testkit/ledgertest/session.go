@@ -46,14 +46,18 @@ type session struct {
 func newSession(t *testing.T, world *World, running Ledger, name string) *session {
 	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
 	t.Cleanup(cancel)
-	s := &session{T: t, World: world, ctx: ctx, running: running, name: name, node: running.Nodes[len(name)%len(running.Nodes)]}
+	s := &session{
+		T: t, World: world, ctx: ctx, running: running, name: name, node: running.Nodes[len(name)%len(running.Nodes)],
+	}
 	s.admin, s.gateway, s.relay = s.dial(world.Admin), s.dial(world.Gateway), s.dial(world.Relays[name])
 	s.peer = world.NewPeer(t, name, s.registry().Root)
 	return s
 }
 
 func (s *session) dial(key ed25519.PrivateKey) *ledger.Client {
-	client, err := ledger.Dial(ledger.Config{Network: s.Network, Name: s.Ledger, Nodes: []ledger.Node{s.node}, Key: key})
+	client, err := ledger.Dial(ledger.Config{
+		Network: s.Network, Name: s.Ledger, Nodes: []ledger.Node{s.node}, Key: key,
+	})
 	must(s.T, err)
 	s.Cleanup(client.Close)
 	return client
@@ -137,7 +141,8 @@ func (s *session) drain() (read []*route.Delivery, back [][]byte) {
 	s.Helper()
 	for {
 		after := s.peer.Receiver().Cursor.Segment
-		response, err := s.relay.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name, After: after, Announcement: s.peer.Announcement})
+		response, err := s.relay.ReadRoute(s.ctx,
+			&ledgerv1.ReadRouteRequest{Peer: s.name, After: after, Announcement: s.peer.Announcement})
 		must(s.T, err)
 		if after == response.GetHead().GetSegment() {
 			return read, back

@@ -37,7 +37,8 @@ func Main(m *testing.M, contracts map[string]contract.Contract) {
 func Ledger(name string, services ...[2]string) netfile.LedgerPlan {
 	plan := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: name, BlockMS: 40, FinalityMS: 20}}
 	for _, service := range append(services, [2]string{"echo", "echo"}) {
-		plan.Services = append(plan.Services, netfile.Service{Name: service[0], Contract: service[1], Callers: []string{"*"}})
+		plan.Services = append(plan.Services,
+			netfile.Service{Name: service[0], Contract: service[1], Callers: []string{"*"}})
 	}
 	return plan
 }

@@ -65,7 +65,9 @@ func (c *Client) Transact(ctx context.Context, ops ...txn.Op) (height uint64, re
 		submit()
 	}
 	group.Go(func() error {
-		request := &ledgerv1.FollowRequest{From: max(1, info.GetHeight()), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS}}
+		request := &ledgerv1.FollowRequest{
+			From: max(1, info.GetHeight()), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS},
+		}
 		return c.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 			submit()
 			for ran, err := range event.Results(response.GetBlock().GetResults()) {

@@ -16,7 +16,10 @@ type service = ledgerv1connect.LedgerServiceClient
 
 // call asks each node at most once, starting with the one in use, and stays with the first to answer.
 // A slow node is not given up on, since a large read over a long link may be slow on all of them.
-func call[Request, Response any](ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
+func call[Request, Response any](
+	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error),
+	request *Request,
+) (*Response, error) {
 	return callWithin(ctx, c, cmp.Or(c.config.Patience, patience), method, request)
 }
 
@@ -78,7 +81,9 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 }
 
 // ReadRoute returns deliveries that continue an outgoing route.
-func (c *Client) ReadRoute(ctx context.Context, request *ledgerv1.ReadRouteRequest) (*ledgerv1.ReadRouteResponse, error) {
+func (c *Client) ReadRoute(
+	ctx context.Context, request *ledgerv1.ReadRouteRequest,
+) (*ledgerv1.ReadRouteResponse, error) {
 	return call(ctx, c, service.ReadRoute, request)
 }
 
@@ -93,7 +98,9 @@ func (c *Client) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*
 }
 
 // SubmitWithin is Submit for a caller that knows how soon a sound node answers.
-func (c *Client) SubmitWithin(ctx context.Context, patience time.Duration, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+func (c *Client) SubmitWithin(
+	ctx context.Context, patience time.Duration, request *ledgerv1.SubmitRequest,
+) (*ledgerv1.SubmitResponse, error) {
 	return callWithin(ctx, c, patience, service.Submit, request)
 }
 

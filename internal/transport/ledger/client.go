@@ -103,11 +103,14 @@ func Dial(config Config) (*Client, error) {
 	// Each client has an order of its own, so the clients of a failed node spread over all the others.
 	for _, at := range rand.Perm(len(config.Nodes)) {
 		n := config.Nodes[at]
-		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping})
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{
+			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping,
+		})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
 		}
-		c.nodes = append(c.nodes, node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
+		c.nodes = append(c.nodes,
+			node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))

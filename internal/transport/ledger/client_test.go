@@ -33,7 +33,9 @@ func must(t *testing.T, err error) {
 }
 
 func dial(t *testing.T, world *ledgertest.World, nodes ...ledger.Node) (context.Context, *ledger.Client) {
-	client, err := ledger.Dial(ledger.Config{Network: world.Network, Name: world.Ledger, Nodes: nodes, Key: world.Admin})
+	client, err := ledger.Dial(ledger.Config{
+		Network: world.Network, Name: world.Ledger, Nodes: nodes, Key: world.Admin,
+	})
 	must(t, err)
 	t.Cleanup(client.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -121,15 +123,16 @@ func TestAClientLeavesABadNode(t *testing.T) {
 		t.Run(name+"/Follow", func(t *testing.T) {
 			ctx, client, strike := setUp(t)
 			next := uint64(1)
-			must(t, client.Follow(ctx, &ledgerv1.FollowRequest{From: 1, To: 9}, func(response *ledgerv1.FollowResponse) error {
-				if height := response.GetBlock().GetHeight(); height != next {
-					t.Errorf("got block %d, want %d", height, next)
-				}
-				if next++; next == 4 {
-					strike()
-				}
-				return nil
-			}))
+			must(t, client.Follow(ctx, &ledgerv1.FollowRequest{From: 1, To: 9},
+				func(response *ledgerv1.FollowResponse) error {
+					if height := response.GetBlock().GetHeight(); height != next {
+						t.Errorf("got block %d, want %d", height, next)
+					}
+					if next++; next == 4 {
+						strike()
+					}
+					return nil
+				}))
 			if next != 10 {
 				t.Errorf("Follow ended before block %d", next)
 			}
@@ -152,7 +155,8 @@ func TestAClientLeavesABadNode(t *testing.T) {
 func TestAStreamMovesToTheNearNode(t *testing.T) {
 	world := ledgertest.NewWorld("peer")
 	world.Admin = world.Relays["peer"] // the key that dial uses
-	a, b := newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40), newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40)
+	a, b := newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40),
+		newProxy(t, ledgertest.NewMemory(t, world.Spec).Node, 1<<40)
 	ctx, client := dial(t, world, a.Node, b.Node)
 	far := map[ledger.Node]*proxy{a.Node: a, b.Node: b}[client.Node()]
 	far.delay.Store(int64(80 * time.Millisecond))
@@ -176,7 +180,8 @@ func TestAQuietCarryEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			world := ledgertest.NewWorld("peer")
 			world.Admin = world.Relays["peer"] // the key that dial uses
-			ctx, client := dial(t, world, ledgertest.NewMemory(t, world.Spec).Node, ledgertest.NewMemory(t, world.Spec).Node)
+			ctx, client := dial(t, world, ledgertest.NewMemory(t, world.Spec).Node,
+				ledgertest.NewMemory(t, world.Spec).Node)
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			stream, err := client.Carry(ctx)
@@ -209,7 +214,9 @@ func TestFollowSurvivesBreaksInMidMessage(t *testing.T) {
 	}
 	ctx, client := dial(t, world, newProxy(t, node.Node, 40_000).Node)
 	results, size := 0, 0
-	request := &ledgerv1.FollowRequest{From: 1, To: blocks, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS}}
+	request := &ledgerv1.FollowRequest{
+		From: 1, To: blocks, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_RESULTS},
+	}
 	must(t, client.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		size += len(response.GetBlock().GetResults())
 		for batch, err := range event.Results(response.GetBlock().GetResults()) {
@@ -227,7 +234,8 @@ func TestARefusalIsNotRetriedElsewhere(t *testing.T) {
 	world := ledgertest.NewWorld()
 	a, b := ledgertest.NewMemory(t, world.Spec), ledgertest.NewMemory(t, world.Spec)
 	ctx, client := dial(t, world, a.Node, b.Node)
-	if _, err := client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied || !ledger.Refusal(err) {
+	if _, err := client.ReadRoute(ctx,
+		&ledgerv1.ReadRouteRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied || !ledger.Refusal(err) {
 		t.Errorf("got %v, want a refusal", err)
 	}
 	a.Stop()

@@ -21,7 +21,9 @@ func (c *Client) Forwarding() *Forwarding { return &Forwarding{client: c} }
 
 // Check waits until a session's batches before end, which the node in use took at the given time, should
 // have reached the other nodes. If none has them it moves to one of those, and reports true.
-func (f *Forwarding) Check(ctx context.Context, session txn.Session, end uint64, taken time.Time, usual time.Duration) bool {
+func (f *Forwarding) Check(
+	ctx context.Context, session txn.Session, end uint64, taken time.Time, usual time.Duration,
+) bool {
 	c := f.client
 	from, wait := c.stay.Load(), f.patience.of(usual)
 	if len(c.nodes) == 1 {

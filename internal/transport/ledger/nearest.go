@@ -58,7 +58,8 @@ func (c *Client) approach() {
 		heights := c.probe(c.life)
 		sound := func(index int) bool {
 			left := c.nodes[index].left.Load()
-			return heights[index] >= max(0, believed(heights)-maxLagBlocks) && (left == nil || time.Since(*left) > shunnedFor)
+			return heights[index] >= max(0, believed(heights)-maxLagBlocks) &&
+				(left == nil || time.Since(*left) > shunnedFor)
 		}
 		c.moveTo(from, nearest(from.index, distances, sound), fmt.Errorf("round trips to the nodes are %v", distances))
 		again = time.After(approachEvery)
@@ -85,7 +86,8 @@ func (c *Client) measure(index int, distances []time.Duration) time.Duration {
 	return distances[index]
 }
 
-// distanceOf tells a long link from a busy machine. The first adds the same to every round trip, and the second does not.
+// distanceOf tells a long link from a busy machine. The first adds the same to every round trip, and the second does
+// not.
 func distanceOf(samples []time.Duration) time.Duration {
 	slices.Sort(samples)
 	if least := samples[0]; least <= nearby || len(samples) >= agreeing && samples[agreeing-1] <= least+least/8 {

@@ -100,9 +100,12 @@ func (s *Carry) Close() {
 // Follow passes finalized blocks to handle, each once and in order of height, through any number of
 // broken streams and moves. It returns nil after the block at request.To, and otherwise only handle's
 // error, a Refusal, or the end of ctx or of the client.
-func (c *Client) Follow(ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
+func (c *Client) Follow(
+	ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
+) error {
 	rest := &ledgerv1.FollowRequest{
-		From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections(), PreviousTimeUnixMs: request.GetPreviousTimeUnixMs(),
+		From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections(),
+		PreviousTimeUnixMs: request.GetPreviousTimeUnixMs(),
 	}
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		before := rest.From
@@ -124,7 +127,9 @@ func (c *Client) Follow(ctx context.Context, request *ledgerv1.FollowRequest, ha
 }
 
 // follow runs one stream, advancing rest.From, and reports whether the whole job is over.
-func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) (over bool, err error) {
+func (c *Client) follow(
+	ctx context.Context, rest *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
+) (over bool, err error) {
 	if rest.From == 0 {
 		// Fixing the height first means that a stream which breaks before its first block loses none.
 		info, err := c.Info(ctx, &ledgerv1.InfoRequest{})
@@ -160,7 +165,9 @@ func (c *Client) follow(ctx context.Context, rest *ledgerv1.FollowRequest, handl
 }
 
 // receiveBlock joins the pieces of one block.
-func (c *Client) receiveBlock(stream ledgerv1connect.LedgerServiceFollowClientStream) (*ledgerv1.FollowResponse, error) {
+func (c *Client) receiveBlock(
+	stream ledgerv1connect.LedgerServiceFollowClientStream,
+) (*ledgerv1.FollowResponse, error) {
 	var pieces [sectionCount][][]byte
 	for size := int64(0); size < maxBlockBytes; {
 		response, err := stream.Receive()

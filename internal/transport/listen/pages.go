@@ -37,7 +37,8 @@ func Pages(tcp net.Listener, handler http.Handler) (*http.Server, net.Listener) 
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		ReadTimeout: pageReadWait, WriteTimeout: pageWriteWait, IdleTimeout: pageIdleWait, MaxHeaderBytes: pageHeadBytes,
+		ReadTimeout: pageReadWait, WriteTimeout: pageWriteWait, IdleTimeout: pageIdleWait,
+		MaxHeaderBytes: pageHeadBytes,
 	}
 	return server, Limit(tcp, min(maxPageConnections, Descriptors()/pageShare))
 }

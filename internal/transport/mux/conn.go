@@ -41,7 +41,9 @@ type conn struct {
 }
 
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
-	c := &conn{socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{}}
+	c := &conn{
+		socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{},
+	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	return c
 }
@@ -67,7 +69,8 @@ func (c *conn) run() {
 }
 
 func (c *conn) lost() error {
-	return connect.Errorf(connect.CodeUnavailable, "connection to %s lost: %v", c.socket.RemoteAddr(), context.Cause(c.ctx))
+	return connect.Errorf(connect.CodeUnavailable, "connection to %s lost: %v", c.socket.RemoteAddr(),
+		context.Cause(c.ctx))
 }
 
 // watch finds a peer whose kernel answers though its process does not.

@@ -26,7 +26,9 @@ import (
 type blob = wrapperspb.BytesValue
 
 var (
-	config = Config{MaxMessageBytes: 6 << 20, Decode: proto.Unmarshal, Ping: 10 * time.Second, PingTimeout: 5 * time.Second}
+	config = Config{
+		MaxMessageBytes: 6 << 20, Decode: proto.Unmarshal, Ping: 10 * time.Second, PingTimeout: 5 * time.Second,
+	}
 
 	echo  = connect.Spec{Procedure: "/echo", StreamType: connect.StreamTypeUnary}
 	chat  = connect.Spec{Procedure: "/chat", StreamType: connect.StreamTypeBidi}
@@ -105,7 +107,9 @@ func (l *link) handle(ctx context.Context, spec connect.Spec, stream connect.Ser
 }
 
 func newLink(t *testing.T) *link {
-	l := &link{t: t, server: &Server{Config: config, Services: connect.NewServer(), Logger: slog.New(slog.DiscardHandler)}}
+	l := &link{
+		t: t, server: &Server{Config: config, Services: connect.NewServer(), Logger: slog.New(slog.DiscardHandler)},
+	}
 	l.server.Ping = 3 * config.Ping
 	for _, spec := range []connect.Spec{echo, chat, flood} {
 		l.server.Services.Register(connect.Method{Spec: spec, Handler: l.handle})
@@ -147,7 +151,8 @@ func (l *link) must(err error) {
 
 func (l *link) want(err error, code connect.Code) {
 	l.t.Helper()
-	if got, ok := errors.AsType[*connect.Error](err); !ok || got.Code() != code || !got.IsRemote() || strings.Contains(err.Error(), "secret") {
+	if got, ok := errors.AsType[*connect.Error](err); !ok || got.Code() != code || !got.IsRemote() ||
+		strings.Contains(err.Error(), "secret") {
 		l.t.Errorf("got %.200v, want a remote %s", err, code)
 	}
 }
@@ -214,7 +219,8 @@ func TestAFailedCallLeavesTheConnectionUp(t *testing.T) {
 		} {
 			l.want(l.echo(t.Context(), []byte(request)), code)
 		}
-		l.want(l.CallUnary(t.Context(), connect.Spec{Procedure: "/unknown"}, new(blob), new(blob)), connect.CodeUnimplemented)
+		l.want(l.CallUnary(t.Context(), connect.Spec{Procedure: "/unknown"}, new(blob), new(blob)),
+			connect.CodeUnimplemented)
 		if l.must(l.echo(t.Context(), nil)); l.dials.Load() != 1 {
 			t.Errorf("%d connections were made", l.dials.Load())
 		}
@@ -360,7 +366,8 @@ func TestAClientThatDoesNotReadIsNotServed(t *testing.T) {
 // Whatever a client sends, the server does not panic, and leaves nothing running.
 func FuzzServer(f *testing.F) {
 	f.Add(bytes.Join([][]byte{
-		frame(1, kindOpen, chat.Procedure), frame(1, kindMessage, "\x0a\x01x"), frame(1, kindCredit, "\xff\xff\xff\xff"),
+		frame(1, kindOpen, chat.Procedure), frame(1, kindMessage, "\x0a\x01x"),
+		frame(1, kindCredit, "\xff\xff\xff\xff"),
 		frame(0, kindPing, ""), frame(1, kindEnd, ""), frame(1, kindCancel, ""),
 	}, nil))
 	f.Fuzz(func(t *testing.T, input []byte) {

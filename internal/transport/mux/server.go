@@ -31,7 +31,9 @@ func (server *Server) Serve(ctx context.Context, socket net.Conn) {
 	var handlers sync.WaitGroup
 	c.accept = func(call uint32, procedure string) error {
 		if len(c.streams) >= maxCalls {
-			c.queue(call, kindEnd, encodeStatus(connect.Errorf(connect.CodeUnavailable, "%d calls are already running on this connection", maxCalls)))
+			c.queue(call, kindEnd,
+				encodeStatus(connect.Errorf(connect.CodeUnavailable,
+					"%d calls are already running on this connection", maxCalls)))
 			c.flush()
 			return nil
 		}
@@ -47,7 +49,8 @@ func (server *Server) handle(s *stream, procedure string) {
 	var err error = connect.NewError(connect.CodeInternal, "the handler failed")
 	defer func() {
 		if cause := recover(); cause != nil {
-			server.Logger.Error("panic in a handler", "procedure", procedure, "panic", cause, "stack", string(debug.Stack()))
+			server.Logger.Error("panic in a handler", "procedure", procedure, "panic", cause,
+				"stack", string(debug.Stack()))
 		}
 		s.cancel()
 		c := s.conn

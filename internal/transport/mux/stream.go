@@ -39,7 +39,9 @@ type parcel struct {
 
 // newStream is called under the lock, as are the methods up to Receive.
 func (c *conn) newStream(ctx context.Context, call uint32) *stream {
-	s := &stream{conn: c, call: call, credit: windowBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+	s := &stream{
+		conn: c, call: call, credit: windowBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	c.streams[call] = s
 	return s
@@ -91,7 +93,8 @@ func (s *stream) Receive(message any) error {
 		return err
 	}
 	if p.length != len(p.body) {
-		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length, s.conn.config.MaxMessageBytes)
+		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length,
+			s.conn.config.MaxMessageBytes)
 	}
 	defer pool.Put(p.body)
 	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {
@@ -139,7 +142,9 @@ func (s *stream) encode(message proto.Message) error {
 	}
 	c, length := s.conn, proto.Size(message)
 	c.out = grow(c.out, headerBytes+length)
-	out, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header{uint32(length), s.call, kindMessage}.append(c.out), message)
+	out, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header{
+		uint32(length), s.call, kindMessage,
+	}.append(c.out), message)
 	if err != nil {
 		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
 	}

@@ -37,7 +37,10 @@ func (p *Plan) Learn(sent, received time.Time, cutsInMicros []int64) {
 }
 
 func (p *Plan) add(sent, received time.Time, earlyMicros, lateMicros int64) {
-	p.cuts = append(p.cuts, cut{sent.Add(time.Duration(earlyMicros) * time.Microsecond), received.Add(time.Duration(lateMicros) * time.Microsecond)})
+	p.cuts = append(p.cuts, cut{
+		sent.Add(time.Duration(earlyMicros) * time.Microsecond),
+		received.Add(time.Duration(lateMicros) * time.Microsecond),
+	})
 }
 
 func (p *Plan) ahead(now time.Time) []cut {
@@ -78,7 +81,8 @@ func (p *Plan) MayCut(from, to time.Time) bool {
 func (p *Plan) Tell(now time.Time) *ferryv1.Plan {
 	told := &ferryv1.Plan{}
 	for _, c := range p.ahead(now) {
-		told.Cuts = append(told.Cuts, &ferryv1.Cut{EarlyUs: (c.early.Sub(now) - p.Lead).Microseconds(), LateUs: c.late.Sub(now).Microseconds()})
+		told.Cuts = append(told.Cuts,
+			&ferryv1.Cut{EarlyUs: (c.early.Sub(now) - p.Lead).Microseconds(), LateUs: c.late.Sub(now).Microseconds()})
 	}
 	return told
 }

@@ -32,14 +32,16 @@ func TestHoldEndsBeforeTheCut(t *testing.T) {
 				longest = max(longest, hold)
 				for _, cut := range cuts {
 					if !known || at+2*out < cut && at+hold+2*out >= cut {
-						t.Fatalf("delays %v and %v: a call at %v, held for %v, misses the cut at %v", out, back, at, hold, cut)
+						t.Fatalf("delays %v and %v: a call at %v, held for %v, misses the cut at %v", out, back,
+							at, hold, cut)
 					}
 				}
 			}
 			if longest < 500*ms {
 				t.Errorf("delays %v and %v: the longest hold is %v", out, back, longest)
 			}
-			if _, known := app.Hold(start.Add(time.Minute)); known || app.Ask(start.Add(600*ms)) || !app.Ask(start.Add(time.Second)) {
+			if _, known := app.Hold(start.Add(time.Minute)); known || app.Ask(start.Add(600*ms)) ||
+				!app.Ask(start.Add(time.Second)) {
 				t.Errorf("delays %v and %v: the plan must lapse, and be asked for again after a cut", out, back)
 			}
 		}

@@ -1,5 +1,5 @@
-// Package rpc makes every Connect client, and package rpcserver every server, so that all links share one set of guarantees:
-// TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that outlives a silent
+// Package rpc makes every Connect client, and package rpcserver every server, so that all links share one set of
+// guarantees: TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that outlives a silent
 // peer. Apps reach gateways over HTTP. Ferry's own processes reach ledgers in package mux's format.
 //
 // Silence is found at two levels. The kernel probes idle connections and gives up on unacknowledged

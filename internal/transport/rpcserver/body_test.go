@@ -24,12 +24,16 @@ func TestOnlyAMessageThatHasBegunMustKeepComing(t *testing.T) {
 		streaming, stalls bool
 		pieces            []piece
 	}{
-		"no body":             {false, true, []piece{{time.Hour, message}}},
-		"half a body":         {false, true, []piece{{0, make([]byte, 1<<20)}, {stallWait + 1, message}}},
-		"a drip":              {false, true, repeat(20, piece{time.Second, message})},
-		"a slow link":         {false, false, repeat(100, piece{time.Second, make([]byte, slowestBytes)})},
-		"a quiet stream":      {true, false, repeat(3, piece{time.Hour, message})},
-		"a stream in pieces":  {true, false, []piece{{0, message[:3]}, {time.Second, append(message[3:], message...)}, {time.Hour, message}}},
+		"no body":        {false, true, []piece{{time.Hour, message}}},
+		"half a body":    {false, true, []piece{{0, make([]byte, 1<<20)}, {stallWait + 1, message}}},
+		"a drip":         {false, true, repeat(20, piece{time.Second, message})},
+		"a slow link":    {false, false, repeat(100, piece{time.Second, make([]byte, slowestBytes)})},
+		"a quiet stream": {true, false, repeat(3, piece{time.Hour, message})},
+		"a stream in pieces": {
+			true, false, []piece{
+				{0, message[:3]}, {time.Second, append(message[3:], message...)}, {time.Hour, message},
+			},
+		},
 		"half a length":       {true, true, []piece{{0, message}, {0, message[:3]}, {time.Hour, message[3:]}}},
 		"half of one message": {true, true, []piece{{0, message[:6]}, {time.Hour, message[6:]}}},
 	} {

@@ -39,7 +39,9 @@ type fixture struct {
 
 // overBoth runs a test against one kind of server in each of its formats.
 func overBoth(t *testing.T, test func(*testing.T, *fixture)) {
-	for name, newClient := range map[string]func(rpc.ClientConfig) (*rpc.Client, error){"http": rpc.NewClient, "mux": rpc.NewMuxClient} {
+	for name, newClient := range map[string]func(rpc.ClientConfig) (*rpc.Client, error){
+		"http": rpc.NewClient, "mux": rpc.NewMuxClient,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{t: t, newClient: newClient}
 			f.serve()
@@ -57,23 +59,25 @@ func (f *fixture) must(err error) {
 
 func (f *fixture) serve() {
 	services := connect.NewServer()
-	services.Register(connect.Method{Spec: whoAmI, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-		if err := stream.Receive(new(blob)); err != nil {
-			return err
-		}
-		key, ok := Caller(ctx)
-		if !ok {
-			return connect.NewError(connect.CodeUnauthenticated, "no key")
-		}
-		return stream.Send(&blob{Value: key[:]})
-	}}, connect.Method{Spec: linger, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-		f.lingering.Add(1)
-		defer f.lingering.Add(-1)
-		err := stream.Send(new(blob))
-		<-ctx.Done()
-		time.Sleep(20 * time.Millisecond) // a Serve that did not wait would return in this time
-		return cmp.Or(err, ctx.Err())
-	}})
+	services.Register(connect.Method{Spec: whoAmI,
+		Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+			if err := stream.Receive(new(blob)); err != nil {
+				return err
+			}
+			key, ok := Caller(ctx)
+			if !ok {
+				return connect.NewError(connect.CodeUnauthenticated, "no key")
+			}
+			return stream.Send(&blob{Value: key[:]})
+		}}, connect.Method{Spec: linger,
+		Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+			f.lingering.Add(1)
+			defer f.lingering.Add(-1)
+			err := stream.Send(new(blob))
+			<-ctx.Done()
+			time.Sleep(20 * time.Millisecond) // a Serve that did not wait would return in this time
+			return cmp.Or(err, ctx.Err())
+		}})
 	listener, err := Listen(f.t.Context(), "127.0.0.1:0")
 	f.must(err)
 	key := identity.NewKey()
@@ -97,7 +101,8 @@ func (f *fixture) dial(key ed25519.PrivateKey) *rpc.Client {
 
 func (f *fixture) wantCode(client *rpc.Client, requestBytes int, want connect.Code) {
 	f.t.Helper()
-	if err := client.CallUnary(f.t.Context(), whoAmI, &blob{Value: make([]byte, requestBytes)}, new(blob)); err == nil || connect.CodeOf(err) != want {
+	if err := client.CallUnary(f.t.Context(), whoAmI, &blob{Value: make([]byte, requestBytes)},
+		new(blob)); err == nil || connect.CodeOf(err) != want {
 		f.t.Errorf("got %v, want %s", err, want)
 	}
 }
@@ -114,7 +119,8 @@ func TestAHandlerLearnsItsCallersKey(t *testing.T) {
 	overBoth(t, func(t *testing.T, f *fixture) {
 		key := identity.NewKey()
 		var seen blob
-		if f.must(f.dial(key).CallUnary(t.Context(), whoAmI, new(blob), &seen)); identity.PublicKey(seen.Value) != identity.Public(key) {
+		if f.must(f.dial(key).CallUnary(t.Context(), whoAmI, new(blob),
+			&seen)); identity.PublicKey(seen.Value) != identity.Public(key) {
 			t.Errorf("the handler saw key %x", seen.Value)
 		}
 		f.wantCode(f.dial(nil), 0, connect.CodeUnauthenticated)

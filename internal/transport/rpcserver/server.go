@@ -72,7 +72,9 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &dozingConn{Conn: socket.Gather(socket.Quieten(conn)), wakeAt: socket.LowWaterOf(conn), slot: conn.(*listen.Conn)}, nil
+	return &dozingConn{
+		Conn: socket.Gather(socket.Quieten(conn)), wakeAt: socket.LowWaterOf(conn), slot: conn.(*listen.Conn),
+	}, nil
 }
 
 // Hold keeps a request's connection from being closed to make room for another, until release. An
@@ -105,7 +107,8 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		}
 	}
 	routes := http.NewServeMux()
-	maxBytes, logger := cmp.Or(config.MaxMessageBytes, rpc.DefaultMaxMessageBytes), cmp.Or(config.Logger, slog.Default())
+	maxBytes, logger := cmp.Or(config.MaxMessageBytes, rpc.DefaultMaxMessageBytes),
+		cmp.Or(config.Logger, slog.Default())
 	connecthttp.Mount(routes, services, append([]connecthttp.Option{
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(maxBytes),
@@ -159,7 +162,10 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 
 	if !config.Anonymous {
 		framed := mux.Server{
-			Config:   mux.Config{MaxMessageBytes: maxBytes, Decode: rpc.DecodeLedgerMessage, Ping: rpc.ServerPing, PingTimeout: rpc.ServerPing},
+			Config: mux.Config{
+				MaxMessageBytes: maxBytes, Decode: rpc.DecodeLedgerMessage, Ping: rpc.ServerPing,
+				PingTimeout: rpc.ServerPing,
+			},
 			Services: services, Logger: logger, Hold: Hold,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}

@@ -61,8 +61,10 @@ func TestFullRecordsShareAWriteAndNoneIsLeftBehind(t *testing.T) {
 			atOnce := len(socket.written())
 			time.Sleep(gatherWait)
 			synctest.Wait()
-			if got := socket.written(); atOnce != c.atOnce || len(got) != c.atOnce+c.late || !bytes.Equal(slices.Concat(got...), want) {
-				t.Errorf("%s: %d writes at once and %d in all, of %d bytes out of %d", name, atOnce, len(got), len(slices.Concat(got...)), len(want))
+			if got := socket.written(); atOnce != c.atOnce || len(got) != c.atOnce+c.late ||
+				!bytes.Equal(slices.Concat(got...), want) {
+				t.Errorf("%s: %d writes at once and %d in all, of %d bytes out of %d", name, atOnce, len(got),
+					len(slices.Concat(got...)), len(want))
 			}
 		})
 	}

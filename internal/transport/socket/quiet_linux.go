@@ -28,7 +28,9 @@ func Quieten(conn net.Conn) net.Conn {
 }
 
 // transfer makes one read or write, waiting in the network poller until the socket is ready.
-func (c *quietConn) transfer(name string, trap uintptr, wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
+func (c *quietConn) transfer(
+	name string, trap uintptr, wait func(func(uintptr) bool) error, buffer []byte,
+) (int, error) {
 	var count uintptr
 	var errno syscall.Errno
 	err := wait(func(fd uintptr) bool {
@@ -41,7 +43,9 @@ func (c *quietConn) transfer(name string, trap uintptr, wait func(func(uintptr) 
 	case err != nil:
 		return 0, err
 	case errno != 0:
-		return 0, &net.OpError{Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, errno)}
+		return 0, &net.OpError{
+			Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, errno),
+		}
 	}
 	return int(count), nil
 }
@@ -73,7 +77,8 @@ func LowWaterOf(conn net.Conn) func(bytes int) {
 	return func(bytes int) {
 		if mark := int32(bytes); err == nil {
 			_ = raw.Control(func(fd uintptr) {
-				_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
+				_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT,
+					uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
 			})
 		}
 	}

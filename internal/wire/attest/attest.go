@@ -8,12 +8,15 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// NewVerifiers returns a verifier of each of Ferry's own kinds. A process makes one, so that it checks each header once.
+// NewVerifiers returns a verifier of each of Ferry's own kinds. A process makes one, so that it checks each header
+// once.
 func NewVerifiers() *route.Verifiers { return NewVerifiersWith(nil) }
 
 // NewVerifiersWith adds other kinds. It panics if one of them would replace Ferry's own.
 func NewVerifiersWith(others map[string]route.Verifier) *route.Verifiers {
-	kinds := map[string]route.Verifier{quorum.Kind: quorum.Verifier{}, comet.Kind: comet.Verifier{}, cosmos.Kind: cosmos.Verifier{}}
+	kinds := map[string]route.Verifier{
+		quorum.Kind: quorum.Verifier{}, comet.Kind: comet.Verifier{}, cosmos.Kind: cosmos.Verifier{},
+	}
 	for kind, verifier := range others {
 		if kinds[kind] != nil {
 			panic("Ferry already has a verifier for trust roots of the kind " + kind)

@@ -19,7 +19,8 @@ func TestR18ASecondImplementationsEnvelopesOpen(t *testing.T) {
 	}
 	secret := envelope.NewKey(envelope.NewSecret())
 	claim := route.Claim{Topic: route.KeyTopic, Value: route.Key{Number: 1, Public: secret.Public}.Append(nil)}
-	key, err := wire.AnnouncedKey(route.EncodeAnnouncement([][]byte{{1}}, route.Proof{Statement: claim.Statement()}.Append(nil)))
+	key, err := wire.AnnouncedKey(route.EncodeAnnouncement([][]byte{{1}},
+		route.Proof{Statement: claim.Statement()}.Append(nil)))
 	must(err)
 	open := func(d wire.Delivery) []byte {
 		sealed, err := envelope.Decode(d.Encode())

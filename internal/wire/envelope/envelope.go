@@ -43,7 +43,10 @@ func Decode(encoded []byte) (*Envelope, error) {
 	if r.Byte() != Tag {
 		r.Fail()
 	}
-	e := &Envelope{Heading: route.ReadHeading(&r), hint: r.Byte(), context: r.Hash(), counter: [2]byte{r.Byte(), r.Byte()}, ciphertext: r.Rest()}
+	e := &Envelope{
+		Heading: route.ReadHeading(&r), hint: r.Byte(), context: r.Hash(), counter: [2]byte{r.Byte(), r.Byte()},
+		ciphertext: r.Rest(),
+	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("envelope: %w", err)
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 var proof = route.Proof{
-	Statement:   route.Seal{Network: "net", Source: "bank", Destination: "port", Head: route.Cursor{Segment: 9}}.Statement(),
+	Statement: route.Seal{
+		Network: "net", Source: "bank", Destination: "port", Head: route.Cursor{Segment: 9},
+	}.Statement(),
 	Attestation: []byte("signed"),
 }
 

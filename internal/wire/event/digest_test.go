@@ -15,7 +15,8 @@ func TestTheDigestCoversWhatContractsSayAndNotTheBrokersWording(t *testing.T) {
 			{Code: event.Saved, Place: event.Place{Index: index}},
 			{Code: event.Full, Detail: w.refusal},
 		}}
-		log, notice := event.Log{Service: "app", Data: []byte(w.log)}, event.Notice{Kind: event.Frozen, Peer: w.peer, Text: w.notice}
+		log, notice := event.Log{Service: "app", Data: []byte(w.log)},
+			event.Notice{Kind: event.Frozen, Peer: w.peer, Text: w.notice}
 		return event.Block{Results: batch.AppendTo(nil), Logs: log.AppendTo(nil), Notices: notice.AppendTo(nil)}
 	}
 	plain := block(words{}, 1)

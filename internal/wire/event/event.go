@@ -124,9 +124,12 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 
 // ReadOutcome decodes one record, without its length.
 func ReadOutcome(r *codec.Reader) Outcome {
-	o := Outcome{Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte())}
+	o := Outcome{
+		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
+	}
 	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
-	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0, flags&timedFlag != 0; o.Timed {
+	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
+		flags&timedFlag != 0; o.Timed {
 		o.AgeMs, o.TimeoutMs = r.Int(), r.Int()
 	}
 	if flags&parentFlag != 0 {
@@ -180,7 +183,9 @@ func (o *Offer) AppendTo(section []byte) []byte {
 
 // Offers decodes a section.
 func Offers(section []byte) iter.Seq2[Offer, error] {
-	return records(section, func(r *codec.Reader) Offer { return Offer{Place: ReadPlace(r), Last: r.Uint(), Round: r.Uint()} })
+	return records(section, func(r *codec.Reader) Offer {
+		return Offer{Place: ReadPlace(r), Last: r.Uint(), Round: r.Uint()}
+	})
 }
 
 // Log is what a contract logged in a handler that succeeded.

@@ -27,7 +27,9 @@ func ParentOf(ledger string, encoded []byte) *ferryv1.Parent {
 	if incoming {
 		from, to = to, from
 	}
-	pair := &ferryv1.Pair{From: from + "/" + parent.Pair.From, To: to + "/" + parent.Pair.To, Lane: uint32(parent.Pair.Lane)}
+	pair := &ferryv1.Pair{
+		From: from + "/" + parent.Pair.From, To: to + "/" + parent.Pair.To, Lane: uint32(parent.Pair.Lane),
+	}
 	return &ferryv1.Parent{Pair: pair, Index: parent.Index}
 }
 

@@ -87,7 +87,9 @@ func (b *BatchResult) AppendTo(section []byte) []byte {
 // Results decodes a section.
 func Results(section []byte) iter.Seq2[BatchResult, error] {
 	return records(section, func(r *codec.Reader) BatchResult {
-		batch := BatchResult{Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(txn.MaxBatchOps))}
+		batch := BatchResult{
+			Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(txn.MaxBatchOps)),
+		}
 		for i := range batch.Results {
 			batch.Results[i].read(r)
 		}

@@ -107,7 +107,10 @@ func Decode(raw []byte) (*Record, error) {
 	}
 	in := codec.NewReader(raw)
 	in.Expect(string(rune(Tag)))
-	r := &Record{Network: in.Text(), Name: in.Text(), Number: in.Uint(), Key: in.Hash(), Standing: Standing(in.UpTo(uint64(Retired)))}
+	r := &Record{
+		Network: in.Text(), Name: in.Text(), Number: in.Uint(), Key: in.Hash(),
+		Standing: Standing(in.UpTo(uint64(Retired))),
+	}
 	for range in.UpTo(MaxRelays) {
 		relay := Relay{in.Text(), in.Hash()}
 		if !route.ValidName(relay.Name) || !Owns(r.Name, relay.Name) || relay.Key == [32]byte{} {

@@ -121,7 +121,9 @@ func (e *Evidence) sealProof() (proof route.Proof, start *route.Cursor, err erro
 
 // VerifyFreeze returns the freeze and its height only if the proof leads from the destination's
 // trusted root to a block that froze the seal's source for that very seal.
-func VerifyFreeze(verifiers *route.Verifiers, trusted Trust, seal *route.Seal, untrusted *Evidence) (route.Freeze, uint64, error) {
+func VerifyFreeze(
+	verifiers *route.Verifiers, trusted Trust, seal *route.Seal, untrusted *Evidence,
+) (route.Freeze, uint64, error) {
 	if len(untrusted.Freeze) == 0 {
 		return route.Freeze{}, 0, ErrNoFreeze
 	}

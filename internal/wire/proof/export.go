@@ -51,7 +51,8 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	onOutcomes := func(statement []byte) bool {
 		return route.OutcomesTopic.Matches(statement) || route.UnsaltedOutcomesTopic.Matches(statement)
 	}
-	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), onOutcomes, ledgerv1.Section_SECTION_OUTCOMES)
+	block, outcomes, err := proveClaim(ctx, source, call.GetSettledHeight(), onOutcomes,
+		ledgerv1.Section_SECTION_OUTCOMES)
 	if err != nil {
 		return nil, err
 	}
@@ -126,9 +127,13 @@ func proveRotations(ctx context.Context, source Ledger, before uint64) ([][]byte
 var errNoStatement = errors.New("lacks the statement to prove")
 
 // proveClaim reads one block, and proves the first of its statements that is wanted.
-func proveClaim(ctx context.Context, source Ledger, height uint64, wanted func(statement []byte) bool, sections ...ledgerv1.Section) (*ledgerv1.Block, []byte, error) {
+func proveClaim(
+	ctx context.Context, source Ledger, height uint64, wanted func(statement []byte) bool, sections ...ledgerv1.Section,
+) (*ledgerv1.Block, []byte, error) {
 	var block *ledgerv1.Block
-	request := &ledgerv1.FollowRequest{From: height, To: height, Sections: append(sections, ledgerv1.Section_SECTION_PROOF)}
+	request := &ledgerv1.FollowRequest{
+		From: height, To: height, Sections: append(sections, ledgerv1.Section_SECTION_PROOF),
+	}
 	if err := source.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		block = response.GetBlock()
 		return nil

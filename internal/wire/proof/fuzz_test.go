@@ -19,7 +19,10 @@ func FuzzVerify(f *testing.F) {
 	keys, root := brokertest.Validators("second")
 	bank.Keys = append(bank.Keys, keys...)
 	bank.Admin(registry.Change{Rotate: &root})
-	bank.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: "one", Peer: contract.Address{Ledger: "port", Service: "echo"}, Body: []byte("one")})
+	bank.Do(txn.Op{
+		Kind: txn.Send, Service: "echo", Key: "one", Peer: contract.Address{Ledger: "port", Service: "echo"},
+		Body: []byte("one"),
+	})
 	port.Receive(bank)
 	bank.Receive(port)
 	valid, err := proof.Export(f.Context(), memory{bank}, "echo", "one")
@@ -33,7 +36,10 @@ func FuzzVerify(f *testing.F) {
 	}
 	f.Add(valid.Rotations[0], valid.Outcomes, valid.Path, valid.Salt, valid.Record)
 	f.Fuzz(func(t *testing.T, rotation, outcomes, path, salt, record []byte) {
-		untrusted := &proof.Proof{Format: proof.Format, Ledger: "bank", Rotations: [][]byte{rotation}, Outcomes: outcomes, Path: path, Salt: salt, Record: record}
+		untrusted := &proof.Proof{
+			Format: proof.Format, Ledger: "bank", Rotations: [][]byte{rotation}, Outcomes: outcomes, Path: path,
+			Salt: salt, Record: record,
+		}
 		if got, err := proof.Verify(verifiers, trusted, untrusted); err == nil && !reflect.DeepEqual(got, want) {
 			t.Fatalf("proved %+v", got)
 		}

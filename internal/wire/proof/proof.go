@@ -31,7 +31,8 @@ const (
 	unsaltedFormat = "ferry/proof/v1"
 )
 
-// Proof is the content of a proof file. It has no readable copy of the outcome, since a reader might believe it unchecked.
+// Proof is the content of a proof file. It has no readable copy of the outcome, since a reader might believe it
+// unchecked.
 type Proof struct {
 	Format string `json:"format"`
 	// Ledger's trust root checks the proof. It is the source for an outcome, and the destination for a verdict.
@@ -78,7 +79,8 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 	case untrusted.Format == unsaltedFormat && len(untrusted.Salt) == 0:
 		topic = route.UnsaltedOutcomesTopic
 	default:
-		return nil, fmt.Errorf("the format is %.40q with %d bytes of salt, not %s with %d", untrusted.Format, len(untrusted.Salt), Format, route.SaltBytes)
+		return nil, fmt.Errorf("the format is %.40q with %d bytes of salt, not %s with %d", untrusted.Format,
+			len(untrusted.Salt), Format, route.SaltBytes)
 	}
 	block, err := untrusted.checkRecord(verifiers, trusted, topic, untrusted.Outcomes)
 	if err != nil {
@@ -100,7 +102,9 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 }
 
 // checkRecord checks that the record is in the tree of a statement on the topic.
-func (p *Proof) checkRecord(verifiers *route.Verifiers, trusted Trust, topic route.Topic, statement []byte) (Block, error) {
+func (p *Proof) checkRecord(
+	verifiers *route.Verifiers, trusted Trust, topic route.Topic, statement []byte,
+) (Block, error) {
 	claim, err := trusted.Follow(verifiers, p.Rotations, topic, statement)
 	if err != nil {
 		return Block{}, fmt.Errorf("its block: %w", err)

@@ -22,14 +22,17 @@ func (m memory) Name() string { return m.ledger.Name }
 
 func (m memory) Lookup(_ context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
 	call := request.GetCalls()[0]
-	return &ledgerv1.LookupResponse{Calls: []*ferryv1.CallStatus{m.ledger.View().LookupKey(call.GetService(), call.GetKey())}}, nil
+	return &ledgerv1.LookupResponse{Calls: []*ferryv1.CallStatus{m.ledger.View().LookupKey(call.GetService(),
+		call.GetKey())}}, nil
 }
 
 func (m memory) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return &ledgerv1.RegistryResponse{Registry: m.ledger.View().Registry().Encode()}, nil
 }
 
-func (m memory) Follow(_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error) error {
+func (m memory) Follow(
+	_ context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
+) error {
 	block := m.ledger.Blocks[request.GetFrom()-1]
 	return handle(&ledgerv1.FollowResponse{Block: &ledgerv1.Block{
 		Outcomes: block.Events.Outcomes, Verdicts: block.Events.Verdicts,
@@ -47,7 +50,10 @@ func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
 		bank.Admin(registry.Change{Rotate: &root})
 	}
 	for _, key := range []string{"one", "two", "three"} {
-		bank.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: key, Peer: contract.Address{Ledger: "port", Service: "echo"}, Body: []byte(key)})
+		bank.Do(txn.Op{
+			Kind: txn.Send, Service: "echo", Key: key, Peer: contract.Address{Ledger: "port", Service: "echo"},
+			Body: []byte(key),
+		})
 	}
 	for key, want := range map[string]error{"two": proof.ErrNotSettled, "four": proof.ErrNoCall} {
 		if _, err := proof.Export(t.Context(), memory{bank}, "echo", key); !errors.Is(err, want) {
@@ -65,11 +71,13 @@ func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
 	}
 
 	verify := func(ledger string, root route.TrustRoot) (*proof.Proven, error) {
-		return proof.Verify(brokertest.Verifiers(), proof.Trust{Network: brokertest.Network, Ledger: ledger, Root: root}, exported)
+		return proof.Verify(brokertest.Verifiers(),
+			proof.Trust{Network: brokertest.Network, Ledger: ledger, Root: root}, exported)
 	}
 	for _, root := range roots[:3] {
 		proven, err := verify("bank", root)
-		if err != nil || proven.Index != 2 || string(proven.Result) != "two" || !proven.Sent([]byte("two")) || proven.Sent([]byte("one")) {
+		if err != nil || proven.Index != 2 || string(proven.Result) != "two" || !proven.Sent([]byte("two")) ||
+			proven.Sent([]byte("one")) {
 			t.Fatalf("got %+v, %v", proven, err)
 		}
 	}
@@ -79,7 +87,8 @@ func TestAProofHoldsAcrossRotationsAndBreaksAtAnyChange(t *testing.T) {
 	if _, err := verify("port", roots[0]); err == nil {
 		t.Error("the proof holds for another ledger")
 	}
-	for part, data := range append(exported.Rotations, exported.Outcomes, exported.Path, exported.Salt, exported.Record) {
+	for part, data := range append(exported.Rotations, exported.Outcomes, exported.Path, exported.Salt,
+		exported.Record) {
 		for at := range data {
 			data[at] ^= 1
 			if _, err := verify("bank", roots[0]); err == nil {
@@ -96,12 +105,17 @@ func TestEvidenceProvesOnlyTheDeliveryThatFrozeItsSource(t *testing.T) {
 	ledgers, twin := brokertest.New(t, brokertest.Terms(), specs...), brokertest.New(t, brokertest.Terms(), specs...)[0]
 	bank, port := ledgers[0], ledgers[1]
 	for i, l := range []*brokertest.Ledger{bank, twin} {
-		l.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: "k", Peer: contract.Address{Ledger: "port", Service: "echo"}, Body: []byte{byte(i)}})
+		l.Do(txn.Op{
+			Kind: txn.Send, Service: "echo", Key: "k", Peer: contract.Address{Ledger: "port", Service: "echo"},
+			Body: []byte{byte(i)},
+		})
 	}
 	honest, forked := bank.Delivery("port", 1, 1), twin.Delivery("port", 1, 1)
 	port.Step(honest)
 	port.Step(forked)
-	evidence := proof.Evidence{Format: proof.EvidenceFormat, Ledger: "bank", Delivery: forked, Accusation: proof.Accusation{Height: 2}}
+	evidence := proof.Evidence{
+		Format: proof.EvidenceFormat, Ledger: "bank", Delivery: forked, Accusation: proof.Accusation{Height: 2},
+	}
 	if err := evidence.ProveFreeze(t.Context(), memory{port}); err != nil {
 		t.Fatal(err)
 	}

@@ -19,7 +19,9 @@ func TestR18AProofConfirmsNoGuessAtItsNeighbour(t *testing.T) {
 	bank.Env.Proposal.Seed = route.Seed{1}
 	keys := []string{"shown", "neighbour"}
 	for _, key := range keys {
-		bank.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: key, Peer: contract.Address{Ledger: "port", Service: "echo"}})
+		bank.Do(txn.Op{
+			Kind: txn.Send, Service: "echo", Key: key, Peer: contract.Address{Ledger: "port", Service: "echo"},
+		})
 	}
 	port.Receive(bank)
 	bank.Receive(port)

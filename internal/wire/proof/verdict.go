@@ -22,7 +22,8 @@ type ProvenVerdict struct {
 
 // ExportVerdict proves the verdict that the ledger's block at a height made on a call.
 func ExportVerdict(ctx context.Context, destination Ledger, call event.Place, height uint64) (*Proof, error) {
-	block, verdicts, err := proveClaim(ctx, destination, height, route.VerdictsTopic.Matches, ledgerv1.Section_SECTION_VERDICTS)
+	block, verdicts, err := proveClaim(ctx, destination, height, route.VerdictsTopic.Matches,
+		ledgerv1.Section_SECTION_VERDICTS)
 	if errors.Is(err, errNoStatement) {
 		return nil, ErrNoVerdict
 	} else if err != nil {

@@ -58,7 +58,8 @@ func (r *Registry) setMember(record *member.Record) error {
 		r.Members[slices.Index(r.Members, held)] = record
 	}
 	r.Relays = slices.DeleteFunc(slices.Clone(r.Relays), func(relay Node) bool {
-		return member.Owns(record.Name, relay.Name) && !slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key})
+		return member.Owns(record.Name, relay.Name) &&
+			!slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key})
 	})
 	for _, relay := range record.Relays {
 		if !slices.Contains(before, relay) && find(r.Relays, relay.Name) < 0 {

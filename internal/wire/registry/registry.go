@@ -171,7 +171,8 @@ func (r *Registry) Validate() error {
 	if r.Admin == (Key{}) {
 		return errors.New("the ledger has no admin key")
 	}
-	return errors.Join(r.validateKeyWindow(), r.validateMembers(), validateList("peer", r.Peers), validateList("service", r.Services),
+	return errors.Join(r.validateKeyWindow(), r.validateMembers(), validateList("peer", r.Peers),
+		validateList("service", r.Services),
 		validateList("relay", r.Relays), validateList("gateway", r.Gateways), validateList("token", r.Tokens))
 }
 

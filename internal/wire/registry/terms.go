@@ -43,9 +43,11 @@ func DefaultTerms(blockSteps, blockBytes int, interval time.Duration) Terms {
 	delivery := uint64(min(MaxDeliveryBytes, max(blockBytes/2, MinSegmentBytes+route.MaxProofBytes)))
 	segment := min(MaxSegmentBytes, delivery-route.MaxProofBytes)
 	return Terms{
-		PayloadBytes: min(txn.MaxPayloadBytes, segment-route.MaxMessageOverhead), SegmentBytes: segment, DeliveryBytes: delivery,
-		PairCalls: 1 << 18, PairBytes: 128 << 20, RouteCalls: 1 << 20, RouteBytes: 512 << 20,
-		IntakeMessages: max(1, uint64(blockSteps)*1000/intervalMs), IntakeBytes: max(1, uint64(blockBytes)*1000/intervalMs),
+		PayloadBytes: min(txn.MaxPayloadBytes, segment-route.MaxMessageOverhead), SegmentBytes: segment,
+		DeliveryBytes: delivery,
+		PairCalls:     1 << 18, PairBytes: 128 << 20, RouteCalls: 1 << 20, RouteBytes: 512 << 20,
+		IntakeMessages: max(1, uint64(blockSteps)*1000/intervalMs),
+		IntakeBytes:    max(1, uint64(blockBytes)*1000/intervalMs),
 	}
 }
 
@@ -57,7 +59,10 @@ type term struct {
 func (t Terms) list() []term {
 	return []term{
 		{"segment_bytes", t.SegmentBytes, MinSegmentBytes, MaxSegmentBytes},
-		{"payload_bytes", t.PayloadBytes, MinPayloadBytes, min(txn.MaxPayloadBytes, t.SegmentBytes-route.MaxMessageOverhead)},
+		{
+			"payload_bytes", t.PayloadBytes, MinPayloadBytes,
+			min(txn.MaxPayloadBytes, t.SegmentBytes-route.MaxMessageOverhead),
+		},
 		{"delivery_bytes", t.DeliveryBytes, t.SegmentBytes + route.MaxProofBytes, MaxDeliveryBytes},
 		{"pair_calls", t.PairCalls, 1, maxWindow},
 		{"pair_bytes", t.PairBytes, t.PayloadBytes, maxWindow},

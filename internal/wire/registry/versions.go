@@ -64,7 +64,9 @@ func (v Versions) Above(others Versions) (later Versions) {
 		later.Rules = v.Rules
 	}
 	later.Contracts = maps.Clone(v.Contracts)
-	maps.DeleteFunc(later.Contracts, func(name string, version uint32) bool { return version <= others.Contracts[name] })
+	maps.DeleteFunc(later.Contracts, func(name string, version uint32) bool {
+		return version <= others.Contracts[name]
+	})
 	return later
 }
 
@@ -138,7 +140,9 @@ func (b Build) Lacks(wanted Versions) (lacking Versions) {
 		lacking.Rules = wanted.Rules
 	}
 	lacking.Contracts = maps.Clone(wanted.Contracts)
-	maps.DeleteFunc(lacking.Contracts, func(name string, version uint32) bool { return slices.Contains(b.Contracts[name], version) })
+	maps.DeleteFunc(lacking.Contracts, func(name string, version uint32) bool {
+		return slices.Contains(b.Contracts[name], version)
+	})
 	return lacking
 }
 

@@ -21,7 +21,8 @@ const (
 // EncodeDelivery encodes consecutive segments' bodies, the link before the first, and the proof of
 // the last one's seal.
 func EncodeDelivery(start Hash, bodies [][]byte, proof Proof) []byte {
-	out := AppendHeading(append(make([]byte, 0, MaxDeliverySize(bodies, proof)), DeliveryTag), start, proof, len(bodies))
+	out := AppendHeading(append(make([]byte, 0, MaxDeliverySize(bodies, proof)), DeliveryTag), start,
+		proof, len(bodies))
 	for _, body := range bodies {
 		out = codec.AppendBytes(out, body)
 	}

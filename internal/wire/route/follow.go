@@ -24,7 +24,8 @@ func (t *Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, en
 			continue // it is from before the trusted root's time
 		}
 		if err != nil || claim.Height <= rotatedAt {
-			return Claim{}, fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
+			return Claim{},
+				fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
 		}
 		if t.Root, err = DecodeTrustRoot(claim.Value); err != nil {
 			return Claim{}, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)

@@ -100,7 +100,8 @@ func (v *Verifiers) CheckExpiry(root TrustRoot, nowMs int64) error {
 		return nil
 	}
 	at := time.UnixMilli(expirer.ExpiresMs(root.Data)).UTC().Format(time.RFC3339)
-	return fmt.Errorf("%w: the source's trust root expired at %s, and the destination's admin must trust it again", ErrProof, at)
+	return fmt.Errorf("%w: the source's trust root expired at %s, and the destination's admin must trust it again",
+		ErrProof, at)
 }
 
 // Check succeeds if a block that the root attests made the proof's statement. Its errors wrap ErrProof.

@@ -35,7 +35,9 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 	second := first.Next(new(merkle.Builder).Finish())
 	ack, outcomes := route.Cursor{Segment: 5, Link: sha256.Sum256([]byte("ack"))}, sha256.Sum256([]byte("outcomes"))
 	seal := route.Seal{Network: "tidewater", Source: "bank", Destination: "port", Head: second, Ack: ack}.Statement()
-	claim := route.Claim{Topic: route.OutcomesTopic, Network: "tidewater", Ledger: "bank", Height: 9, Value: outcomes[:]}.Statement()
+	claim := route.Claim{
+		Topic: route.OutcomesTopic, Network: "tidewater", Ledger: "bank", Height: 9, Value: outcomes[:],
+	}.Statement()
 
 	var keys []ed25519.PrivateKey
 	var validators []ed25519.PublicKey
@@ -44,7 +46,8 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 		keys, validators = append(keys, key), append(validators, ed25519.PublicKey(key[ed25519.SeedSize:]))
 	}
 	root, commitment := quorum.Root(validators), route.Commit([][]byte{seal, claim})
-	attestation, err := quorum.Attest(root, keys, quorum.Header{Height: 9, TimeMs: 1893455000000, Commitment: commitment.Root()})
+	attestation, err := quorum.Attest(root, keys,
+		quorum.Header{Height: 9, TimeMs: 1893455000000, Commitment: commitment.Root()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,12 +56,16 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 	seed := route.Seed(bytes.Repeat([]byte{7}, 32))
 	saltedOutcomes, _, _ := new(merkle.Builder).HashSalted(body, seed.AppendOutcomeSalt)
 	key := route.Key{Number: 1893455000000, Public: sha256.Sum256([]byte("key"))}
-	keyClaim := route.Claim{Topic: route.KeyTopic, Network: "tidewater", Ledger: "bank", Height: 9, Value: key.Append(nil)}.Statement()
-	announcement := route.EncodeAnnouncement([][]byte{[]byte("rotation")}, route.Proof{Statement: keyClaim, Attestation: attestation}.Append(nil))
+	keyClaim := route.Claim{
+		Topic: route.KeyTopic, Network: "tidewater", Ledger: "bank", Height: 9, Value: key.Append(nil),
+	}.Statement()
+	announcement := route.EncodeAnnouncement([][]byte{[]byte("rotation")},
+		route.Proof{Statement: keyClaim, Attestation: attestation}.Append(nil))
 
 	for name, got := range map[string][]byte{
-		"salted": append(seed.AppendSaltMessage(nil, 300), body...), "outcomes": saltedOutcomes[:], "announcement": announcement,
-		"body": body, "link1": first.Link[:], "link2": second.Link[:], "seal": seal, "claim": claim,
+		"salted": append(seed.AppendSaltMessage(nil, 300), body...), "outcomes": saltedOutcomes[:],
+		"announcement": announcement,
+		"body":         body, "link1": first.Link[:], "link2": second.Link[:], "seal": seal, "claim": claim,
 		"root": root.Data, "attestation": attestation, "delivery": encoded,
 	} {
 		if hex.EncodeToString(got) != vectors[name] {
@@ -71,7 +78,8 @@ func TestR10EncodingsMatchTheVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	receiver := route.Receiver{Network: "tidewater", Source: "bank", Destination: "port", Root: root}
-	intake, err := receiver.Check(route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}), delivery)
+	intake, err := receiver.Check(route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		delivery)
 	if err != nil || intake.Next.Cursor != second {
 		t.Errorf("the delivery leads to %v, %v", intake.Next.Cursor, err)
 	}

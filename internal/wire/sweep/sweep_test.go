@@ -61,7 +61,8 @@ func TestFleetRateIsConstant(t *testing.T) {
 	for _, relays := range []int{4, 10, 300} {
 		var rounds []time.Duration
 		for place := range relays {
-			for now := start + sweep.Turn(start, place, relays); now < start+10*time.Minute; now += sweep.Turn(now, place, relays) {
+			for now := start + sweep.Turn(start, place, relays); now < start+
+				10*time.Minute; now += sweep.Turn(now, place, relays) {
 				rounds = append(rounds, now)
 			}
 		}
@@ -82,7 +83,9 @@ func TestLastingDoubts(t *testing.T) {
 			"behind": {Head: 2}, "differs": {Head: 3, HeadLink: 1}, "level": {Head: 3, HeadLink: 2},
 			"lagging": {Head: 4}, "blocked": {Head: 1}, "empty": {}, "busy": {Head: busy},
 		})
-		for peer, cursor := range (byPeer{"behind": 3, "differs": 3, "level": 3, "lagging": 3, "empty": 3, "busy": busy + 1}) {
+		for peer, cursor := range (byPeer{
+			"behind": 3, "differs": 3, "level": 3, "lagging": 3, "empty": 3, "busy": busy + 1,
+		}) {
 			round.Add(peer, sweep.Survey{"a": {Cursor: cursor, CursorLink: 2, Open: true}})
 		}
 		round.Add("blocked", sweep.Survey{"a": {Cursor: 3}})

@@ -91,7 +91,8 @@ func (op *Op) Validate() error {
 		return nil
 	}
 	if op.Kind != Cancel && ReservedKey(op.Key) {
-		return fmt.Errorf("keys that start with %q belong to the broker, unless they are dated as %sSECONDS.ANYTHING", BrokerKeyPrefix, DatedKeyPrefix)
+		return fmt.Errorf("keys that start with %q belong to the broker, unless they are dated as %sSECONDS.ANYTHING",
+			BrokerKeyPrefix, DatedKeyPrefix)
 	}
 	return checkKey(op.Key)
 }
@@ -105,7 +106,8 @@ func checkKey(key string) error {
 
 // MaxSize bounds the operation's share of a batch's encoding.
 func (op *Op) MaxSize() int {
-	return 32 + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) + len(op.Peer.Service) + len(op.Body)
+	return 32 + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
+		len(op.Peer.Service) + len(op.Body)
 }
 
 func (op *Op) append(out []byte) []byte {

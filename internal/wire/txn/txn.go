@@ -1,7 +1,8 @@
 // Package txn is the format of a ledger's transactions.
 //
-// A transaction is a delivery, an announcement or a member's record, which prove themselves, or a signed batch of operations.
-// A batch runs only as the next of its session, so it runs at most once and after all that its signer sent before.
+// A transaction is a delivery, an announcement or a member's record, which prove themselves, or a signed batch of
+// operations. A batch runs only as the next of its session, so it runs at most once and after all that its signer sent
+// before.
 package txn
 
 import (

@@ -157,7 +157,8 @@ func (m *mesh) answer(ctx context.Context, raw net.Conn) {
 }
 
 // ErrOtherSettings means that a node of the ledger was started with another network file.
-var ErrOtherSettings = errors.New("it has other first validators, block_ms, block_steps or block_mib: give every node the same network file")
+var ErrOtherSettings = errors.New("it has other first validators, block_ms, block_steps or block_mib: give every " +
+	"node the same network file")
 
 // greet swaps settings, and returns the lane that the other end named.
 func (m *mesh) greet(conn *tls.Conn, lane int) (int, error) {

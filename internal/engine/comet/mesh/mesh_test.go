@@ -41,7 +41,10 @@ func start(t *testing.T) *node {
 		own, peer = peer, own
 	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	n := &node{listener.Addr().String(), identity.Public(own), peer, make(chan *mesh.Link, 8), make(chan []byte, 8), make(chan error, 8)}
+	n := &node{
+		listener.Addr().String(), identity.Public(own), peer, make(chan *mesh.Link, 8), make(chan []byte, 8),
+		make(chan error, 8),
+	}
 	serve := func(_ context.Context, link *mesh.Link) error {
 		for n.links <- link; ; {
 			message, err := link.Receive()
@@ -55,8 +58,9 @@ func start(t *testing.T) *node {
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := mesh.Run(t.Context(), mesh.Config{
-			Key: own, Peers: []mesh.Peer{{Key: identity.Public(peer)}}, Listener: listener, Logger: slog.New(slog.DiscardHandler),
-			Lanes: []mesh.Lane{{MaxMessageBytes: 100, MaxQueuedBytes: 64 << 20, Serve: serve}},
+			Key: own, Peers: []mesh.Peer{{Key: identity.Public(peer)}}, Listener: listener,
+			Logger: slog.New(slog.DiscardHandler),
+			Lanes:  []mesh.Lane{{MaxMessageBytes: 100, MaxQueuedBytes: 64 << 20, Serve: serve}},
 		}); err != nil {
 			t.Error(err)
 		}

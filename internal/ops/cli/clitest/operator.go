@@ -32,8 +32,12 @@ func Main(m *testing.M) {
 		"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
 		}},
-		"broken":  {Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") }},
-		"refuses": {Execute: func(contract.Context, contract.Call) ([]byte, error) { return nil, errors.New("the seal is broken") }},
+		"broken": {Callback: func(contract.Context, contract.Outcome) error {
+			return errors.New("the books are closed")
+		}},
+		"refuses": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
+			return nil, errors.New("the seal is broken")
+		}},
 	})
 }
 
@@ -165,11 +169,12 @@ func (o *Operator) Network() *netfile.Network {
 // Start starts each process whose key the operator has and that is not running, or only those named.
 func (o *Operator) Start(only ...string) {
 	o.Helper()
-	o.Must(o.Group.StartAll(o.Context(), launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
-		_, err := os.Stat(o.Layout.ProcessKey(p.Name))
-		old := o.Group.Process(p.Name)
-		return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
-	}))))
+	o.Must(o.Group.StartAll(o.Context(),
+		launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
+			_, err := os.Stat(o.Layout.ProcessKey(p.Name))
+			old := o.Group.Process(p.Name)
+			return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
+		}))))
 }
 
 // Stop shuts processes down.

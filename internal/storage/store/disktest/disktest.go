@@ -48,7 +48,8 @@ func PowerCut(disk *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 // spared, because failing to write it ends the process.
 func FullAfter(disk vfs.FS, operations int) vfs.FS {
 	return Before(disk, func(path string) error {
-		manifest := strings.Contains(path, "MANIFEST") || strings.Contains(path, "marker") || strings.HasSuffix(path, "state")
+		manifest := strings.Contains(path, "MANIFEST") || strings.Contains(path, "marker") ||
+			strings.HasSuffix(path, "state")
 		if operations--; operations >= 0 || manifest {
 			return nil
 		}

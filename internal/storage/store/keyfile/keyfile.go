@@ -135,7 +135,9 @@ func (f *File) Get(key *Key) (value []byte, found bool, err error) {
 // pageOf returns the last page that starts at or before a key, or else the first. The list that it
 // searches has no checksum, so the page itself must bear the answer out.
 func (f *File) pageOf(key *Key) int64 {
-	after := sort.Search(int(f.pages), func(i int) bool { return bytes.Compare(f.firsts[i*KeyBytes:][:KeyBytes], key[:]) > 0 })
+	after := sort.Search(int(f.pages), func(i int) bool {
+		return bytes.Compare(f.firsts[i*KeyBytes:][:KeyBytes], key[:]) > 0
+	})
 	return int64(max(0, after-1))
 }
 

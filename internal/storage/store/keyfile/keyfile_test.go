@@ -73,7 +73,8 @@ func TestFindsEveryKeyAndNoOther(t *testing.T) {
 		}
 		f := mustOpen(t, write(t, all))
 		for key, want := range all {
-			if value, found, err := f.Get(&key); err != nil || !found || !bytes.Equal(value, want) || (value == nil) != (want == nil) {
+			if value, found, err := f.Get(&key); err != nil || !found || !bytes.Equal(value, want) ||
+				(value == nil) != (want == nil) {
 				t.Fatalf("of %d, %x is %q, %v, %v", size, key, value, found, err)
 			}
 		}

@@ -58,12 +58,14 @@ func (c chain) commit(header *types.Header, edit func(*types.Vote)) *types.Commi
 	for i, validator := range c.set.Validators {
 		vote := &types.Vote{
 			Type: cmtproto.PrecommitType, Height: header.Height, Round: 1, BlockID: id,
-			Timestamp: header.Time.Add(time.Duration(i) * time.Millisecond), ValidatorAddress: validator.Address, ValidatorIndex: int32(i),
+			Timestamp: header.Time.Add(time.Duration(i) * time.Millisecond), ValidatorAddress: validator.Address,
+			ValidatorIndex: int32(i),
 		}
 		if edit != nil {
 			edit(vote)
 		}
-		vote.Signature = ed25519.Sign(c.keys[string(validator.PubKey.Bytes())], types.VoteSignBytes(header.ChainID, vote.ToProto()))
+		vote.Signature = ed25519.Sign(c.keys[string(validator.PubKey.Bytes())],
+			types.VoteSignBytes(header.ChainID, vote.ToProto()))
 		commit.Signatures = append(commit.Signatures, vote.CommitSig())
 	}
 	return commit
@@ -84,7 +86,8 @@ func encodeHeader(header *types.Header, commit *types.Commit) ([]byte, error) {
 			continue
 		}
 		// Seconds wrap round if negative: one validator's absurd clock must not spoil the attestation.
-		out = codec.AppendUints(out, uint64(position), uint64(vote.Timestamp.Unix()), uint64(vote.Timestamp.Nanosecond()))
+		out = codec.AppendUints(out, uint64(position), uint64(vote.Timestamp.Unix()),
+			uint64(vote.Timestamp.Nanosecond()))
 		out = append(out, vote.Signature...)
 		if missing--; missing == 0 {
 			return out, nil
@@ -107,7 +110,8 @@ func TestHeaderAttestsTheBlockBeforeIt(t *testing.T) {
 		c := newChain(0, size)
 		attestation := c.attest(t, c.header(), nil)
 		got, err := comet.Verifier{}.Verify(c.root.Data, attestation)
-		if want := (route.Attested{Height: 6, TimeMs: 1_800_000_000_000, Commitment: commitment}); err != nil || got != want {
+		if want := (route.Attested{Height: 6, TimeMs: 1_800_000_000_000, Commitment: commitment}); err != nil ||
+			got != want {
 			t.Errorf("%d validators: got %v, %v", size, got, err)
 		}
 		if len(attestation) > route.MaxAttestationBytes {
@@ -162,7 +166,8 @@ func TestRejections(t *testing.T) {
 		"one signer twice":     slices.Concat(good[:last], good[last-voteBytes:last]),
 		"trailing byte":        slices.Concat(good, []byte{0}),
 		"unknown header field": append(codec.AppendBytes(nil, slices.Concat(header, []byte{15 << 3, 1})), votes...),
-		"vote after year 9999": slices.Concat(codec.AppendUints(slices.Clone(good[:last]), 2, 1<<40, 0), good[len(good)-ed25519.SignatureSize:]),
+		"vote after year 9999": slices.Concat(codec.AppendUints(slices.Clone(good[:last]), 2, 1<<40, 0),
+			good[len(good)-ed25519.SignatureSize:]),
 	} {
 		if got, err := (comet.Verifier{}).Verify(c.root.Data, attestation); err == nil {
 			t.Errorf("%s: verified as %v", name, got)

@@ -40,10 +40,13 @@ func verifyHeader(trustedRoot, untrustedAttestation []byte) (route.Attested, err
 	if err := signed.ValidateBasic(signed.ChainID); err != nil {
 		return route.Attested{}, fmt.Errorf("header %d: %w", signed.Height, err)
 	}
-	if err := set.VerifyCommitLightAllSignatures(signed.ChainID, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+	if err := set.VerifyCommitLightAllSignatures(signed.ChainID, signed.Commit.BlockID, signed.Height,
+		signed.Commit); err != nil {
 		return route.Attested{}, fmt.Errorf("header %d: %w", signed.Height, err)
 	}
-	return route.Attested{Height: uint64(signed.Height - 1), TimeMs: signed.Time.UnixMilli(), Commitment: route.Hash(signed.AppHash)}, nil
+	return route.Attested{
+		Height: uint64(signed.Height - 1), TimeMs: signed.Time.UnixMilli(), Commitment: route.Hash(signed.AppHash),
+	}, nil
 }
 
 // Protobuf's timestamps run from year 1 to year 9999. CometBFT panics when it encodes another.

@@ -91,14 +91,17 @@ const latestSecond = 253402300799
 func decodeAnchor(encoded []byte) (*Anchor, *types.ValidatorSet, error) {
 	r := codec.NewReader(encoded)
 	encodedHeader := r.Bytes()
-	anchor := &Anchor{Validators: readValidators(&r), InStore: new(ics23.ExistenceProof), InChain: new(ics23.ExistenceProof)}
+	anchor := &Anchor{
+		Validators: readValidators(&r), InStore: new(ics23.ExistenceProof), InChain: new(ics23.ExistenceProof),
+	}
 	if err := r.Err(); err != nil {
 		return nil, nil, err
 	}
 	set := setOf(anchor.Validators)
 	commit := readCommit(&r, set)
 	var message cmtproto.Header
-	err := errors.Join(message.Unmarshal(encodedHeader), anchor.InStore.Unmarshal(r.Bytes()), anchor.InChain.Unmarshal(r.Bytes()), r.Done())
+	err := errors.Join(message.Unmarshal(encodedHeader), anchor.InStore.Unmarshal(r.Bytes()),
+		anchor.InChain.Unmarshal(r.Bytes()), r.Done())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,10 +162,12 @@ func (r Root) checkHeader(signed types.SignedHeader, own *types.ValidatorSet) er
 	}
 	// The trusted set goes first, since a stranger chooses the other and could make it large.
 	checked, third := types.NewSignatureCache(), cmtmath.Fraction{Numerator: 1, Denominator: 3}
-	if err := types.VerifyCommitLightTrustingWithCache(r.ChainID, setOf(r.Validators), signed.Commit, third, checked); err != nil {
+	if err := types.VerifyCommitLightTrustingWithCache(r.ChainID, setOf(r.Validators), signed.Commit, third,
+		checked); err != nil {
 		return err
 	}
-	return types.VerifyCommitLightWithCache(r.ChainID, own, signed.Commit.BlockID, signed.Height, signed.Commit, checked)
+	return types.VerifyCommitLightWithCache(r.ChainID, own, signed.Commit.BlockID, signed.Height,
+		signed.Commit, checked)
 }
 
 func (a *Anchor) checkPath() error {
@@ -170,7 +175,8 @@ func (a *Anchor) checkPath() error {
 	if err := a.InStore.Verify(ics23.IavlSpec, storeRoot, []byte(HeadKey), a.InStore.Value); err != nil {
 		return fmt.Errorf("the proof within the store: %w", err)
 	}
-	if err := a.InChain.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(a.Signed.AppHash), []byte(StoreName), storeRoot); err != nil {
+	if err := a.InChain.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(a.Signed.AppHash), []byte(StoreName),
+		storeRoot); err != nil {
 		return fmt.Errorf("the proof of the store: %w", err)
 	}
 	return nil

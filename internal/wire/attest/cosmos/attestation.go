@@ -47,7 +47,8 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 		return route.Attested{}, fmt.Errorf("attestation: %w", err)
 	}
 	if root.After > 0 && block.Height <= root.After {
-		return route.Attested{}, fmt.Errorf("block %d is from before the trust root, which follows block %d", block.Height, root.After)
+		return route.Attested{},
+			fmt.Errorf("block %d is from before the trust root, which follows block %d", block.Height, root.After)
 	}
 	head, err := root.Check(anchor)
 	if err != nil {

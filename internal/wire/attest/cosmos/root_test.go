@@ -47,7 +47,8 @@ func TestEveryQuorumPassesUntilThePowerDrifts(t *testing.T) {
 			}
 			steady++
 			for signers := range all + 1 {
-				if powerOf(present, signers) > powerOf(present, all)*2/3 && powerOf(trusted, signers) <= powerOf(trusted, all)/3 {
+				if powerOf(present, signers) > powerOf(present, all)*2/3 &&
+					powerOf(trusted, signers) <= powerOf(trusted, all)/3 {
 					t.Fatalf("root %v has not drifted to %v, and refuses signers %04b", trusted, present, signers)
 				}
 			}

@@ -70,7 +70,8 @@ func (h Header) Sign(root route.TrustRoot, key ed25519.PrivateKey) []byte {
 // Signed reports whether a signature is that of the validator at a position in the root.
 func (h Header) Signed(root route.TrustRoot, position int, signature []byte) bool {
 	validators := Validators(root.Data)
-	return position < len(validators) && expandedKeys.Verify(voi.PublicKey(validators[position]), h.signedBytes(root.Data), signature)
+	return position < len(validators) &&
+		expandedKeys.Verify(voi.PublicKey(validators[position]), h.signedBytes(root.Data), signature)
 }
 
 // Join makes an attestation from just enough of the signatures, which are by position. It returns nil if
@@ -91,7 +92,9 @@ func (h Header) Join(root route.TrustRoot, signatures map[int][]byte) []byte {
 func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]byte, error) {
 	validators, signatures := Validators(root.Data), map[int][]byte{}
 	for position, validator := range validators {
-		held := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool { return bytes.Equal(key[ed25519.SeedSize:], validator) })
+		held := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool {
+			return bytes.Equal(key[ed25519.SeedSize:], validator)
+		})
 		if held < 0 {
 			continue
 		}
@@ -100,7 +103,8 @@ func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]b
 			return attestation, nil
 		}
 	}
-	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators), Threshold(len(validators))-len(signatures))
+	return nil, fmt.Errorf("a quorum of %d validators needs %d more keys", len(validators),
+		Threshold(len(validators))-len(signatures))
 }
 
 // expandedKeys keeps the tables that a check needs of each recent key, 1.6 KiB apiece. It changes no answer.

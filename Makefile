@@ -1,0 +1,33 @@
+# The Cosmos SDK has a module of its own, so that nobody else builds it.
+MODULES := . cosmos
+LINT    := $(CURDIR)/bin/golangci-lint
+NODE    := examples/typescript/node_modules
+# These are the packages whose goroutines share the most.
+CONCURRENT := ./client/... ./internal/engine/... ./internal/host/... ./internal/relay/... ./internal/storage/... \
+	./internal/transport/...
+
+.PHONY: verify test race dist
+
+# verify checks formatting, line width, the direction of imports, types, and that generated code is current.
+verify: $(LINT) $(NODE)
+	for module in $(MODULES); do (cd $$module && go mod tidy -diff && $(LINT) run ./...) || exit 1; done
+	$(NODE)/.bin/buf lint
+	fresh=$$(mktemp -d) && $(NODE)/.bin/buf generate -o $$fresh && diff -r api $$fresh/api && rm -r $$fresh
+	$(NODE)/.bin/tsc -p tools
+	mypy --strict --cache-dir=/dev/null experiments/*/*.py examples/python/*.py
+
+test: $(NODE)
+	for module in $(MODULES); do go -C $$module test ./... || exit 1; done
+
+race:
+	go test -race $(CONCURRENT)
+
+dist:
+	deploy/package
+
+$(LINT): tools/go.mod
+	go -C tools build -o $@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+$(NODE): examples/typescript/package-lock.json
+	cd examples/typescript && npm ci --no-audit --no-fund && npm run build
+	touch $@
