@@ -285,7 +285,7 @@ def storm() -> list[tuple[Any, ...]]:
         ])
         if draw.random() < 0.3:
             faults.append((began + 8.5, back_up, VALIDATORS))
-    return sorted(faults, key=lambda fault: fault[0])
+    return sorted(faults, key=lambda fault: float(fault[0]))
 
 
 RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
