@@ -41,6 +41,12 @@ func (g *gateway) blocks(
 func (g *gateway) oldBlocks(
 	ctx context.Context, wanted *ledgerv1.FindRequest, from, to uint64, visit func(*ledgerv1.Block) error,
 ) (uint64, error) {
+	// One turn covers every run of blocks, so a reader that has begun is not refused half way.
+	done, err := g.beginHistoryRead(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer done()
 	wanted = proto.CloneOf(wanted)
 	wanted.From, wanted.To = from, to
 	found, failure := read(ctx, g, to, g.ledger.Find, wanted)
@@ -59,7 +65,7 @@ func (g *gateway) oldBlocks(
 			run++
 		}
 		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: []ledgerv1.Section{section}}
-		if err := g.history(ctx, req, visit); err != nil {
+		if err := g.followOld(ctx, req, visit); err != nil {
 			return 0, err
 		}
 		heights = heights[run:]
@@ -99,6 +105,11 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 		return err
 	}
 	defer done()
+	return g.followOld(ctx, req, visit)
+}
+
+// followOld reads blocks from the ledger, for a caller that has a turn.
+func (g *gateway) followOld(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -110,7 +121,7 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 		case <-ctx.Done():
 		}
 	})
-	err = g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+	err := g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if err := grantOf(ctx).ended(); err != nil {
 			return err
 		}
