@@ -104,11 +104,12 @@ func Start(config chain.Config) (n *Node, err error) {
 	n.consensus, err = cmtnode.NewNode(consensus, signer, &p2p.NodeKey{PrivKey: cmted25519.PrivKey(config.Key)},
 		proxy.NewLocalClientCreator(server.NewCometABCIWrapper(n.App)),
 		func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
-		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(consensus.Instrumentation),
+		openDatabase, cmtnode.DefaultMetricsProvider(consensus.Instrumentation),
 		servercmtlog.CometLoggerWrapper{Logger: logger})
 	if err != nil {
 		return n, err
 	}
+	refusePeersOnceStopped(n.consensus.Switch().(*p2p.Switch))
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", settings[adapter.SettingGRPC])
 	if err != nil {
 		return n, err
