@@ -36,7 +36,9 @@ lapsed every 20 s and the queue came back. They now last while they refuse somet
 
 The least slow delay and the least late age were first 1 s and 4 s on every ledger. But ages come in whole blocks. With 2 s blocks,
 a receipt that just misses one goes from 2 s to a little over 4 s, which was both slow and late. Any growth of the queue counted too,
-and chance gives three rises running. So a healthy route could be refused. The bounds are now in blocks, and growth must exceed
+and chance gives three rises running. So a healthy route could be refused. One run of `peak.toml` refused 8 calls, with no cause recorded. A traced
+run of the same build refused none, but took one peer to be behind: ages had gone from 2,306 to 4,057 ms, and its queue from 209 to 215.
+The bounds are now in blocks, and growth must exceed
 chance. After that change `fan-in.toml` again refused 33.7% from 35 to 45 s, and settled 19,950 calls a second.
 
 ## Still open

@@ -31,6 +31,6 @@ The cap alone was not enough. In a model with receipts, one block that gave way 
 
 The first rule for "the block was full" compared the cuts that two batches were meant for. On real processes a window of exactly two blocks satisfied it for ever. The rule now asks whether a waiting batch's cut has passed.
 
-Any block that left a batch at first shrank the window. That hurt steady traffic, whose calls sometimes give way to a burst of receipts: the next block had room for everything, but the gateway had not signed it. In the model, blocks that left 597, 393 and 189 calls made 1,343, 1,009 and 415 late. With no backlog it now takes two such blocks running, and only the calls that were left are late.
+Any block that left a batch at first shrank the window. That hurt steady traffic, whose calls sometimes give way to a burst of receipts: the next block had room for everything, but the gateway had not signed it. In the model, blocks that left 597, 393 and 189 calls made 1,343, 1,009 and 415 late. With no backlog it now takes two such blocks running, and only the calls that were left are late. On real processes, with `relay-loss.toml`'s hot pair among four ledgers for 150 s and the builds side by side, 91,900 calls missed their first block before that change, 33,600 and 40,600 after it, and 37,800 and 41,600 at `99ee7c5`.
 
 Once that first rule was mended, every quiet call was still one block late, though the model in `window_test.go` had only about 40% late. The model has no client, and the Go client held its calls until the flood had filled the block. A gateway with a backlog now tells no plan.

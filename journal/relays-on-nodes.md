@@ -65,6 +65,8 @@ quarter of those checks.
 - I expected to need new batching to reach 30 µs. Removing the polling was enough.
 - I thought that learning from late carriers would be enough under overload. But when the owner's node is seconds behind,
   the standby always wins, and never sees how late the owner is.
+- I thought that a dead owner teaches no patience. But the second standby saw the first one's takeover as a late delivery, and
+  in a script its next wait went from 40 to 119 ms. It now learns only from deliveries that come within one wait.
 - The first way to find the nearest node took the least of three round trips. On a starved machine that moved 439 of 1,125
   links for nothing. Asking that three round trips agree moved 2.
 
