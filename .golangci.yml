@@ -134,6 +134,7 @@ linters:
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport/rpc$
             - tidewater.example/ferry/internal/transport/pace
+            - tidewater.example/ferry/internal/transport/wake
         cli:
           list-mode: lax
           files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]

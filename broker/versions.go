@@ -61,15 +61,8 @@ func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
 // MayAccept refuses a transaction that asks for versions which this program lacks. It is for admission and
 // for votes, which keep such an upgrade out of blocks until a quorum has it. Execution must not depend on it.
 func (b *Broker) MayAccept(tx *txn.Tx) error {
-	if tx.Batch == nil {
-		return nil
-	}
-	for i := range tx.Batch.Ops {
-		op := &tx.Batch.Ops[i]
-		if op.Kind != txn.Admin {
-			continue
-		}
-		if change, _, _ := registry.DecodeChange(op.Body); change.Upgrade != nil {
+	for _, body := range tx.AdminChanges() {
+		if change, _, _ := registry.DecodeChange(body); change.Upgrade != nil {
 			if lacking := b.build.Lacks(change.Upgrade.Versions); !lacking.Empty() {
 				return fmt.Errorf("this node lacks %.200v", lacking)
 			}

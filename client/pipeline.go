@@ -14,6 +14,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/transport/pace"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -118,7 +119,7 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	l.enqueue(p.chain)
 	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls ||
 		l.addedBytes >= pace.FullBytes {
-		signal(l.full)
+		wake.Raise(l.full)
 	}
 	return p, nil
 }
@@ -172,14 +173,7 @@ func (l *pipeline) enqueue(c *chain) {
 	}
 	c.queued = true
 	l.ready = append(l.ready, c)
-	signal(l.wake)
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	wake.Raise(l.wake)
 }
 
 func unsignal(c chan struct{}) {

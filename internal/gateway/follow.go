@@ -11,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -33,7 +34,7 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 			quietUntil = time.Now().Add(time.Minute)
 			warn(err)
 		}
-		sleep(ctx, pause)
+		wake.Sleep(ctx, pause)
 	}
 }
 
@@ -115,7 +116,7 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 		case ledger.Refusal(err):
 			return res, readRefusal(err)
 		}
-		sleep(ctx, pause)
+		wake.Sleep(ctx, pause)
 	}
 	return res, failure
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -60,14 +61,7 @@ func (m *mailbox) put(replies []reply) {
 }
 
 // signal is apart from put so that a block wakes each reader once.
-func (m *mailbox) signal() { signal(m.wake) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (m *mailbox) signal() { wake.Raise(m.wake) }
 
 func (m *mailbox) take() []reply {
 	m.mu.Lock()

@@ -12,6 +12,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -110,7 +111,7 @@ func (s *submitter) run(ctx context.Context) {
 }
 
 // prompt makes the submitter find out at once which batches the ledger lacks.
-func (s *submitter) prompt() { signal(s.prompted) }
+func (s *submitter) prompt() { wake.Raise(s.prompted) }
 
 // ran tells the window of the batches before a sequence.
 func (s *submitter) ran(sequence uint64) {
@@ -217,7 +218,7 @@ func (s *submitter) flush(ctx context.Context) {
 			}
 		}
 		// The first miss is mended at once, so that a dropped batch can still make its block.
-		sleep(ctx, pause)
+		wake.Sleep(ctx, pause)
 		pause = min(max(2*pause, firstRetry), lastRetry)
 		s.sign()
 	}
@@ -337,13 +338,4 @@ func (s *submitter) close(results *event.BatchResult) (closed batch) {
 	closed, s.open[0] = s.open[0], batch{}
 	s.open, s.first, s.progress = s.open[1:], s.first+1, time.Now()
 	return closed
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -24,7 +25,7 @@ func (h *Host) Proposal() (proposal broker.Proposal) {
 // setKey reports the ledger's key after its last executed block.
 func (h *Host) setKey(key broker.OwnKey) {
 	if h.ring.SetTip(key.Public, key.Retired); h.ring.Wanted() {
-		raise(h.intake.arrived)
+		wake.Raise(h.intake.arrived)
 	}
 }
 

@@ -34,6 +34,7 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
@@ -167,7 +168,7 @@ func New(config Config) (*Host, error) {
 	h.recalled = recall.New(config.Ledger, h.history.Since)
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
-	h.readers.Go(func() { ring.Run(ctx, func() { raise(h.intake.arrived) }) })
+	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
 	return h, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -96,7 +97,7 @@ func (h *Host) Executed(tip State) { h.moveTip(tip, (*mempool.Pool).Advance) }
 // their transactions that survive, in their old order, wait for a block again.
 func (h *Host) Reorg(tip State, orphans []*txn.Tx) {
 	h.moveTip(tip, func(pool *mempool.Pool, state mempool.State) { pool.Rewind(state, orphans) })
-	raise(h.intake.arrived)
+	wake.Raise(h.intake.arrived)
 }
 
 func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
@@ -177,7 +178,7 @@ func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Ca
 		c.Admission = mempool.Full
 	}
 	if c.Admission == mempool.Accepted {
-		raise(in.arrived)
+		wake.Raise(in.arrived)
 	}
 	return c
 }

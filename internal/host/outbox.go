@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -40,14 +41,7 @@ func newOutbox() *outbox {
 	return &outbox{ready: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
 }
 
-func (b *outbox) wake() { raise(b.ready) }
-
-func raise(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
+func (b *outbox) wake() { wake.Raise(b.ready) }
 
 func (b *outbox) addHead(head *ledgerv1.Head) {
 	b.mu.Lock()
@@ -161,7 +155,7 @@ func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	if b.heads == nil && b.cursors == nil {
 		response.Echo, b.echo = b.echo, 0
 	}
-	raise(b.drained)
+	wake.Raise(b.drained)
 	return response, shed
 }
 

@@ -11,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -97,7 +98,7 @@ func (l *link) run() {
 		if time.Since(began) > lastRedial {
 			wait = firstRedial
 		}
-		if !sleep(l.ctx, wait/2+rand.N(wait/2)) {
+		if !wake.Sleep(l.ctx, wait/2+rand.N(wait/2)) {
 			return
 		}
 	}
@@ -199,16 +200,4 @@ func (l *link) spread() time.Duration {
 		return 0
 	}
 	return decide.NodeSpread
-}
-
-// sleep reports whether the whole time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
 
@@ -163,7 +164,7 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		// On an overloaded machine the surveys are late, and so is every owner.
 		late := min(r.now()-began, maxLateness)
 		wait := max(decide.Wait(farthest+destination.roundTrip()+destination.spread(), 0), r.allowance(r.now()))
-		if !sleep(ctx, sweep.Grace(wait+decide.WaitStrains*r.strained(r.now()))+2*late) {
+		if !wake.Sleep(ctx, sweep.Grace(wait+decide.WaitStrains*r.strained(r.now()))+2*late) {
 			return
 		}
 		survey, _, ok := destination.survey()

@@ -3,6 +3,8 @@ package comet
 import (
 	"crypto/sha256"
 	"sync"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // keptHeights outlasts a transaction's stay in the mempool.
@@ -34,7 +36,7 @@ type want struct {
 	// missing has the places in the manifest of each transaction that is not yet here.
 	missing map[hash][]int
 	bytes   int
-	arrived signal
+	arrived wake.Signal
 }
 
 func newBodies(maxBytes int) *bodies {
@@ -56,7 +58,7 @@ func (b *bodies) add(raw []byte, position uint64) {
 func (w *want) take(id hash, raw []byte) {
 	for _, place := range w.missing[id] {
 		w.content.bodies[place], w.bytes = raw, w.bytes+len(raw)
-		w.arrived.raise()
+		wake.Raise(w.arrived)
 	}
 	delete(w.missing, id)
 }
@@ -81,7 +83,7 @@ func (b *bodies) list(most int) (ids []byte) {
 
 // want starts to fill in a manifest. The caller owes a forget.
 func (b *bodies) want(m *manifest) *want {
-	w := &want{content: &content{m, make([][]byte, len(m.txs))}, missing: map[hash][]int{}, arrived: newSignal()}
+	w := &want{content: &content{m, make([][]byte, len(m.txs))}, missing: map[hash][]int{}, arrived: wake.NewSignal()}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for place, id := range m.txs {

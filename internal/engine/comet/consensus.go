@@ -19,6 +19,8 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // maxInputs bounds what waits for CometBFT. What does not fit is given again when the height stalls.
@@ -57,7 +59,7 @@ type (
 	position struct {
 		height int64
 		round  int32
-		begin  signal
+		begin  wake.Signal
 	}
 	// wanted asks for the hash to propose.
 	wanted struct {
@@ -197,7 +199,7 @@ func (m *machine) TxsAvailable() <-chan struct{} {
 	now := &m.state.RoundState
 	if now.Height != m.at.height || now.Round != m.at.round {
 		if now.Height != m.at.height {
-			m.at.begin = newSignal()
+			m.at.begin = wake.NewSignal()
 		}
 		m.at.height, m.at.round = now.Height, now.Round
 		m.tell(m.at)
@@ -299,15 +301,3 @@ func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error) {
 func (stateStore) Save(state.State) error { return nil }
 
 func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
-
-// signal is a level that one goroutine waits on.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

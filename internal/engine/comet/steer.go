@@ -7,6 +7,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -56,7 +57,7 @@ func (n *node) steer() error {
 	n.giveProposal()
 	if !b.begun && !b.busy.IsZero() && n.due(n.beginning(view)) {
 		b.begun = true
-		n.at.begin.raise()
+		wake.Raise(n.at.begin)
 	}
 	return nil
 }

@@ -101,15 +101,8 @@ func (n *node) seat() {
 // next block, since nothing could then undo that. It goes by what peers have reported, so it is a
 // proposer's choice and no part of execution. What the broker will refuse, it lets through.
 func (n *node) checkRotations(tx *txn.Tx) error {
-	if tx.Batch == nil {
-		return nil
-	}
-	for i := range tx.Batch.Ops {
-		op := &tx.Batch.Ops[i]
-		if op.Kind != txn.Admin {
-			continue
-		}
-		change, _, err := registry.DecodeChange(op.Body)
+	for _, body := range tx.AdminChanges() {
+		change, _, err := registry.DecodeChange(body)
 		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind &&
 			n.cfg.Verifiers.CheckRoot(*root) == nil {
 			set := addresses(*root)

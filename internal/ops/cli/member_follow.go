@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // followEvery is how often a command that goes on running looks for changes to the network.
@@ -36,7 +37,7 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 	current = refresh(network)
 	var following sync.WaitGroup
 	following.Go(func() {
-		for latest := current; pause(ctx, followEvery); {
+		for latest := current; wake.Sleep(ctx, followEvery); {
 			latest = refresh(latest)
 		}
 	})
@@ -48,7 +49,7 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 func patiently[Answer any](ctx context.Context, ask func() (Answer, error)) (Answer, error) {
 	for {
 		answer, err := ask()
-		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !pause(ctx, retryEvery) {
+		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !wake.Sleep(ctx, retryEvery) {
 			return answer, err
 		}
 	}
@@ -61,14 +62,4 @@ func rollOf(ctx context.Context, nodes []netfile.Node) (*directory.Roll, error) 
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
 	return patiently(ctx, func() (*directory.Roll, error) { return directory.ReadRoll(ctx, nodes, nil) })
-}
-
-// pause reports whether the whole time passed before ctx ended.
-func pause(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(length):
-		return true
-	}
 }

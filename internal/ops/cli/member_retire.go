@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -103,7 +104,7 @@ func until(ctx context.Context, try func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		if !pause(ctx, retryEvery) {
+		if !wake.Sleep(ctx, retryEvery) {
 			return errors.New(last.Error()) // The caller has its own next step.
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const startLimit = 2 * time.Minute
@@ -89,7 +90,7 @@ func (a *app) upCommand() *cobra.Command {
 // newcomers yields each process that comes to be this machine's to run, until ctx ends.
 func (a *app) newcomers(ctx context.Context, host string, running []netfile.Process) iter.Seq[launch.Spec] {
 	return func(yield func(launch.Spec) bool) {
-		for seen := ""; pause(ctx, followEvery); {
+		for seen := ""; wake.Sleep(ctx, followEvery); {
 			stamp := netfile.Stamp(a.layout().File)
 			if stamp == seen {
 				continue

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -110,7 +111,8 @@ func (a *archiver) hasTurn(span uint64) (bool, error) {
 		lasted := time.Duration(last.GetTimeUnixMs()-first.GetTimeUnixMs()) * time.Millisecond
 		wait := time.Duration(a.rank) * min(max(lasted/4, shortestTurn), longestTurn)
 		a.due = time.Now().Add(wait)
-		time.AfterFunc(wait, a.indexedMore.raise) // There may be no further block to wake the archiver.
+		// There may be no further block to wake the archiver.
+		time.AfterFunc(wait, func() { wake.Raise(a.indexedMore) })
 	}
 	return time.Now().After(a.due), nil
 }

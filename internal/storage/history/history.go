@@ -23,6 +23,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -64,7 +65,7 @@ type History struct {
 	index   index
 
 	latest                             atomic.Pointer[ledgerv1.Block]
-	published, indexedMore, wantedMore signal
+	published, indexedMore, wantedMore wake.Signal
 	stop                               context.CancelFunc
 	workers                            sync.WaitGroup
 	// archived counts the spans that this node has found in the archive.
@@ -87,7 +88,7 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	}
 	h := &History{
 		local: local, archive: config.Archive, logger: logger, index: x,
-		published: newSignal(), indexedMore: newSignal(), wantedMore: newSignal(), open: newSummary(),
+		published: wake.NewSignal(), indexedMore: wake.NewSignal(), wantedMore: wake.NewSignal(), open: newSummary(),
 	}
 	if err := errors.Join(h.resume(), h.register(metrics)); err != nil {
 		return nil, errors.Join(err, x.db.Close())
@@ -121,7 +122,7 @@ func (h *History) resume() error {
 // Published tells of the last block. It does not wait.
 func (h *History) Published(block *ledgerv1.Block) {
 	h.latest.Store(block)
-	h.published.raise()
+	wake.Raise(h.published)
 }
 
 // Close comes after the last read.
@@ -133,27 +134,15 @@ func (h *History) Close() {
 	}
 }
 
-// signal wakes one worker. Raising it again before the worker wakes adds nothing.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // work does a job whenever it is due, and again until it succeeds.
-func (h *History) work(ctx context.Context, due signal, warning string, job func(context.Context) error) {
+func (h *History) work(ctx context.Context, due wake.Signal, warning string, job func(context.Context) error) {
 	var warned time.Time
 	for pause := settleTime; ; {
 		select {
 		case <-due:
 		case <-ctx.Done():
 		}
-		if sleep(ctx, pause); ctx.Err() != nil {
+		if wake.Sleep(ctx, pause); ctx.Err() != nil {
 			return
 		}
 		pause = settleTime
@@ -163,14 +152,7 @@ func (h *History) work(ctx context.Context, due signal, warning string, job func
 				h.logger.Warn(warning, "reason", err)
 			}
 			pause = retryAfter
-			due.raise()
+			wake.Raise(due)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

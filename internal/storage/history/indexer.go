@@ -7,11 +7,12 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // indexPublished brings the index up to the last block.
 func (h *History) indexPublished(ctx context.Context) error {
-	defer h.indexedMore.raise()
+	defer wake.Raise(h.indexedMore)
 	for ctx.Err() == nil {
 		if len(h.open.timesMs) == SpanBlocks {
 			if err := h.closeSpan(h.open); err != nil {
@@ -63,7 +64,7 @@ func (h *History) closeSpan(whole *summary) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.indexed, h.open = h.indexed+1, newSummary()
-	h.indexedMore.raise()
+	wake.Raise(h.indexedMore)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -30,7 +31,7 @@ func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 	block, err := h.local.Block(height)
 	if errors.Is(err, store.ErrNoBlock) {
 		h.wanted.Store(height, true)
-		h.wantedMore.raise()
+		wake.Raise(h.wantedMore)
 		return nil, fmt.Errorf("block %d is being fetched from the archive", height)
 	} else if err != nil {
 		return nil, err

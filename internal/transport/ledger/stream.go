@@ -13,6 +13,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -37,7 +38,7 @@ func (c *Client) lease(caller context.Context) *lease {
 	ctx, cancel := context.WithCancel(caller)
 	untie := context.AfterFunc(stay.ctx, cancel)
 	c.streams.Add(1)
-	raise(c.opened)
+	wake.Raise(c.opened)
 	return &lease{c, stay, caller, ctx, sync.OnceFunc(func() {
 		untie()
 		cancel()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -22,14 +23,7 @@ const (
 var errSilent = errors.New("no answer")
 
 // Compare has the client ask every node for its height, and move if its own is silent or behind. It does not block.
-func (c *Client) Compare() { raise(c.doubts) }
-
-func raise(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
+func (c *Client) Compare() { wake.Raise(c.doubts) }
 
 // watch guards the open streams, on which a paused or lagging node looks like a quiet ledger.
 func (c *Client) watch() {

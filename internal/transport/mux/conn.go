@@ -13,6 +13,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A conn is either end of a connection.
@@ -117,20 +119,13 @@ func (c *conn) queue(call uint32, k kind, body []byte) {
 	c.out = append(header{uint32(len(body)), call, k}.append(grow(c.out, headerBytes+len(body))), body...)
 }
 
-func (c *conn) flush() { raise(c.queued) }
+func (c *conn) flush() { wake.Raise(c.queued) }
 
 func (c *conn) send(call uint32, k kind, body []byte) {
 	c.mu.Lock()
 	c.queue(call, k, body)
 	c.mu.Unlock()
 	c.flush()
-}
-
-func raise(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // crowded returns, under the lock, nil if the queue has room, and otherwise what to wait for.
@@ -240,7 +235,7 @@ func (c *conn) dispatch(h header, body []byte) error {
 		return s.arrive(parcel{body, int(h.length)})
 	case h.kind == kindCredit && len(body) == 4:
 		s.credit = min(windowBytes, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
-		raise(s.writable)
+		wake.Raise(s.writable)
 	case h.kind == kindEnd && server:
 		s.endInput(io.EOF)
 	case h.kind == kindEnd && len(body) > 0:

@@ -10,6 +10,8 @@ import (
 	"connectrpc.com/connect/v2"
 	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A stream is either end of one call. One goroutine may send while another receives.
@@ -52,7 +54,7 @@ func (s *stream) arrive(p parcel) error {
 		return errProtocol
 	}
 	s.inbox, s.owed = append(s.inbox, p), s.owed+p.length+messageCharge
-	raise(s.readable)
+	wake.Raise(s.readable)
 	return nil
 }
 
@@ -60,13 +62,13 @@ func (s *stream) endInput(err error) {
 	if s.ended == nil {
 		s.ended = err
 	}
-	raise(s.readable)
+	wake.Raise(s.readable)
 }
 
 func (s *stream) finish(err error) {
 	s.endInput(err)
 	s.finished = true
-	raise(s.writable)
+	wake.Raise(s.writable)
 	delete(s.conn.streams, s.call)
 }
 

@@ -159,3 +159,16 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 	}
 	return &Tx{Raw: raw, Batch: &batch}, nil
 }
+
+// AdminChanges returns the bodies of a batch's admin operations. Any other transaction has none.
+func (tx *Tx) AdminChanges() (bodies [][]byte) {
+	if tx.Batch == nil {
+		return nil
+	}
+	for i := range tx.Batch.Ops {
+		if op := &tx.Batch.Ops[i]; op.Kind == Admin {
+			bodies = append(bodies, op.Body)
+		}
+	}
+	return bodies
+}
