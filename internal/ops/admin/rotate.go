@@ -37,8 +37,13 @@ func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicK
 }
 
 // Rotate hands the ledger to new validators (R14). Their nodes must have the private keys already.
+// The height is zero if the same rotation, as from a run that was cut short, came first in the block.
 func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (uint64, error) {
-	return a.Admin(ctx, registry.Change{Rotate: new(a.network.TrustRoot(a.Ledger, validators))})
+	root := a.network.TrustRoot(a.Ledger, validators)
+	return a.unless(ctx, registry.Change{Rotate: &root}, func() bool {
+		current, err := a.Current(ctx)
+		return err == nil && current.Root.Equal(root)
+	})
 }
 
 // Reseal has the present validators attest all that waits for a peer. The height is zero if they already do.
