@@ -15,7 +15,7 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// The search plays a relay that guesses every call, receipt and outcome exactly right, and tries to confirm
+// The search plays a relay that guesses every call, receipt, verdict and outcome exactly right, and tries to confirm
 // that by a hash on the tape. Each guess has a control: with the secret that the relay lacks, it does match.
 
 // forbidden maps the first bytes of what must not be on the tape to what it is.
@@ -33,12 +33,8 @@ func rootOf(records []byte, salt merkle.Salt) route.Hash {
 }
 
 func (n *network) checkTape() {
-	said := n.tape.said
-	n.Logf("the tape has %d bytes, with %d envelopes of which %d are previews, under %d keys", len(said),
+	n.Logf("the tape has %d bytes, with %d envelopes of which %d are previews, under %d keys", len(n.tape.said),
 		len(n.tape.envelopes), n.tape.previews, len(n.stolen))
-	if bytes.Contains(said, []byte(marker)) {
-		n.Error("the marker is on the tape")
-	}
 	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered,
 		[]string{"Exchange", "Info", "Survey"}) {
 		n.Errorf("a relay's empty request is answered by %v", answered)
@@ -50,7 +46,18 @@ func (n *network) checkTape() {
 	}
 	n.guessSegments(secrets)
 	for name := range n.clients {
-		n.guessOutcomes(name, secrets)
+		n.guessTree(name, secrets, route.OutcomesTopic, ledgerv1.Section_SECTION_OUTCOMES,
+			(*ledgerv1.Block).GetOutcomes, (*route.Seed).AppendOutcomeSalt)
+		n.guessTree(name, secrets, route.VerdictsTopic, ledgerv1.Section_SECTION_VERDICTS,
+			(*ledgerv1.Block).GetVerdicts, (*route.Seed).AppendVerdictSalt)
+	}
+	n.search(secrets)
+}
+
+func (n *network) search(secrets forbidden) {
+	said := n.tape.said
+	if bytes.Contains(said, []byte(marker)) {
+		n.Error("the marker is on the tape")
 	}
 	for at := range len(said) - route.SaltBytes + 1 {
 		if what, found := secrets[[route.SaltBytes]byte(said[at:])]; found {
@@ -100,8 +107,12 @@ func (n *network) guessSegments(secrets forbidden) {
 	}
 }
 
-// guessOutcomes reads them as the ledger's admin. A block's statement on them is a sibling in its seals' paths.
-func (n *network) guessOutcomes(name string, secrets forbidden) {
+// guessTree reads outcomes or verdicts as the ledger's admin. A block's statement on them is a sibling in its
+// seals' paths.
+func (n *network) guessTree(
+	name string, secrets forbidden, topic route.Topic, section ledgerv1.Section,
+	recordsOf func(*ledgerv1.Block) []byte, appendSalt func(*route.Seed, []byte, uint64) []byte,
+) {
 	key, err := identity.LoadKey(n.Layout.AdminKey(name))
 	n.Must(err)
 	admin, err := ledger.Dial(ledger.Config{Name: name, Nodes: ledger.NodesOf(n.Network().Ledger(name)), Key: key})
@@ -110,30 +121,32 @@ func (n *network) guessOutcomes(name string, secrets forbidden) {
 	info, err := admin.Info(n.ctx, &ledgerv1.InfoRequest{})
 	n.Must(err)
 	request := &ledgerv1.FollowRequest{
-		From: 1, To: info.GetHeight(), Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES},
+		From: 1, To: info.GetHeight(), Sections: []ledgerv1.Section{section},
 	}
 	var exposed bool
 	n.Must(admin.Follow(n.ctx, request, func(response *ledgerv1.FollowResponse) error {
 		block := response.GetBlock()
-		if len(block.GetOutcomes()) == 0 {
+		if len(recordsOf(block)) == 0 {
 			return nil
 		}
 		sibling := func(salt merkle.Salt) route.Hash {
-			root := rootOf(block.GetOutcomes(), salt)
+			root := rootOf(recordsOf(block), salt)
 			return leaf(route.Claim{
-				Topic: route.OutcomesTopic, Network: "tapped", Ledger: name, Height: block.GetHeight(), Value: root[:],
+				Topic: topic, Network: "tapped", Ledger: name, Height: block.GetHeight(), Value: root[:],
 			}.Statement())
 		}
-		var none route.Seed
+		under := func(seed route.Seed) merkle.Salt {
+			return func(out []byte, position uint64) []byte { return appendSalt(&seed, out, position) }
+		}
 		seed := route.Seed(block.GetSeed())
 		secrets.add("a block's seed", seed[:])
-		secrets.addHash("the hash of guessed outcomes", sibling(nil))
-		secrets.addHash("the hash of guessed outcomes under no seed", sibling(none.AppendOutcomeSalt))
-		control := sibling(seed.AppendOutcomeSalt)
+		secrets.addHash("the hash of a guessed "+section.String(), sibling(nil))
+		secrets.addHash("the hash of a guessed "+section.String()+" under no seed", sibling(under(route.Seed{})))
+		control := sibling(under(seed))
 		exposed = exposed || bytes.Contains(n.tape.said, control[:])
 		return nil
 	}))
 	if !exposed {
-		n.Errorf("even with the seeds, no guess at the outcomes of %s matches, so the search shows nothing", name)
+		n.Errorf("even with the seeds, no guess at %v of %s matches, so the search shows nothing", section, name)
 	}
 }

@@ -35,13 +35,13 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	clitest.MainWith(m,
-		map[string]contract.Contract{"desk": {Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
-			if len(call.Payload)%2 == 1 {
-				return nil, errors.New(marker + " is refused")
-			}
-			return []byte(marker + " is granted"), nil
-		}}})
+	desk := contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
+		if len(call.Payload)%2 == 1 {
+			return nil, errors.New(marker + " is refused")
+		}
+		return []byte(marker + " is granted"), nil
+	}}
+	clitest.MainWith(m, map[string]contract.Contract{"desk": desk, "hub": hubContract})
 }
 
 func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
@@ -98,7 +98,11 @@ func start(t *testing.T) *network {
 		Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}, settled: map[string]*atomic.Uint64{},
 	}
 	t.Cleanup(n.LogOnFailure)
-	services := []netfile.Service{{Name: service, Contract: "desk", Callers: []string{"*"}}}
+	services := []netfile.Service{
+		{Name: service, Contract: "desk", Callers: []string{"*"}},
+		{Name: hub, Contract: "hub", Callers: []string{"*"}},
+		{Name: clerk, Contract: "worker", Callers: []string{"*"}},
+	}
 	network, err := netfile.Generate(n.Layout, netfile.Plan{Name: "tapped", Relays: 1, Ledgers: []netfile.LedgerPlan{
 		{Ledger: netfile.Ledger{Name: "bank", BlockMS: 50, FinalityMS: 150, Services: services}},
 		{Ledger: netfile.Ledger{Name: "customs", Engine: netfile.Comet, BlockMS: 100, Services: services}},
