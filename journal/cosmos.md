@@ -49,3 +49,14 @@ consensus goroutine, on eight cores of a shared EPYC machine, one run each.
 | Pages of 64 keys, no fast index, a smaller cache | 2,000 | all | 2.8 s | under 0.4 s |
 
 A transfer had made three leaves and deleted two. It now makes one, for its key. What remains is mostly the bank's own sends and their events.
+
+The aim was 7,000 a second, and was missed: 5,000 holds, and seven runs that offered 7,000 completed 4,760 to 5,863. No run had the cores
+to itself. With 7,500 offered, the goroutine used 7.2 s of 10: 2.3 s in the bank's sends, about 1 s in passing their events through the SDK and
+CometBFT, and 1.8 s in the broker's store and the tree. Not tried: pages for calls' keys, which are the one leaf left, and netting a block's
+moves of escrow. The second would no longer be one bank send for each step.
+
+## Stopping a node inside a process
+
+A test that stops and starts a validator failed 5 times in 16. A dial that finished after the stop left its connection open, and the peer took
+the next run for a duplicate. With that fixed, 4 runs in 32 panicked, because a peer's routine woke and read the closed block store. With both
+fixed, 64 of 64 passed.
