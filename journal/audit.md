@@ -113,12 +113,36 @@ ledgers and 30 relays. From the second on, the disks' images were in memory.
 | `--storm` | `7effed2` | not judged | | The script stopped at 200 s. |
 | Power losses at 6,000 calls/s | `1a956a5` | 639,875 | 6.3 s | 0 |
 | `--storm` | `a2e4976` | 278,090 | 5.4 s | 0 |
+| **`--disks`, after the last fixes** | `d7feb9b` | 329,615 | 5.7 s | 0 |
+| **`--storm`, after the last fixes** | `d7feb9b` | 278,061 | 5.2 s | 0 |
 
 - In the first, another program stalled every sync on the machine three times, for 25 to 50 s. Ledgers that no fault touched
   slowed to a block in several seconds at the same moments. The schedule and the limits were not changed for the second.
 - The first storm's script restored a disk without syncing it, and a later power loss emptied the network file. It now syncs.
 - `TestPromises` keeps every relay paused while two `admin rotate` commands run, and P5's bound assumes a relay. So it fails if
   those commands take most of 20 s. It was not changed.
+- The last two ran once each, at the same time and on separate cores. Beside them `TestPromises` passed with 9,926 calls and a
+  longest wait of 5.4 s, and so did the wiretap's tests.
+
+**On separate machines**, at `8f57130`: 14 virtual machines saved 935,750 calls in 560 s. The longest wait was 5.9 s, and no
+promise was broken. The faults were real power losses, one of them of all four validators at once, pauses, cuts one way and
+both, and clocks moved 60 s. All four validators' machines were replaced by empty ones in turn.
+
+### Parents and verdicts
+
+These proofs came after the audit's checks were written, and the audit does not export them. A test with real processes does, on
+both engines and after rotations, for a handler's call to a worker. It verifies them, has altered ones refused, and searches a
+relay's tape for their salts and hashes. The wiretap also guesses each block's whole tree of verdicts. Nothing was found.
+
+Three bugs were planted with a build overlay, and each was caught: verdicts salted with no seed, a parent with a salt of
+zeros, and a parent with its outcome's salt.
+
+### A rotation that was sent twice
+
+`TestReplacingMachinesThroughFaults` once failed under load with "this block already has a rotation". It kills
+`admin node add --replace` and runs it again, and both runs' rotations can fall in one block. Two equal rotations sent
+together gave the same refusal. The command now takes a refusal as done if the ledger has the validators that it asked for.
+The failed test was not changed. Its seed fixes only the moments of the faults, so the new test is the evidence for the fix.
 
 ### Still weak
 
