@@ -20,6 +20,10 @@ import (
 	"tidewater.example/ferry/internal/ops/inspect"
 )
 
+// restartTime is how long a command goes on asking gateways that do not answer. They all restart in place when their
+// ledger's machines change.
+const restartTime = time.Second
+
 // appCommand completes a command whose first argument is a service, and that acts as an app would:
 // through a gateway, with a token.
 func (a *app) appCommand(
@@ -54,7 +58,13 @@ func (a *app) appCommand(
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		if err := reach(ctx, ledger.Gateways, token); connect.CodeOf(err) == connect.CodeUnauthenticated {
+		err = reach(ctx, ledger.Gateways, token)
+		for end := time.Now().Add(restartTime); connect.CodeOf(err) == connect.CodeUnavailable &&
+			ctx.Err() == nil && time.Now().Before(end); {
+			time.Sleep(restartTime / 20)
+			err = reach(ctx, ledger.Gateways, token)
+		}
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
 			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
 		} else if err != nil {
 			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
