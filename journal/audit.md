@@ -127,6 +127,7 @@ ledgers and 30 relays. From the second on, the disks' images were in memory.
 **On separate machines**, at `8f57130`: 14 virtual machines saved 935,750 calls in 560 s. The longest wait was 5.9 s, and no
 promise was broken. The faults were real power losses, one of them of all four validators at once, pauses, cuts one way and
 both, and clocks moved 60 s. All four validators' machines were replaced by empty ones in turn.
+A second run, at `d7feb9b`, saved 936,547 calls. Its longest wait was 6.1 s, and no promise was broken.
 
 ### Parents and verdicts
 

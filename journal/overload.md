@@ -100,7 +100,7 @@ compare with. The next things to try are a throttle that closes on silence, and 
 - On a quiet 32-core machine, `ceiling.toml` at 700,000 offered settled 303,000, 546,000 and 321,000 a second at `1429446`, and
   468,000, 356,000 and 243,000 at `a481b16`, in 54 to 60 GiB. Five of those six refused calls or passed 6 s at 500,000 or at
   400,000, and `stress.toml` had a p99 excess of 139, 67 and 1,055 ms at `a481b16`. In the slow runs up to a third of the cores
-  were idle, and where the disk was watched it was 100% busy at 450 to 580 MiB/s. The [later runs](../docs/performance.md#the-ceiling)
+  were idle, and where the disk was watched it was 100% busy at 450 to 580 MiB/s. The [later runs](first-release-figures.md#the-ceiling)
   were better, but their disk also reached 850 MiB/s and more, so that is not all the code's doing.
   A call writes about 1.4 KB for its 770 bytes in blocks, so writing less is the next step.
 - A refusal costs the gateway about 2.5 µs, nearly all of it to receive and decode the call, and the load generator as much

@@ -80,3 +80,20 @@ late precommits, and then a slow validator looks dead for good.
 - The store does not sync its history, so a power cut can lose many attestations, not one. Each stored block therefore carries the
   attestation of the block before it.
 - CometBFT writes to a proposal that it is given. The race detector found it in the first run of the tests.
+
+## What it came to
+
+[Performance](../docs/performance.md#the-peak) has the runs. The time goal is met with half of its allowance to spare, and the CPU goal
+is not: about 380 µs against 300.
+
+An early build gave 238 µs and 78 ms on one set of 30 machines, so 380 µs on the next set looked like a regression. The early build,
+run again on the new set, gave 374 µs and 212 ms. The machines were slower. Only runs that alternate on the same machines compare.
+Holding a prevote for slow handlers was the other suspect: two runs with it had 252 and 230 ms of mean excess, and one without had 229.
+
+What is left is flat. A validator spends 29% executing, 13% checking other ledgers' headers, 12% in system calls and 4% in consensus.
+About 6.5 cores go whatever the load, which is 130 µs a call at the peak. So the next gain has to come from fewer messages for each block.
+Forwarding transactions in batches through one entry node would give that, and has not been tried.
+
+Age is the other miss. In `long-run.toml` an old validator spends 53% executing, 9% prefetching and 8% on checkpoints, and takes 1.6 to 1.7
+times the CPU of a young one. Dated keys do no better than own keys, so the key files alone do not explain it. The store's own benchmark
+grows by only 5% over 200 million calls. The cause has not been found.

@@ -4,7 +4,7 @@
 
 On one machine every link is instant and every clock agrees. Three things could differ on many: whether holds and
 takeovers still work over a real round trip, what a ranking that ignores distance costs, and whether throughput follows
-the number of hosts. [Performance](../docs/performance.md) has the current figures; this page has the reasons.
+the number of hosts. [Another page](first-release-figures.md#on-separate-machines) has the figures; this page has the reasons.
 
 The hosts were 30 AMD EPYC virtual machines, 28 of them with two cores, about 1.7 ms apart. Their traffic went through
 tunnels that used their own cores, about as many as Ferry did.
