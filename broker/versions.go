@@ -16,7 +16,7 @@ import (
 // That holds for a new kind of transaction, operation or change too: until then it must fail as it does today.
 const (
 	OldestRules = registry.FirstRules
-	NewestRules = 2
+	NewestRules = 3
 )
 
 // BuildWith lists the versions that this program can run, given its contracts.
