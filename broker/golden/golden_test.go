@@ -65,8 +65,8 @@ func play(t *testing.T, rules uint32, s story) string {
 	second := app
 	second.Version, second.Previous, second.Callback = 2, &app, nil
 	services := map[string]contract.Contract{"app": second, "mute": {}}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
-		brokertest.Spec{Name: "b", Services: services})
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, FirstRules: true},
+		brokertest.Spec{Name: "b", Services: services, FirstRules: true})
 	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New()}
 	for _, l := range ledgers {
 		w.change(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}})

@@ -55,7 +55,9 @@ func runExample(command *cobra.Command, _ []string) error {
 	echo := netfile.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
 	pay := netfile.Service{Name: payment.Name, Contract: payment.Name, Callers: []string{"port/echo", "customs/echo"}}
 	ledger := func(name, engine string, services ...netfile.Service) netfile.LedgerPlan {
-		return netfile.LedgerPlan{Ledger: netfile.Ledger{Name: name, Engine: engine, BlockMS: 500, Services: services}}
+		return netfile.LedgerPlan{Ledger: netfile.Ledger{
+			Name: name, Engine: engine, BlockMS: 500, Services: services, Rules: broker.NewestRules,
+		}}
 	}
 	plan := netfile.Plan{Name: "example", Relays: 2, Ledgers: []netfile.LedgerPlan{
 		ledger("bank", adapter.Name, echo, pay), ledger("port", netfile.Sim, echo),

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/host/keyring"
@@ -96,6 +97,7 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 		{
 			Ledger: netfile.Ledger{
 				Name: "bank", Engine: netfile.Comet, BlockMS: 100, BlockMiB: 2, Services: services,
+				Rules: broker.NewestRules,
 			},
 			ValidatorCount: validators,
 		},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/examples/trade"
@@ -60,7 +61,7 @@ func Command() *cobra.Command {
 func plan() netfile.Plan {
 	ledger := func(service contract.Address, callers ...string) netfile.LedgerPlan {
 		return netfile.LedgerPlan{Ledger: netfile.Ledger{
-			Name: service.Ledger, BlockMS: 200, JitterMS: 20, FinalityMS: 100,
+			Name: service.Ledger, BlockMS: 200, JitterMS: 20, FinalityMS: 100, Rules: broker.NewestRules,
 			Services: []netfile.Service{{Name: service.Service, Contract: service.Ledger, Callers: callers}},
 		}}
 	}

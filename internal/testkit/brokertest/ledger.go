@@ -52,6 +52,8 @@ type Spec struct {
 	Name string
 	// Services maps a name to its handlers. Every ledger also has "echo" and "worker". Anyone may call.
 	Services map[string]contract.Contract
+	// FirstRules starts the ledger as one whose genesis names no rules. By default it has the newest.
+	FirstRules bool
 }
 
 // Ledger is one broker with its state and history.
@@ -89,6 +91,9 @@ func New(t testing.TB, terms registry.Terms, specs ...Spec) []*Ledger {
 		genesis := registry.Genesis{
 			Admin: public(Key("admin")), Root: root,
 			Gateways: []registry.Node{{Name: "gateway", Key: public(Key("gateway"))}},
+		}
+		if !spec.FirstRules {
+			genesis.Versions.Rules = broker.NewestRules
 		}
 		for _, peer := range specs {
 			if _, root := Validators(peer.Name); peer.Name != spec.Name {

@@ -148,6 +148,7 @@ func (w *World) members() registry.Genesis {
 	anyone := []string{"*"}
 	return registry.Genesis{
 		Admin:    registry.Key(identity.Public(w.Admin)),
+		Versions: registry.Versions{Rules: broker.NewestRules},
 		Gateways: []registry.Node{nodeOf("gateway", w.Gateway)},
 		Services: []registry.Service{
 			{Name: echoService, Contract: broker.Echo, Callers: anyone},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
@@ -36,6 +37,7 @@ func Main(m *testing.M, contracts map[string]contract.Contract) {
 // name and its contract. Anyone may call them.
 func Ledger(name string, services ...[2]string) netfile.LedgerPlan {
 	plan := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: name, BlockMS: 40, FinalityMS: 20}}
+	plan.Rules = broker.NewestRules
 	for _, service := range append(services, [2]string{"echo", "echo"}) {
 		plan.Services = append(plan.Services,
 			netfile.Service{Name: service[0], Contract: service[1], Callers: []string{"*"}})
