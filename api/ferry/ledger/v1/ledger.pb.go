@@ -2367,7 +2367,9 @@ type RoutesResponse struct {
 	// Only a replicated ledger has this.
 	Validators *Validators `protobuf:"bytes,5,opt,name=validators,proto3" json:"validators,omitempty"`
 	// The relays that have a stream open to the answering node.
-	Relays        []string `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []string `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
+	// With `stuck_handler`: the order that would skip that run, unsigned. Empty if none can.
+	StuckOrder    []byte `protobuf:"bytes,15,opt,name=stuck_order,json=stuckOrder,proto3" json:"stuck_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2440,6 +2442,13 @@ func (x *RoutesResponse) GetValidators() *Validators {
 func (x *RoutesResponse) GetRelays() []string {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *RoutesResponse) GetStuckOrder() []byte {
+	if x != nil {
+		return x.StuckOrder
 	}
 	return nil
 }
@@ -3259,7 +3268,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
-	"\rRoutesRequest\"\xf3\x01\n" +
+	"\rRoutesRequest\"\x94\x02\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3269,7 +3278,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"validators\x18\x05 \x01(\v2\x1b.ferry.ledger.v1.ValidatorsR\n" +
 	"validators\x12\x16\n" +
-	"\x06relays\x18\x06 \x03(\tR\x06relays\"\x82\x01\n" +
+	"\x06relays\x18\x06 \x03(\tR\x06relays\x12\x1f\n" +
+	"\vstuck_order\x18\x0f \x01(\fR\n" +
+	"stuckOrder\"\x82\x01\n" +
 	"\n" +
 	"Validators\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x18\n" +
