@@ -57,8 +57,26 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 		return nil, err
 	}
 	p := &part{Options: options, plan: plan, layout: layout, starts: true, team: new(team)}
-	return p.run(ctx)
+	result, err = p.run(ctx)
+	if stopped := ctx.Err() != nil; err != nil && !stopped && p.Keep == "" {
+		err = errors.Join(err, p.rescueLogs())
+	}
+	return result, err
 }
+
+// rescueLogs keeps the logs of a failed run that was not asked to keep anything.
+func (p *part) rescueLogs() (err error) {
+	if _, err := os.Stat(p.logs()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if p.Keep, err = os.MkdirTemp("", "ferry-failed-"); err != nil {
+		return err
+	}
+	p.logf("the run failed; its logs are in %s", filepath.Join(p.Keep, "logs"))
+	return p.keepLogs()
+}
+
+func (p *part) logs() string { return filepath.Dir(p.layout.Log("any")) }
 
 // makeKeep fails before the run, and not after it, if its result would mix with other files.
 func (o *Options) makeKeep() error {
@@ -72,11 +90,10 @@ func (o *Options) makeKeep() error {
 }
 
 func (p *part) keepLogs() error {
-	logs := filepath.Dir(p.layout.Log("any"))
-	if _, err := os.Stat(logs); p.Keep == "" || errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Stat(p.logs()); p.Keep == "" || errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	return os.CopyFS(filepath.Join(p.Keep, "logs"), os.DirFS(logs))
+	return os.CopyFS(filepath.Join(p.Keep, "logs"), os.DirFS(p.logs()))
 }
 
 // progress prints lines that count the time from the start of the load, once that is known.

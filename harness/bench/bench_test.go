@@ -185,6 +185,13 @@ faults = [ { name = "end", kind = "kill", target = "ledger:port/0", at_s = 0.5 }
 	if decodeErr := json.Unmarshal(out, &r); decodeErr != nil || err == nil || r.Unresolved == 0 || r.Violations != 0 {
 		t.Errorf("exit %v, %d unresolved, %d violations, %v", err, r.Unresolved, r.Violations, decodeErr)
 	}
+	logs, _ := filepath.Glob(filepath.Join(m.temp, "ferry-failed-*", "logs", "port-0.node0*"))
+	if len(logs) != 1 {
+		t.Fatalf("the failed run kept %q of its node's log", logs)
+	}
+	if err := os.RemoveAll(filepath.Dir(filepath.Dir(logs[0]))); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // awaitLine starts a command, and returns once its standard error has shown the text.
@@ -235,6 +242,7 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.Seed = 5 // Only prepare is told.
 	plan := scenario.NewPlan(s)
 	run := func(dir, leader string, followers ...string) {
 		followed := make(chan []byte)
@@ -245,6 +253,9 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 		if want := len(plan.Calls(0)) + len(plan.Calls(1)) + len(plan.Calls(2)); r.Offered != uint64(want) {
 			t.Errorf("%d calls of %d were offered", r.Offered, want)
 		}
+		if r.Seed != s.Seed {
+			t.Errorf("the run took seed %d", r.Seed)
+		}
 		for i, host := range followers {
 			if len(<-followed) != 0 || r.Hosts[i+1].Name != host || r.Hosts[i+1].RoundTripMS <= 0 {
 				t.Errorf("a follower printed a report, or %s was not measured in %+v", host, r.Hosts)
@@ -252,11 +263,16 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 		}
 	}
 	first, second := t.TempDir(), t.TempDir()
-	m.output("bench", "prepare", file, "--dir", first, "--hosts", strings.Join(hosts, ","))
+	m.output("bench", "prepare", file, "--dir", first, "--hosts", strings.Join(hosts, ","), "--seed", "5")
+	out, err := m.ferry("bench", "join", file, "--dir", first, "--host", hosts[0], "--seed", "6").CombinedOutput()
+	if err == nil || !bytes.Contains(out, []byte("prepared with seed 5")) {
+		t.Errorf("a join with another seed ended with %v: %s", err, out)
+	}
 	// The second run meets the first one's history and keys.
 	for range 2 {
 		run(first, hosts[0], hosts[1])
 	}
-	m.output("bench", "prepare", file, "--dir", second, "--hosts", strings.Join(hosts, ","), "--leader", apart)
+	m.output("bench", "prepare", file, "--dir", second, "--hosts", strings.Join(hosts, ","), "--leader", apart,
+		"--seed", "5")
 	run(second, apart, hosts...)
 }

@@ -31,7 +31,7 @@ func Command(engines ...chain.Engine) *cobra.Command {
 		Long: "Bench starts the network that a scenario file describes, sends its load through the " +
 			"gateways, injects\n" +
 			"its faults, drains, checks every call against the promises, and reports. It exits non-zero on a\n" +
-			"violation or an unresolved call, and leaves no process or data behind.",
+			"violation or an unresolved call, and then keeps the logs. It leaves nothing else behind.",
 		Example: "  ferry bench scenarios/smoke.toml\n  ferry bench scenarios/storm.toml --seed 5 --keep run5 --json",
 		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
@@ -85,11 +85,15 @@ func (c *commandLine) joinCommand() *cobra.Command {
 			"--host 10.0.0.2",
 		Args: cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
+			if err := takeSeed(s, layoutOf(command), command.Flags().Changed("seed")); err != nil {
+				return err
+			}
 			result, err := Join(command.Context(), s, layoutOf(command), host, up, c.Options)
 			return errors.Join(err, show(command, result))
 		}),
 	}
 	c.addFlags(command)
+	command.Flag("seed").Usage = "fail unless the network was prepared with this seed"
 	command.Flags().StringVar(&host, "host", "", "this machine, as given to prepare")
 	command.Flags().BoolVar(&up, "up", false, "start and stop this machine's processes, in place of ferry up")
 	return command

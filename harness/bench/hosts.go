@@ -28,6 +28,20 @@ type prepared struct {
 	// Hosts has the leader first, which listens at Address.
 	Hosts   []string `json:"hosts"`
 	Address string   `json:"address"`
+	// Seed drew the network's block times. It is nil in a directory that an earlier release prepared.
+	Seed *int64 `json:"seed"`
+}
+
+func readPrepared(layout netfile.Layout) (run prepared, err error) {
+	path, _ := preparedPaths(layout)
+	description, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(description, &run)
+	}
+	if err != nil {
+		return run, fmt.Errorf("%s is not from `ferry bench prepare`: %w", layout.Dir, err)
+	}
+	return run, nil
 }
 
 func preparedPaths(layout netfile.Layout) (description, key string) {
@@ -63,7 +77,7 @@ func Prepare(
 	leader = cmp.Or(leader, hosts[0])
 	followers := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == leader })
 	description, err := json.Marshal(prepared{
-		append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort)),
+		append([]string{leader}, followers...), net.JoinHostPort(leader, strconv.Itoa(basePort)), &s.Seed,
 	})
 	if err != nil {
 		return err
@@ -97,19 +111,29 @@ func Join(
 	return p.run(ctx)
 }
 
-func meetTeam(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string) (*team, error) {
-	descriptionPath, keyPath := preparedPaths(layout)
-	var run prepared
-	description, err := os.ReadFile(descriptionPath)
-	if err == nil {
-		err = json.Unmarshal(description, &run)
+// takeSeed gives a scenario the seed that its network was prepared with. One that was asked for must be that one.
+func takeSeed(s *scenario.Scenario, layout netfile.Layout, asked bool) error {
+	run, err := readPrepared(layout)
+	if err != nil || run.Seed == nil {
+		return err
 	}
+	if asked && s.Seed != *run.Seed {
+		return fmt.Errorf("--seed is %d, and %s was prepared with seed %d: leave the flag out, or prepare again",
+			s.Seed, layout.Dir, *run.Seed)
+	}
+	s.Seed = *run.Seed
+	return nil
+}
+
+func meetTeam(ctx context.Context, s *scenario.Scenario, layout netfile.Layout, host string) (*team, error) {
+	run, err := readPrepared(layout)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not from `ferry bench prepare`: %w", layout.Dir, err)
+		return nil, err
 	}
 	if !slices.Contains(run.Hosts, host) {
 		return nil, fmt.Errorf("--host %q is not one of the prepared hosts %s", host, fault.Some(run.Hosts))
 	}
+	_, keyPath := preparedPaths(layout)
 	key, err := identity.LoadKey(keyPath)
 	if err != nil {
 		return nil, err
