@@ -17,11 +17,15 @@ import (
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/report"
+	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // collectPatience bounds the reading of the ledgers, so that one that hangs fails the run.
 const collectPatience = 10 * time.Minute
+
+// defaultStallLimitS repeats the protocol's on purpose: the checker takes nothing from the broker.
+const defaultStallLimitS = 30
 
 // findings is what a part saw, beside its calls.
 type findings struct {
@@ -68,6 +72,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	for _, store := range own.Stores {
 		p.record.AddStore(store)
 	}
+	p.noteSettings()
 	p.team.dismiss()
 	p.logf("checking")
 	judged := check.Check(p.record)
@@ -89,6 +94,18 @@ func (p *part) collect(ctx context.Context) error {
 			sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
 			return err
 		}
+	}
+}
+
+// noteSettings gives the checker what it needs to judge stalls. That comes from the scenario, not from the ledgers.
+func (p *part) noteSettings() {
+	limitsMs := map[string]int64{}
+	for _, service := range p.plan.Services {
+		limitsMs[service.Name] = scenario.Seconds(cmp.Or(service.StallLimitS, defaultStallLimitS)).Milliseconds()
+	}
+	for _, planned := range p.plan.Ledgers {
+		l := p.record.Ledger(planned.Name)
+		l.IntervalMs, l.StallLimitsMs = int64(planned.BlockMS), limitsMs
 	}
 }
 

@@ -29,6 +29,9 @@ func (j *pairJudge) judgeSlot(index uint32, s *slot) {
 		known = j.judgeSend(index, s)
 	}
 	j.judgeDecision(index, s, known, witnessed)
+	if s.verdict != nil {
+		j.noteVerdict(s.verdict)
+	}
 	j.judgeSettlement(index, s, known)
 	if known.call != nil {
 		j.judgeAnswers(index, s, known.call)
@@ -119,6 +122,9 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin, witnessed
 		j.violate(WrongExpiry, index, "%s with the destination's block time at the deadline %+d ms",
 			s.verdict.Reason, lateMs)
 	}
+	if s.verdict.Reason == contract.Stalled {
+		j.judgeStall(index, s, known.spec, deadlineMs)
+	}
 	if known.spec == nil {
 		return
 	}
@@ -135,7 +141,7 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin, witnessed
 	}
 }
 
-// grounded reports whether the call gave cause for the verdict.
+// grounded reports whether the call gave cause for the verdict. Expiries and stalls are judged by the clock.
 func (j *pairJudge) grounded(reason contract.Reason, known origin) bool {
 	spec, resultBytes := known.spec, known.spec.ResultBytes
 	if j.served {
@@ -149,13 +155,10 @@ func (j *pairJudge) grounded(reason contract.Reason, known origin) bool {
 		return spec.Behaviour&app.Refuse != 0
 	case contract.Failed:
 		return fails
-	case contract.Stalled:
-		// Backpressure on a follow-on call is a stall too, and so is a worker that is away or late.
-		return j.served || spec.StallMs > 0 || spec.Behaviour&app.FollowOn != 0
 	case contract.Cancelled:
 		return known.call != nil && known.call.Marks&record.Cancelled != 0
 	}
-	return reason == contract.Expired
+	return reason == contract.Expired || reason == contract.Stalled
 }
 
 // judgeSettlement holds the source to R4 and R6.

@@ -90,6 +90,7 @@ func inParallel(report *Report, total, span int, work func(part *Report, from, t
 type history struct {
 	sends, handlers, outcomes     []uint32
 	executions, verdicts, commits []uint32
+	arrivals                      []uint32
 	source, destination           *record.End
 }
 
@@ -133,6 +134,11 @@ func (c *checker) sortLedger(report *Report, ledger *record.Ledger) {
 	for i, verdict := range ledger.Verdicts {
 		if history := &c.histories[verdict.Pair]; owns(verdict.Pair, false) {
 			history.verdicts = append(history.verdicts, uint32(i))
+		}
+	}
+	for i, arrival := range ledger.Arrivals {
+		if history := &c.histories[arrival.Pair]; owns(arrival.Pair, false) {
+			history.arrivals = append(history.arrivals, uint32(i))
 		}
 	}
 	for i, outcome := range ledger.Outcomes {

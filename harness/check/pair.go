@@ -34,6 +34,7 @@ type pairJudge struct {
 	// If a worker serves the pair, its store must have the verdicts up to the height due.
 	served bool
 	due    uint32
+	stalls stalls
 	// slots holds index 1 at position 0.
 	slots  []slot
 	buffer []byte
@@ -55,7 +56,9 @@ func (j *pairJudge) judge(pair uint32) {
 		j.violate(IncompleteRecord, 0, "one of its ledgers was not collected")
 		return
 	}
-	j.due, j.served = j.destination.Workers[j.Pair(pair).To.Service]
+	service := j.Pair(pair).To.Service
+	j.due, j.served = j.destination.Workers[service]
+	j.stalls = stalls{limitMs: j.destination.StallLimitsMs[service], arrivals: history.arrivals}
 	j.slots = j.slots[:0]
 	runIndex := func(run *record.Run) uint32 { return run.Index }
 	verdictIndex := func(verdict *record.Verdict) uint32 { return verdict.Index }

@@ -35,6 +35,14 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 				Verdict{Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason})
 		}
 	}
+	for offer, err := range event.Offers(block.GetOffers()) {
+		if err != nil {
+			return fmt.Errorf("offers of block %d: %w", height, err)
+		}
+		if pair := r.placed(offer.Place, offer.Peer, ledger.Name); pair != NoPair {
+			ledger.Arrivals = append(ledger.Arrivals, Arrival{Pair: pair, Last: narrow(offer.Last), Height: height})
+		}
+	}
 	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
 		if err != nil {
 			return fmt.Errorf("outcomes of block %d: %w", height, err)

@@ -96,6 +96,7 @@ func (r *Record) readBlocks(ctx context.Context, ledger *Ledger, source Source) 
 	}
 	request := &ledgerv1.FollowRequest{From: from, To: info.GetHeight(), Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS, ledgerv1.Section_SECTION_LOGS,
+		ledgerv1.Section_SECTION_OFFERS,
 	}}
 	return source.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		return r.addBlock(ledger, response.GetBlock())

@@ -53,6 +53,7 @@ func (r *Record) Save(dir string) error {
 				writeTable(tablePath(dir, "runs", i), ledger.Runs),
 				writeTable(tablePath(dir, "verdicts", i), ledger.Verdicts),
 				writeTable(tablePath(dir, "outcomes", i), ledger.Outcomes),
+				writeTable(tablePath(dir, "arrivals", i), ledger.Arrivals),
 				writeTable(tablePath(dir, "commits", i), ledger.Commits),
 				writeTable(tablePath(dir, "ends", i), ledger.Ends))
 		})
@@ -148,6 +149,10 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		readTable(tablePath(dir, "outcomes", position), &l.Outcomes),
 		readTable(tablePath(dir, "commits", position), &l.Commits),
 		readTable(tablePath(dir, "ends", position), &l.Ends))
+	// The records of earlier releases have no stall limits, and no arrivals to hold to them.
+	if l.StallLimitsMs != nil {
+		err = errors.Join(err, readTable(tablePath(dir, "arrivals", position), &l.Arrivals))
+	}
 	if err != nil {
 		return err
 	}
@@ -159,6 +164,9 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		for _, verdict := range verdicts {
 			sound = sound && int(verdict.Pair) < pairs && int(verdict.Height-1) < len(l.Blocks)
 		}
+	}
+	for _, arrival := range l.Arrivals {
+		sound = sound && int(arrival.Pair) < pairs && int(arrival.Height-1) < len(l.Blocks)
 	}
 	for _, commit := range l.Commits {
 		sound = sound && (int(commit.Pair) < pairs || commit.Pair == NoPair)

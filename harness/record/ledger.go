@@ -21,6 +21,9 @@ type Ledger struct {
 	Frozen map[string]string `json:"frozen,omitempty"`
 	// Workers has the Store.Due of each service that a worker serves.
 	Workers map[string]uint32 `json:"workers,omitempty"`
+	// IntervalMs and StallLimitsMs, which is by service, are what the ledger was set up with.
+	IntervalMs    int64            `json:"interval_ms,omitempty"`
+	StallLimitsMs map[string]int64 `json:"stall_limits_ms,omitempty"`
 
 	// Blocks holds height 1 at position 0.
 	Blocks []Block `json:"-"`
@@ -29,6 +32,8 @@ type Ledger struct {
 	// Verdicts and Outcomes are what the broker announced as destination and as source, in order.
 	Verdicts []Verdict `json:"-"`
 	Outcomes []Verdict `json:"-"`
+	// Arrivals is what the broker announced of workers' inboxes, in order.
+	Arrivals []Arrival `json:"-"`
 	// Commits is what the workers' stores hold, each in its own order.
 	Commits []Commit `json:"-"`
 	// Ends has the state of each pair's end that was in use at the horizon.
@@ -58,6 +63,9 @@ type Verdict struct {
 	Reason    contract.Reason
 	Waived    bool
 }
+
+// Arrival says that a worker's pair had received its calls up to Last by the end of a block.
+type Arrival struct{ Pair, Last, Height uint32 }
 
 // End is the broker's counters and the app's account at one end of a pair, each with the height at which it was read.
 type End struct {

@@ -107,6 +107,7 @@ type Counts struct {
 	Executed   uint64 `json:"executed"`
 	RolledBack uint64 `json:"rolled_back"`
 	Expired    uint64 `json:"expired"`
+	Stalled    uint64 `json:"stalled"`
 	Unresolved uint64 `json:"unresolved"`
 	Clear      uint64 `json:"clear"`
 }

@@ -65,8 +65,10 @@ func (s *source) second(us int64) *Second {
 	return &s.seconds[second]
 }
 
-// served reports whether a call has a finite latency: it was not refused, did not expire, and was heard.
-func served(call *record.Call) bool { return call.HeardUs != 0 && call.Reason != contract.Expired }
+// served reports whether a call has a finite latency: it was not refused, did not expire or stall, and was heard.
+func served(call *record.Call) bool {
+	return call.HeardUs != 0 && call.Reason != contract.Expired && call.Reason != contract.Stalled
+}
 
 func (s *source) onFloor(number uint32) bool {
 	return s.floors[number].made && served(s.calls.Call(number))
@@ -81,6 +83,7 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		Executed:   one(trail.Settled != 0 && trail.Reason == contract.Executed),
 		RolledBack: one(trail.Settled != 0 && trail.Reason != contract.Executed),
 		Expired:    one(trail.Settled != 0 && trail.Reason == contract.Expired),
+		Stalled:    one(trail.Settled != 0 && trail.Reason == contract.Stalled),
 		Unresolved: one(!call.Resolved()),
 	})
 	if call.HeardUs != 0 {
@@ -133,6 +136,7 @@ func (c *Counts) add(other Counts) {
 	c.Executed += other.Executed
 	c.RolledBack += other.RolledBack
 	c.Expired += other.Expired
+	c.Stalled += other.Stalled
 	c.Unresolved += other.Unresolved
 	c.Clear += other.Clear
 }

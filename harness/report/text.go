@@ -46,6 +46,7 @@ var rows = []struct {
 	{"  executed", func(s *Section) any { return s.Executed }},
 	{"  rolled back", func(s *Section) any { return s.RolledBack }},
 	{"    expired", func(s *Section) any { return s.Expired }},
+	{"    stalled", func(s *Section) any { return s.Stalled }},
 	{"  unresolved", func(s *Section) any { return s.Unresolved }},
 	{"outcomes/s", func(s *Section) any { return s.OutcomesPerS.ratio(0) }},
 	{"clear", func(s *Section) any { return s.Clear }},

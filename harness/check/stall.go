@@ -1,0 +1,78 @@
+package check
+
+import (
+	"sort"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/record"
+)
+
+// W4's first margin.
+const (
+	marginBlocks  = 3
+	leastMarginMs = 500
+)
+
+// stalls follows a pair's verdicts in order, for the two grounds on which a call may be rolled back as stalled.
+type stalls struct {
+	limitMs int64
+	// arrivals are the pair's positions in its destination's Arrivals.
+	arrivals []uint32
+	// previousMs is the block time of the last verdict. The next call cannot have held the pair before it.
+	previousMs int64
+	// marginMs and cutoffMs are the most that W4 allows: as if the worker had been voting at every expiry.
+	marginMs, cutoffMs int64
+	// expiredAt is the last block in which a call expired. A block ends one round that way at most.
+	expiredAt uint32
+}
+
+func (j *pairJudge) blockTimeMs(height uint32) int64 { return j.destination.Blocks[height-1].TimeMs }
+
+// noteVerdict comes after the verdict has been judged.
+func (j *pairJudge) noteVerdict(verdict *record.Verdict) {
+	s := &j.stalls
+	s.previousMs = j.blockTimeMs(verdict.Height)
+	switch {
+	case verdict.Reason == contract.Executed || verdict.Reason == contract.Refused:
+		s.marginMs = 0
+	case verdict.Reason == contract.Expired && j.served && verdict.Height != s.expiredAt:
+		s.marginMs = min(max(2*s.marginMs, marginBlocks*j.destination.IntervalMs, leastMarginMs), s.limitMs)
+		s.cutoffMs, s.expiredAt = max(s.cutoffMs, s.previousMs+s.marginMs), verdict.Height
+	}
+}
+
+// judgeStall holds a call that was rolled back as stalled to R5 and W4.
+func (j *pairJudge) judgeStall(index uint32, s *slot, spec *app.Spec, deadlineMs int64) {
+	if deadlineMs < j.stalls.cutoffMs {
+		return
+	}
+	// A full window makes a call that sends a follow-on call not ready, and a worker may be away for any call.
+	couldLast := j.served || spec == nil || spec.Behaviour&app.FollowOn != 0 || int64(spec.StallMs) > j.stalls.limitMs
+	heldMs := j.blockTimeMs(s.verdict.Height) - max(j.stalls.previousMs, j.blockTimeMs(j.earliestArrival(index, s)))
+	switch {
+	case !couldLast:
+		j.violate(WrongVerdict, index, "stalled, though it was ready after %d ms and the limit is %d ms",
+			spec.StallMs, j.stalls.limitMs)
+	case heldMs < j.stalls.limitMs:
+		j.violate(WrongVerdict, index, "stalled, though it held its pair for %d ms at most and the limit is %d ms",
+			heldMs, j.stalls.limitMs)
+	}
+}
+
+// earliestArrival is a block of the destination before which the call was not there.
+func (j *pairJudge) earliestArrival(index uint32, s *slot) uint32 {
+	if j.served {
+		arrivals := j.stalls.arrivals
+		at := sort.Search(len(arrivals), func(i int) bool { return j.destination.Arrivals[arrivals[i]].Last >= index })
+		if at == len(arrivals) {
+			return s.verdict.Height
+		}
+		return min(j.destination.Arrivals[arrivals[at]].Height, s.verdict.Height)
+	}
+	// Nothing announces a contract's call, but it cannot arrive before it is saved. The two blocks that were
+	// planned last before then may have been cut late.
+	savedUs, blocks := j.source.Blocks[s.send.Height-1].CutUs, j.destination.Blocks[:s.verdict.Height]
+	plannedBefore := sort.Search(len(blocks), func(i int) bool { return blocks[i].CutUs >= savedUs })
+	return uint32(max(plannedBefore-1, 1))
+}
