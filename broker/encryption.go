@@ -7,9 +7,9 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// Proposal is what a block's proposer chooses beside its transactions. Any value is safe to decide: the
-// worst that a proposer can do with it is to show others what it can read itself, to have the key replaced,
-// or to turn away calls that it could as well have left out.
+// Proposal is what a block's proposer chooses beside its transactions. With Seed and DiskLow it can only show
+// others what it can read itself, or turn away calls that it could as well have left out. A Key whose secret the
+// other nodes lack shuts every incoming route, so they should fetch that before they vote (R19).
 type Proposal struct {
 	// Seed is secret from all but the ledger's own nodes and members.
 	Seed route.Seed

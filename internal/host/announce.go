@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -21,6 +23,9 @@ func (h *Host) Proposal() (proposal broker.Proposal) {
 	proposal.Key, proposal.DiskLow = h.ring.Propose(), h.diskLow()
 	return proposal
 }
+
+// BacksKey reports whether a validator may vote for a block that names this key. False may turn true at any time.
+func (h *Host) BacksKey(offer keyring.Offer) bool { return h.ring.Backs(offer, time.Now()) }
 
 // setKey reports the ledger's key after its last executed block.
 func (h *Host) setKey(key broker.OwnKey) {

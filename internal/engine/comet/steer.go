@@ -150,6 +150,9 @@ func (n *node) giveProposal() {
 		return
 	}
 	g := n.gather(p.manifest, p.source, nil)
+	if n.awaitsKey(p) {
+		return
+	}
 	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) || !p.refused && n.withholds(p) {
 		return
 	}

@@ -1,10 +1,10 @@
 // Package keyring holds the secret with which a node opens the envelopes for its ledger (R19).
 //
 // The ledger's state has only the public half. Whichever node proposes the block that needs a new key
-// makes one, and the other nodes ask it, or each other, for the secret. If none has it, the ledger takes
-// another key, and its peers encrypt again. So a secret is never the only way to a call.
+// makes one, and the other nodes ask it, or each other, for the secret before they vote. If all lose it, the ledger
+// takes another key, and its peers encrypt again. So a secret is never the only way to a call.
 //
-// A node keeps the key of its last final block and that of its last executed block, and deletes the rest.
+// A node keeps the keys of its last final and last executed blocks, and those proposed since. It deletes the rest.
 package keyring
 
 import (
@@ -47,12 +47,16 @@ type Ring struct {
 	lost    route.PublicKey
 	// candidate is the key that this node proposes while one is wanted.
 	candidate route.PublicKey
+	offers    map[string]offered
 	departed  departed
 }
 
 // Open reads the secrets that the node has kept.
 func Open(config Config, log *slog.Logger) (*Ring, error) {
-	r := &Ring{config: config, log: log, lacking: make(chan struct{}, 1), held: map[route.PublicKey]*envelope.Key{}}
+	r := &Ring{
+		config: config, log: log, lacking: make(chan struct{}, 1),
+		held: map[route.PublicKey]*envelope.Key{}, offers: map[string]offered{},
+	}
 	kept, err := load(config.Dir)
 	for _, key := range kept {
 		r.held[key.Public] = key
@@ -123,10 +127,22 @@ func (r *Ring) keep(key *envelope.Key) {
 	}
 }
 
+// needed lists the keys whose secrets the node should have. Some may be zero.
+func (r *Ring) needed() []route.PublicKey {
+	keys := []route.PublicKey{r.final, r.tip, r.candidate}
+	for _, offer := range r.offers {
+		if offer.replaces == r.tip {
+			keys = append(keys, offer.key)
+		}
+	}
+	return keys
+}
+
 // tidy deletes the secrets that are of no more use, and asks for those that are missing.
 func (r *Ring) tidy() {
+	needed := r.needed()
 	for public := range r.held {
-		if r.tip.IsZero() || public == r.final || public == r.tip || public == r.candidate {
+		if r.tip.IsZero() || slices.Contains(needed, public) {
 			continue
 		}
 		delete(r.held, public)

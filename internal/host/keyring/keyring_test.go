@@ -38,6 +38,15 @@ func holds(ring *keyring.Ring, public route.PublicKey) bool {
 	return slices.ContainsFunc(ring.Keys(), func(key *envelope.Key) bool { return key.Public == public })
 }
 
+func await(t *testing.T, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the secret never came")
+		}
+	}
+}
+
 // background runs work until the test ends.
 func background(t *testing.T, work func(context.Context)) {
 	var running sync.WaitGroup
@@ -118,11 +127,7 @@ func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
 	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{other, node}})
 	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
 	ring.SetTip(public, false)
-	for deadline := time.Now().Add(time.Minute); !holds(ring, public); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the secret never came")
-		}
-	}
+	await(t, func() bool { return holds(ring, public) })
 	if ring.Wanted() {
 		t.Error("the node still wants another key")
 	}

@@ -25,55 +25,72 @@ const (
 	lostAfter   = 3
 )
 
-// Run fetches the secrets that the node lacks, until ctx ends. It calls wake when one is lost.
+// Run fetches the secrets that the node lacks, until ctx ends. It calls wake when the ledger's is lost.
+// Each is sought on its own, so that one which nobody gives delays no other.
 func (r *Ring) Run(ctx context.Context, wake func()) {
-	var again <-chan time.Time
-	var sought route.PublicKey
-	for asked := 0; ; {
+	var seekers sync.WaitGroup
+	defer seekers.Wait()
+	seeking, ended := map[route.PublicKey]bool{}, make(chan route.PublicKey)
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.lacking:
-		case <-again:
+		case public := <-ended:
+			delete(seeking, public)
 		}
-		r.mu.Lock()
-		final, tip := r.final, r.tip
-		r.mu.Unlock()
-		if tip != sought {
-			sought, asked = tip, 0
-		}
-		again = nil
-		hasTip := r.obtain(ctx, tip)
-		if !hasTip || !r.obtain(ctx, final) {
-			again = time.After(askInterval)
-		}
-		if asked++; !hasTip && (asked >= lostAfter || len(r.config.Siblings) == 0) {
-			r.giveUp(tip)
-			wake()
+		for _, public := range r.missing() {
+			if seeking[public] {
+				continue
+			}
+			seeking[public] = true
+			seekers.Go(func() {
+				r.seek(ctx, public, wake)
+				select {
+				case ended <- public:
+				case <-ctx.Done():
+				}
+			})
 		}
 	}
 }
 
-func (r *Ring) giveUp(public route.PublicKey) {
+func (r *Ring) missing() []route.PublicKey {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.lost != public {
+	return slices.DeleteFunc(r.needed(), func(key route.PublicKey) bool { return key.IsZero() || r.held[key] != nil })
+}
+
+// seek asks for a secret for as long as it is missing.
+func (r *Ring) seek(ctx context.Context, public route.PublicKey, wake func()) {
+	for asked := 1; ctx.Err() == nil; asked++ {
+		r.obtain(ctx, public)
+		if !slices.Contains(r.missing(), public) {
+			return
+		}
+		if exhausted := asked >= lostAfter || len(r.config.Siblings) == 0; exhausted && r.giveUp(public) {
+			wake()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(askInterval):
+		}
+	}
+}
+
+// giveUp reports whether the key is the ledger's, which must then be replaced.
+func (r *Ring) giveUp(public route.PublicKey) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if public == r.tip && r.lost != public {
 		r.lost = public
 		r.log.Warn("no node gives this one the ledger's decryption key, so it will propose another", "key", public)
 	}
+	return public == r.tip
 }
 
-func (r *Ring) holds(public route.PublicKey) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return public.IsZero() || r.held[public] != nil
-}
-
-// obtain asks all siblings at once for a secret, unless the node holds it, and reports whether it then does.
-func (r *Ring) obtain(ctx context.Context, public route.PublicKey) bool {
-	if r.holds(public) {
-		return true
-	}
+// obtain asks all siblings at once for a secret.
+func (r *Ring) obtain(ctx context.Context, public route.PublicKey) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -88,13 +105,12 @@ func (r *Ring) obtain(ctx context.Context, public route.PublicKey) bool {
 			cancel()
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			if r.held[public] == nil && (public == r.tip || public == r.final) {
+			if r.held[public] == nil && slices.Contains(r.needed(), public) {
 				r.keep(key)
 			}
 		})
 	}
 	asking.Wait()
-	return r.holds(public)
 }
 
 func (r *Ring) ask(ctx context.Context, sibling ledger.Node, public route.PublicKey) ([]byte, error) {

@@ -1,0 +1,26 @@
+package comet
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/host/keyring"
+)
+
+// keyPoll is how soon a proposal whose new key this node does not back is looked at again.
+const keyPoll = 5 * time.Millisecond
+
+// awaitsKey reports whether a proposal's new encryption key keeps this node from voting for it (R19).
+func (n *node) awaitsKey(p *offer) bool {
+	if p.choices.Key.IsZero() || n.ballot.votes.backed(p.blockID) {
+		return false
+	}
+	e, round := n.chain.epoch, p.signed.Round
+	mayBeFaulty := (len(e.turns) - 1) / 3
+	if n.host.BacksKey(keyring.Offer{
+		Key: p.choices.Key, Proposer: string(e.proposer(p.height, round)), Late: int(round) > mayBeFaulty,
+	}) {
+		return false
+	}
+	n.due(time.Now().Add(keyPoll))
+	return true
+}
