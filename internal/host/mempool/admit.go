@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -147,6 +148,8 @@ func (c *Candidate) Verify() {
 	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil &&
 		c.entry.tx.Steps() > c.config.MaxBatchOps() {
 		err = fmt.Errorf("a batch of %d operations is over the limit of %d", c.entry.tx.Steps(), c.config.MaxBatchOps())
+	} else if err == nil && c.entry.tx.Record != nil {
+		_, err = netfile.PartOf(c.entry.tx.Record)
 	} else if err == nil && c.config.Accept != nil {
 		err = c.config.Accept(c.entry.tx)
 	}

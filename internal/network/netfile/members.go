@@ -96,19 +96,6 @@ func (n *Network) Describe(name string) *member.Record {
 	return record
 }
 
-// PartOf reads a record's description, and checks that it speaks of its own member alone.
-func PartOf(record *member.Record) (*Network, error) {
-	described, err := parse("the record of "+record.Name, record.Description)
-	if err != nil {
-		return nil, err
-	}
-	part := described.Part(record.Name)
-	if part.Name != record.Network || len(part.Processes()) != len(described.Processes()) {
-		return nil, fmt.Errorf("the record of %s describes what is not that member's", record.Name)
-	}
-	return part, part.CheckPart(record.Name)
-}
-
 // CheckPart returns an error unless a record can hold the member's part.
 func (n *Network) CheckPart(name string) error {
 	if len(n.Relays) > member.MaxRelays {

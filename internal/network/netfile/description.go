@@ -1,0 +1,68 @@
+package netfile
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// maxDescriptionTerms bounds the keys and values in a record's description, and so the work of reading it. A node
+// is ten terms in at least 105 bytes, so a sound record reaches member.MaxBytes first.
+const maxDescriptionTerms = 8192
+
+// PartOf reads a record's description, and checks that it speaks of its own member alone.
+//
+// Every process reads every member's record, so this must be cheap for any bytes. Unlike Load, it therefore finds
+// no lines for its errors, and passes over fields that it does not know.
+func PartOf(record *member.Record) (*Network, error) {
+	part, err := readPart(record)
+	if err != nil {
+		return nil, fmt.Errorf("the record of %s: %.500s", record.Name, err.Error())
+	}
+	return part, nil
+}
+
+func readPart(record *member.Record) (*Network, error) {
+	if countTerms(record.Description) > maxDescriptionTerms {
+		return nil, fmt.Errorf("it has over %d keys and values", maxDescriptionTerms)
+	}
+	described := new(Network)
+	if err := toml.Unmarshal(record.Description, described); err != nil {
+		return nil, err
+	}
+	part := described.Part(record.Name)
+	onlyItsOwn := len(described.Members) == 0 && len(part.Ledgers) == len(described.Ledgers) &&
+		len(part.Processes()) == len(described.Processes())
+	if part.Name != record.Network || !onlyItsOwn {
+		return nil, errors.New("it describes what is not that member's")
+	}
+	for i := range part.Ledgers {
+		part.Ledgers[i].setDefaults()
+	}
+	if err := part.Validate(); err != nil {
+		return nil, err
+	}
+	return part, part.CheckPart(record.Name)
+}
+
+// countTerms stops at the first syntax error, as the decoder will.
+func countTerms(text []byte) (terms int) {
+	var count func(*unstable.Node)
+	count = func(node *unstable.Node) {
+		if node.Kind != unstable.KeyValue {
+			terms++
+		}
+		for children := node.Children(); children.Next(); {
+			count(children.Node())
+		}
+	}
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		count(parser.Expression())
+	}
+	return terms
+}
