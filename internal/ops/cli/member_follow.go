@@ -21,7 +21,7 @@ const followEvery = 2 * time.Second
 // copies up to date until stop is called. No process may run here to do that.
 func (a *app) followRecords(ctx context.Context, network *netfile.Network) (current *netfile.Network, stop func()) {
 	held := admin.Held(network, a.layout())
-	if len(held) == 0 || len(network.Members) == 0 {
+	if len(held) == 0 {
 		return network, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -34,7 +34,10 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 		_ = directory.Keep(a.layout().File, network, answers.Records())
 		return network.With(answers.Records()...)
 	}
-	current = refresh(network)
+	current = network
+	if len(network.Members) > 0 {
+		current = refresh(network)
+	}
 	var following sync.WaitGroup
 	following.Go(func() {
 		for latest := current; wake.Sleep(ctx, followEvery); {

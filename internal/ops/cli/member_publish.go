@@ -188,17 +188,25 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 // approval returns the command with which others approve a member, as its running ledger has it.
 func (s *session) approval(ctx context.Context, name string) (string, error) {
 	l := s.network.Ledger(name)
-	roll, err := rollOf(ctx, l.Nodes)
-	if err != nil {
-		return "", err
+	var entry directory.Entry
+	// The nodes that answer may be a block behind the one that took the record.
+	if err := until(ctx, func() error {
+		roll, err := rollOf(ctx, l.Nodes)
+		if err != nil {
+			return err
+		}
+		published := s.network.Record(name).ID()
+		at := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.ID() == published })
+		if at < 0 {
+			return fmt.Errorf("the nodes of %s do not show its record yet", name)
+		}
+		entry = roll.Entries[at]
+		return nil
+	}); err != nil {
+		return "", hint.Next(err, "run `ferry member list%s` for its fingerprint", s.pathFlags())
 	}
-	at := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == name })
-	if at < 0 {
-		return "", hint.Next(fmt.Errorf("a node of %s does not show its record yet", name),
-			"run `ferry member list%s` for its fingerprint", s.pathFlags())
-	}
-	s.result.Details["fingerprint"] = roll.Entries[at].Fingerprint()
-	return approveLine(l, roll.Entries[at]), nil
+	s.result.Details["fingerprint"] = entry.Fingerprint()
+	return approveLine(l, entry), nil
 }
 
 func approveLine(l *netfile.Ledger, entry directory.Entry) string {

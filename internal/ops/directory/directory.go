@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - Who is a member, and under which key, comes only from this machine's files or from the process's own ledger.
+//     A relay that has no ledger takes the first record of one in its file from that ledger.
 //   - Over a third of that ledger's nodes must say so, which is more than may lie. One is enough for a later
 //     record under an approved key, so a process with an old file needs only one node that is still there.
 //   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
@@ -95,7 +96,10 @@ func Exchange(
 	return answers, nil
 }
 
-func (a Answers) enough(nodes int) bool { return nodes > (a.nodes-1)/3 }
+// believed is the fewest of a ledger's nodes among which one must be honest.
+func believed(nodes int) int { return (nodes-1)/3 + 1 }
+
+func (a Answers) enough(nodes int) bool { return nodes >= believed(a.nodes) }
 
 // Agree reports whether enough nodes gave an answer of which this holds.
 func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {

@@ -20,10 +20,9 @@ const (
 	// pollEvery is how often a process looks at its files and asks its own ledger.
 	// Linux gives a user 128 inotify instances, fewer than one machine may have processes.
 	pollEvery = 2 * time.Second
-	// A network with no members seldom gains its first, so its ledgers are asked once in so many polls.
-	quietPolls = 15
-	// A relay swaps records with one ledger once in so many polls.
+	// A relay turns to another ledger once in so many polls, or in quietPolls while it knows of no record.
 	gossipPolls = 3
+	quietPolls  = 15
 )
 
 // Config describes the process that follows.
@@ -59,6 +58,8 @@ type follower struct {
 	// ids are those of current's records.
 	ids   []uint64
 	links map[endpoint]*Link
+	// contact is the node with which a relay last swapped records, unless that failed.
+	contact *contact
 	// complaints holds the last failure of each task, so that one which lasts is logged once.
 	complaints map[string]string
 }
@@ -78,13 +79,11 @@ func Follow(ctx context.Context, config Config) {
 		if f.complain("ignoring the network file until it can be read", err); f.Read != nil {
 			f.Read(err)
 		}
-		if len(f.current.Members) > 0 || poll%quietPolls == 0 {
-			f.askHome(ctx, poll)
-		}
-		if !f.Relay {
+		f.askHome(ctx, poll)
+		if f.Relay {
+			f.gossip(ctx, poll)
+		} else {
 			f.complain("cannot keep members' records, so a restart begins with older addresses", f.keep())
-		} else if len(f.current.Members) > 0 && poll%gossipPolls == 0 {
-			f.gossip(ctx)
 		}
 		select {
 		case <-ctx.Done():
@@ -165,8 +164,11 @@ func (f *follower) home(network *netfile.Network) []netfile.Node {
 // record key could otherwise keep it from ever hearing of the next key.
 func (f *follower) askHome(ctx context.Context, turn int) {
 	known, heard := f.home(f.trusted), f.home(f.current)
+	if len(known) == 0 {
+		return
+	}
 	f.closeLinks(slices.Concat(known, heard))
-	if len(known) > 0 && !f.askNodes(ctx, known, turn) && !slices.EqualFunc(known, heard, netfile.Node.Same) {
+	if !f.askNodes(ctx, known, turn) && !slices.EqualFunc(known, heard, netfile.Node.Same) {
 		f.askNodes(ctx, heard, turn)
 	}
 }

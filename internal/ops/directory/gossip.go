@@ -10,40 +10,80 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
+// contact is a node and its ledger's name.
+type contact struct {
+	ledger string
+	node   netfile.Node
+}
+
 // gossip swaps records with a ledger chosen at random, so each reaches every ledger that was down when it
 // was published. It also tells a relay where its own ledger has moved.
-func (f *follower) gossip(ctx context.Context) {
+//
+// A relay with no ledger has no other source of records. It asks its contact at every poll, on the link that it has.
+func (f *follower) gossip(ctx context.Context, poll int) {
+	home := f.home(f.trusted)
+	movesOn := poll%quietPolls == 0 || len(f.current.Members) > 0 && poll%gossipPolls == 0
 	ledgers := slices.DeleteFunc(slices.Clone(f.current.Ledgers), func(l netfile.Ledger) bool { return l.Retired })
-	if len(ledgers) == 0 {
+	if len(ledgers) == 0 || len(home) > 0 && !movesOn {
 		return
 	}
-	l := ledgers[rand.IntN(len(ledgers))]
-	node := l.Nodes[rand.IntN(len(l.Nodes))]
-	defer f.closeLinks(f.home(f.trusted))
+	if movesOn || f.contact == nil {
+		l := ledgers[rand.IntN(len(ledgers))]
+		f.contact = &contact{l.Name, l.Nodes[rand.IntN(len(l.Nodes))]}
+		f.closeLinks(home)
+	}
+	f.swap(ctx, *f.contact, len(home) == 0)
+}
+
+func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 	if f.ids == nil {
 		f.ids = Held(f.current)
 	}
-	answer, err := f.ask(ctx, node, &memberv1.ExchangeRequest{Held: f.ids})
+	answer, err := f.ask(ctx, with.node, &memberv1.ExchangeRequest{Held: f.ids})
 	if err != nil {
-		f.Logger.Debug("cannot swap members' records", "ledger", l.Name, "error", err)
+		f.Logger.Debug("cannot swap members' records", "ledger", with.ledger, "error", err)
+		f.contact = nil
 		return
 	}
 	offer, learned := &memberv1.ExchangeRequest{Held: f.ids}, false
+	asked := map[string]bool{}
 	for _, raw := range answer.GetRecords() {
 		theirs, err := member.Decode(raw)
-		if err != nil || f.current.Member(theirs.Name) == nil {
+		if err != nil {
+			continue
+		}
+		if f.current.Member(theirs.Name) == nil {
+			if homeless && !asked[theirs.Name] {
+				asked[theirs.Name] = true
+				f.askFirstRecord(ctx, theirs.Name)
+			}
 			continue
 		}
 		if ours := f.current.Record(theirs.Name); theirs.Follows(ours) == nil && theirs.Verify() == nil {
 			f.heard[theirs.Name], learned = theirs, true
-		} else if ours.Follows(theirs) == nil && ours.Name != l.Name && len(offer.Offers) < member.MaxOffers {
+		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < member.MaxOffers {
 			offer.Offers = append(offer.Offers, ours.Encode())
 		}
 	}
 	if len(offer.Offers) > 0 {
-		_, _ = f.ask(ctx, node, offer) // What is lost is offered again.
+		_, _ = f.ask(ctx, with.node, offer) // What is lost is offered again.
 	}
 	if learned {
 		f.rebuild()
+	}
+}
+
+// askFirstRecord learns the record key of a ledger from the nodes that the network file gives it.
+func (f *follower) askFirstRecord(ctx context.Context, name string) {
+	l := f.trusted.Ledger(name)
+	if l == nil {
+		return
+	}
+	answers, _ := Exchange(ctx, l.Nodes, f.Key, new(memberv1.ExchangeRequest)) // Too few answers have no records.
+	for _, record := range answers.Records() {
+		if record.Name == name {
+			f.approved[name] = record
+			f.rebuild()
+		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect/v2"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -61,20 +63,43 @@ func fingerprint(domain string, entries ...Entry) string {
 	return strings.Join(groups, "-")
 }
 
-// ReadRoll returns the roll of the first of these nodes that answers. Nothing vouches for that of a node
+// ReadRoll returns the roll on which over a third of these nodes agree. Nothing vouches for that of a node
 // with no key, until a fingerprint has been compared.
 func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey) (*Roll, error) {
-	answers, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
-		return link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
+	rolls, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*Roll, error) {
+		answer, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
+		if err != nil {
+			return nil, err
+		}
+		return rollIn(answer)
 	})
-	at := slices.IndexFunc(answers, func(answer *memberv1.ExchangeResponse) bool { return answer != nil })
-	if at < 0 {
+	alike, agreed := map[[2]string][]*Roll{}, []*Roll{}
+	for i, roll := range rolls {
+		if roll == nil {
+			continue
+		}
+		said := [2]string{roll.Ledger, roll.Fingerprint()}
+		roll.Address, alike[said] = nodes[i].Address, append(alike[said], roll)
+		if len(alike[said]) == believed(len(nodes)) {
+			agreed = append(agreed, alike[said][0])
+		}
+	}
+	switch {
+	case len(agreed) == 1:
+		return agreed[0], nil
+	case len(alike) == 0:
 		return nil, err
 	}
-	roll := &Roll{Ledger: answers[at].GetLedger(), Address: nodes[at].Address}
-	for _, record := range (Answers{answers[at : at+1], 1}).Records() {
+	// Two rolls can both have the votes while a change spreads. That passes, like a node that is down.
+	return nil, connect.Errorf(connect.CodeUnavailable, "%v", errors.Join(fmt.Errorf(
+		"no one list of members comes from %d of the ledger's %d nodes", believed(len(nodes)), len(nodes)), err))
+}
+
+func rollIn(answer *memberv1.ExchangeResponse) (*Roll, error) {
+	roll := &Roll{Ledger: answer.GetLedger()}
+	for _, record := range (Answers{[]*memberv1.ExchangeResponse{answer}, 1}).Records() {
 		entry := Entry{Record: record}
-		if encoded := answers[at].GetRoots()[record.Name]; encoded != nil {
+		if encoded := answer.GetRoots()[record.Name]; encoded != nil {
 			in := codec.NewReader(encoded)
 			if entry.Root = route.ReadTrustRoot(&in); in.Done() != nil {
 				return nil, errors.New("the node gave a trust root that does not decode")
