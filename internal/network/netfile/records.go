@@ -1,7 +1,6 @@
 package netfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +15,10 @@ const recordExtension = ".record"
 
 // recordsDir is where a machine keeps the records that it lays over a network file.
 func recordsDir(path string) string { return strings.TrimSuffix(path, ".toml") + ".records" }
+
+func recordFile(path, name string) string {
+	return filepath.Join(recordsDir(path), name+recordExtension)
+}
 
 func readRecords(path string) (records []*member.Record, err error) {
 	entries, err := os.ReadDir(recordsDir(path))
@@ -40,15 +43,19 @@ func readRecords(path string) (records []*member.Record, err error) {
 	return records, nil
 }
 
+// Kept returns a member's record from beside the network file, or nil if none there can be read.
+func Kept(path, name string) *member.Record {
+	raw, _ := os.ReadFile(recordFile(path, name))
+	record, _ := member.Decode(raw)
+	return record
+}
+
 // Keep stores an approved record beside the network file, where Load finds it, unless a later one is there.
 func Keep(path string, record *member.Record) error {
-	file, encoded := filepath.Join(recordsDir(path), record.Name+recordExtension), record.Encode()
-	raw, _ := os.ReadFile(file) // A file that cannot be read is replaced.
-	if held, err := member.Decode(raw); bytes.Equal(raw, encoded) ||
-		err == nil && errors.Is(record.Follows(held), member.ErrOld) {
+	if held := Kept(path, record.Name); held != nil && errors.Is(record.Follows(held), member.ErrOld) {
 		return nil
 	}
-	return writePublic(file, encoded)
+	return writePublic(recordFile(path, record.Name), record.Encode())
 }
 
 // Stamp differs whenever what Load would return may differ.

@@ -66,7 +66,7 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		}); err != nil {
 			return err
 		}
-		return s.keep(record)
+		return netfile.Keep(a.layout().File, record)
 	})
 }
 

@@ -51,9 +51,9 @@ unless you trust that one to name the rest. To edit your terms or services first
 		roll.Entries = slices.DeleteFunc(roll.Entries, func(e directory.Entry) bool {
 			return e.Record.Standing != member.Active || slices.Contains(*leftOut, e.Record.Name)
 		})
-		network, err := networkOf(roll, "")
-		if err != nil {
-			return hint.Next(err, "leave that member out with --without")
+		network, unfit := networkOf(roll, "")
+		if len(unfit) > 0 {
+			return hint.Next(errors.Join(unfit...), "leave that member out with --without")
 		}
 		if _, err := os.Stat(a.memberFile(name)); err != nil {
 			if err := a.initMember(&flags, name, []string{name}); err != nil {
@@ -106,9 +106,7 @@ The fingerprint is the network's, from your "ferry member list".`,
 			if err == nil {
 				err = directory.Keep(path, network, roll.Records())
 			} else if errors.Is(err, fs.ErrNotExist) {
-				if network, err = networkOf(roll, roll.Ledger); err == nil {
-					_, err = create(path, network, roll)
-				}
+				err = createFetched(cmd, path, roll)
 			}
 			if err != nil {
 				return err
@@ -131,24 +129,54 @@ func checkedRoll(ctx context.Context, address, fingerprint string) (*directory.R
 	return roll, err
 }
 
-// networkOf makes a network of a roll. Each ledger has its present validators, but the one named own has its first.
-func networkOf(roll *directory.Roll, own string) (*netfile.Network, error) {
-	network := new(netfile.Network)
-	for _, entry := range roll.Entries {
-		part, err := entry.Part()
-		if err != nil {
-			return nil, err
-		}
-		if entry.Record.Name == own {
-			published, _ := netfile.PartOf(entry.Record) // Part has checked it.
-			part.Ledgers = published.Ledgers
-		}
-		network.Name = cmp.Or(network.Name, part.Name)
-		if err := network.Add(part, part.Members[0].Joined); err != nil {
-			return nil, fmt.Errorf("%s: %w", entry.Record.Name, err)
+// createFetched needs only the machine's own member to be sound, since its processes ask their ledger whom to trust.
+func createFetched(cmd *cobra.Command, path string, roll *directory.Roll) error {
+	network, unfit := networkOf(roll, roll.Ledger)
+	if network.Ledger(roll.Ledger) == nil {
+		return hint.Next(errors.Join(append(unfit, fmt.Errorf("%.64q has no sound record of itself", roll.Ledger))...),
+			"have its admin run `ferry member publish`")
+	}
+	for _, reason := range unfit {
+		fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot verify the proofs of %v\n", reason)
+	}
+	_, err := create(path, network, roll)
+	return err
+}
+
+// networkOf makes a network of a roll, without the members whose records are garbled or clash with those before
+// them. The member named own comes first.
+func networkOf(roll *directory.Roll, own string) (network *netfile.Network, unfit []error) {
+	network = new(netfile.Network)
+	for _, ownTurn := range []bool{true, false} {
+		for _, entry := range roll.Entries {
+			if isOwn := entry.Record.Name == own; isOwn != ownTurn {
+				continue
+			}
+			if larger, err := withEntry(*network, entry, ownTurn); err != nil {
+				unfit = append(unfit, fmt.Errorf("%s: %w", entry.Record.Name, err))
+			} else {
+				network = larger
+			}
 		}
 	}
-	return network, nil
+	return network, unfit
+}
+
+// withEntry gives a member's ledger its present validators, or if it is the machine's own, its first.
+func withEntry(network netfile.Network, entry directory.Entry, own bool) (*netfile.Network, error) {
+	part, err := entry.Part()
+	if err != nil {
+		return nil, err
+	}
+	if own {
+		published, _ := netfile.PartOf(entry.Record) // Part has checked it.
+		part.Ledgers = published.Ledgers
+	}
+	network.Name = cmp.Or(network.Name, part.Name)
+	if err := network.Add(part, part.Members[0].Joined); err != nil {
+		return nil, err
+	}
+	return &network, network.Validate()
 }
 
 // create writes a network file and the records that it was made from, and loads them.
@@ -156,8 +184,11 @@ func create(path string, network *netfile.Network, roll *directory.Roll) (*netfi
 	if err := network.Create(path); err != nil {
 		return nil, err
 	}
-	if err := directory.Keep(path, network, roll.Records()); err != nil {
-		return nil, err
+	// Even a record that changes no machine names its ledger's first validators, for `ferry verify`.
+	for _, record := range roll.Records() {
+		if err := netfile.Keep(path, record); err != nil {
+			return nil, err
+		}
 	}
 	return netfile.Load(path)
 }

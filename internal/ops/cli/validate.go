@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
 )
 
 func (a *app) validateCommand() *cobra.Command {
@@ -22,6 +27,9 @@ func (a *app) validateCommand() *cobra.Command {
 			network, err := a.network()
 			if err != nil {
 				return err
+			}
+			if err := a.checkServices(network); err != nil {
+				return hint.Next(err, "correct %s, or run this with the binary that has the contracts", a.layout().File)
 			}
 			type entry struct {
 				Name    string `json:"name"`
@@ -56,4 +64,44 @@ func (a *app) validateCommand() *cobra.Command {
 			})
 		},
 	}
+}
+
+// checkServices finds the contracts that this binary lacks, and the callers on ledgers that the network lacks.
+// Loading allows both, since members have their own binaries and need not all deal with each other.
+func (a *app) checkServices(network *netfile.Network) error {
+	var mistakes []error
+	contracts := a.contractNames()
+	oneMembersFile := len(network.Members) == 1
+	for i, l := range network.Ledgers {
+		if !a.answersFor(network, &l) {
+			continue
+		}
+		for j, service := range l.Services {
+			field := fmt.Sprintf("ledgers[%d].services[%d]", i, j)
+			if !l.Traits().Attached && !slices.Contains(contracts, service.Contract) {
+				mistakes = append(mistakes, fmt.Errorf("%s.contract: this binary has no contract %q, only %s", field,
+					service.Contract, hint.Some(contracts)))
+			}
+			for k, caller := range service.Callers {
+				name, _, _ := strings.Cut(caller, "/")
+				if name != "*" && network.Ledger(name) == nil && !oneMembersFile {
+					mistakes = append(mistakes,
+						fmt.Errorf("%s.callers[%d]: the network has no ledger %q", field, k, name))
+				}
+			}
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+// answersFor reports whether a ledger is this machine's to get right: it is no other member's, or has a key here.
+func (a *app) answersFor(network *netfile.Network, l *netfile.Ledger) bool {
+	keys := []string{a.layout().AdminKey(l.Name)}
+	for _, node := range l.Nodes {
+		keys = append(keys, a.layout().ProcessKey(node.Name))
+	}
+	return len(network.Members) < 2 || slices.ContainsFunc(keys, func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,11 +91,14 @@ func (a *app) verifyCommand() *cobra.Command {
 		}
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
 		if untrusted.Format == proof.VerdictFormat {
-			return a.verifyVerdict(cmd, trusted, &untrusted)
+			return a.verifyVerdict(cmd, network, trusted, &untrusted)
 		}
-		proven, err := proof.Verify(a.verifiers(), trusted, &untrusted)
+		check := func(trusted proof.Trust) (*proof.Proven, error) {
+			return proof.Verify(a.verifiers(), trusted, &untrusted)
+		}
+		proven, err := check(trusted)
 		if err != nil {
-			return notProven(err)
+			return cmp.Or(tooOld(a.firstOf(network, trusted.Ledger), trusted, "validators", check), notProven(err))
 		}
 		if withPayload {
 			payload, err := os.ReadFile(*payloadFile)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -99,8 +100,13 @@ func (a *app) verifyFreeze(
 	if err != nil {
 		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w",
 			untrusted.Ledger, err)
+		check := func(trusted proof.Trust) (route.Freeze, error) {
+			freeze, _, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
+			return freeze, err
+		}
+		older := tooOld(a.firstOf(network, by), trusted, "frozen-by-validators", check)
 		return route.Freeze{}, 0,
-			hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by)
+			cmp.Or(older, hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by))
 	}
 	return freeze, height, nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/proof"
 )
@@ -27,14 +29,19 @@ type verifiedVerdict struct {
 	Result  inspect.Data `json:"result,omitempty"`
 }
 
-func (a *app) verifyVerdict(cmd *cobra.Command, trusted proof.Trust, untrusted *proof.Proof) error {
+func (a *app) verifyVerdict(
+	cmd *cobra.Command, network *netfile.Network, trusted proof.Trust, untrusted *proof.Proof,
+) error {
 	if cmd.Flags().Changed("payload") {
 		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the " +
 			"destination's proof of a verdict")}
 	}
-	proven, err := proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
+	check := func(trusted proof.Trust) (*proof.ProvenVerdict, error) {
+		return proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
+	}
+	proven, err := check(trusted)
 	if err != nil {
-		return notProven(err)
+		return cmp.Or(tooOld(a.firstOf(network, trusted.Ledger), trusted, "validators", check), notProven(err))
 	}
 	result := verifiedVerdict{
 		Pair: inspect.Pair{

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/proof"
+)
+
+// tooOld explains a proof that has failed against the trusted root, but holds from the first validators in its
+// ledger's record. It returns nil for any other.
+//
+// Such a proof is not accepted: nothing leads back from later validators to earlier ones, and a record names its
+// first set on the word of the record key alone (R20).
+func tooOld[Proven any](
+	first *netfile.Network, trusted proof.Trust, flag string, check func(proof.Trust) (Proven, error),
+) error {
+	l := first.Ledger(trusted.Ledger)
+	trusted.Root = first.TrustRoot(l, l.Validators)
+	if _, err := check(trusted); err != nil {
+		return nil //nolint:nilerr // The caller has the failure to report.
+	}
+	older := fmt.Errorf("NOT proven: it is older than the validators of %s that are trusted here, and holds "+
+		"from those that %[1]s names as its first", l.Name)
+	if l.Traits().Attached {
+		return hint.Next(older, "check it with the network file of a member that joined before that rotation")
+	}
+	var keys []string
+	for _, key := range l.Validators {
+		keys = append(keys, key.String())
+	}
+	return hint.Next(older, "if an earlier member's network file has the same keys, and you trust them, give --%s %s",
+		flag, strings.Join(keys, ","))
+}
+
+// firstOf returns a network in which a ledger has its first validators, as far as this machine knows them.
+func (a *app) firstOf(network *netfile.Network, ledger string) *netfile.Network {
+	if record := netfile.Kept(a.layout().File, ledger); record != nil {
+		if part, err := netfile.PartOf(record); err == nil && part.Ledger(ledger) != nil {
+			return part
+		}
+	}
+	return network
+}
