@@ -35,6 +35,7 @@ var stories = map[string]story{
 	"workers":     {play: workers},
 	"full blocks": {play: fullBlocks},
 	"changes":     {play: changes},
+	"bases":       {play: bases},
 	"rotations":   {play: rotations},
 	"freezes":     {play: freezes},
 	"proposals":   {play: proposals},
@@ -214,6 +215,12 @@ func changes(w *world) {
 		w.carry(1)
 	}
 	w.change(w.a, registry.Change{SetAdmin: &node.Key}, registry.Change{SetRelay: node})
+}
+
+func bases(w *world) {
+	change := registry.Change{SetService: &registry.Service{Name: "app", Contract: "app"}}
+	change.Basis = new(w.a.View().Registry().BasisOf(change))
+	w.change(w.a, change, change)
 }
 
 func rotations(w *world) {

@@ -15,7 +15,7 @@ import (
 // ErrNotRegistered refuses the removal of a name that is not on its list.
 var ErrNotRegistered = errors.New("is not registered")
 
-// Change is one act of an admin. Exactly one field is set.
+// Change is one act of an admin. Exactly one field is set, beside any Basis.
 //
 // Peers and services are never removed, and no change touches a counter (R1).
 type Change struct {
@@ -46,6 +46,9 @@ type Change struct {
 	Thaw    *Thaw    `json:"thaw_and_pardon,omitempty"`
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	Waive   *Waiver  `json:"waive,omitempty"`
+
+	// Basis, if set, has the change refused unless the ledger's own registry gives the same BasisOf.
+	Basis *Key `json:"basis,omitempty"`
 }
 
 // Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.
@@ -94,8 +97,10 @@ func Decode(encoded []byte) (*Registry, error) {
 // DecodeChange accepts only the very bytes that Encode gives, and also returns the name of the field that is set.
 func DecodeChange(encoded []byte) (change Change, field string, err error) {
 	var fields map[string]json.RawMessage
-	if json.Unmarshal(encoded, &change) != nil || json.Unmarshal(encoded, &fields) != nil ||
-		len(fields) != 1 || !bytes.Equal(change.Encode(), encoded) {
+	canonical := json.Unmarshal(encoded, &change) == nil && json.Unmarshal(encoded, &fields) == nil &&
+		bytes.Equal(change.Encode(), encoded)
+	delete(fields, "basis")
+	if !canonical || len(fields) != 1 {
 		return Change{}, "", errors.New("not the encoding of exactly one change")
 	}
 	return change, slices.Collect(maps.Keys(fields))[0], nil
