@@ -165,7 +165,7 @@ func TestAForeignGenesisGetsNoVote(t *testing.T) {
 	n := &node{cfg: bankConfig(identity.NewKey())}
 	own, other := n.cfg.Genesis.Encode(), bankConfig(identity.NewKey()).Genesis.Encode()
 	for name, txs := range map[string][][]byte{"its own": {own}, "another": {other}, "none": nil, "two": {own, own}} {
-		if err := n.objection(contentOf(1, txs...)); (err == nil) != (name == "its own") {
+		if err := n.objection(contentOf(1, txs...), nil); (err == nil) != (name == "its own") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -50,9 +50,9 @@ func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
 		if !kept {
 			err = n.disk.recent.keep(c)
 		}
-		refusal := n.objection(c)
+		batches := n.batchesOf(c)
 		n.post(b.ctx, func() error {
-			g.content, g.refusal = c, refusal
+			g.content, g.refusal = c, n.objection(c, batches)
 			return err
 		})
 	})
@@ -103,22 +103,30 @@ func (n *node) collect(ctx context.Context, m *manifest, source int, wait time.D
 
 // objection says why this node must not vote for a content. Anything else is safe to decide, because a
 // transaction that does not apply changes nothing.
-func (n *node) objection(c *content) error {
+func (n *node) objection(c *content, batches []*txn.Tx) error {
 	if c.height == 1 {
 		if !slices.Equal(c.txs, []hash{sha256.Sum256(n.cfg.Genesis.Encode())}) {
 			return errors.New("its proposer has another genesis: give every node the same network file")
 		}
 		return nil
 	}
+	for _, tx := range batches {
+		if err := n.chain.executor.broker.MayAccept(tx); err != nil {
+			return err
+		}
+	}
+	return n.checkRotations(batches...)
+}
+
+// batchesOf returns a content's valid batches that have an admin's change. Any goroutine may call it.
+func (n *node) batchesOf(c *content) (batches []*txn.Tx) {
 	for _, raw := range c.bodies {
 		if len(raw) == 0 || raw[0] != txn.BatchTag {
 			continue
 		}
-		if tx, invalid := n.chain.executor.parse(raw); invalid == nil {
-			if err := n.chain.executor.broker.MayAccept(tx); err != nil {
-				return err
-			}
+		if tx, invalid := n.chain.executor.parse(raw); invalid == nil && len(tx.AdminChanges()) > 0 {
+			batches = append(batches, tx)
 		}
 	}
-	return nil
+	return batches
 }

@@ -190,6 +190,7 @@ func (n *node) takeEarly() error {
 func (n *node) report() {
 	now := n.reported
 	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
+	now.Proofs = n.keys.prove(n.cfg.Key)
 	if height := n.standing.height; height != now.Height || n.reportedAt.IsZero() {
 		now.Height, now.Oldest = height, n.disk.recent.oldest(height)
 	}

@@ -11,8 +11,9 @@ type report struct {
 	Witness bool `json:"witness"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
-	// Keys are the addresses of the validator keys that it holds.
-	Keys [][]byte `json:"keys"`
+	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
+	Keys   [][]byte `json:"keys"`
+	Proofs [][]byte `json:"proofs"`
 	// ClockUs is its machine's clock.
 	ClockUs int64 `json:"clock_us"`
 }
@@ -152,13 +153,6 @@ func (s *standing) others(test func(*heard) bool) map[address]bool {
 }
 
 func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)) }
-
-// holders returns how many of a set's validators are this node or a connected one.
-func (s *standing) holders(set []address) int {
-	under := *s
-	under.advance(s.height, set, s.own)
-	return under.reached
-}
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 // It sits out the doubtful heights unless it is informed or the ledger has stalled without it.

@@ -15,7 +15,6 @@ import (
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -24,6 +23,8 @@ type validatorKeys struct {
 	dir  string
 	keys map[address]cmted25519.PrivKey
 	read map[string]bool
+	// proofs is what prove last gave.
+	proofs [][]byte
 }
 
 func newValidatorKeys(dir string) *validatorKeys {
@@ -48,9 +49,20 @@ func (k *validatorKeys) refresh() error {
 	return err
 }
 
-// heldValidators lists the public halves of the keys in a directory.
-func heldValidators(dir string) (public [][]byte, err error) {
-	held := newValidatorKeys(dir)
+// prove shows that this node, whose own key is given, has each of the keys.
+func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
+	if len(k.proofs) != len(k.keys) {
+		k.proofs = nil
+		for _, key := range k.keys {
+			k.proofs = append(k.proofs, identity.ProvePossession(ed25519.PrivateKey(key), identity.Public(own)))
+		}
+	}
+	return k.proofs
+}
+
+// heldValidators lists the public halves of the keys in a node's directory.
+func heldValidators(cfg *Config) (public [][]byte, err error) {
+	held := newValidatorKeys(cfg.ValidatorKeys)
 	err = held.refresh()
 	for _, key := range held.keys {
 		public = append(public, key.PubKey().Bytes())
@@ -59,18 +71,12 @@ func heldValidators(dir string) (public [][]byte, err error) {
 }
 
 func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {
-	return k.keys[address(cmted25519.PubKey(public).Address())]
+	return k.keys[addressOf(public)]
 }
+
+func addressOf(key []byte) address { return address(cmted25519.PubKey(key).Address()) }
 
 func (k *validatorKeys) addresses() []address { return slices.Sorted(maps.Keys(k.keys)) }
-
-func addresses(root route.TrustRoot) []address {
-	var all []address
-	for _, validator := range attest.Validators(root.Data) {
-		all = append(all, address(validator.Address))
-	}
-	return all
-}
 
 // seat looks for new keys, and finds the one with which this node signs the next block.
 func (n *node) seat() {
@@ -97,19 +103,56 @@ func (n *node) seat() {
 	}
 }
 
-// checkRotations refuses a batch that would hand the ledger to validators who could not make its
-// next block, since nothing could then undo that. It goes by what peers have reported, so it is a
-// proposer's choice and no part of execution. What the broker will refuse, it lets through.
-func (n *node) checkRotations(tx *txn.Tx) error {
-	for _, body := range tx.AdminChanges() {
-		change, _, err := registry.DecodeChange(body)
-		if root := change.Rotate; err == nil && root != nil && root.Kind == attest.Kind &&
-			n.cfg.Verifiers.CheckRoot(*root) == nil {
-			set := addresses(*root)
-			if held, needed := n.standing.holders(set), quorum.Threshold(len(set)); held < needed {
-				return fmt.Errorf("running nodes hold %d of its %d keys, and a block needs %d", held, len(set), needed)
+// checkRotations refuses batches that would hand the ledger to validators who could not make its next block, since
+// nothing could then undo that. It goes by what peers have shown, so it decides cuts and votes, and is no part of
+// execution. What the broker will refuse, it lets through.
+func (n *node) checkRotations(batches ...*txn.Tx) error {
+	for _, tx := range batches {
+		for _, body := range tx.AdminChanges() {
+			change, _, _ := registry.DecodeChange(body)
+			root := change.Rotate
+			if root == nil || root.Kind != attest.Kind || n.cfg.Verifiers.CheckRoot(*root) != nil {
+				continue
+			}
+			set := quorum.Validators(root.Data)
+			if held, needed := n.signers(set), quorum.Threshold(len(set)); held < needed {
+				return fmt.Errorf("running nodes hold %d of a rotation's %d keys, and a block needs %d", held, len(set),
+					needed)
 			}
 		}
 	}
 	return nil
+}
+
+// signers counts the validators of a set as which this node and the connected ones could sign. Each signs as one.
+func (n *node) signers(set []ed25519.PublicKey) int {
+	seated := map[int]bool{}
+	seat := func(holds func(ed25519.PublicKey) bool) {
+		if at := slices.IndexFunc(set, holds); at >= 0 {
+			seated[at] = true
+		}
+	}
+	seat(func(key ed25519.PublicKey) bool { return n.keys.find(key) != nil })
+	// Under earlier rules a peer's program may give no proofs.
+	takesWord := n.rules() < registry.PossessionRules
+	for _, other := range n.cfg.others() {
+		p := n.standing.peers[other.Name]
+		if p == nil || !p.connected {
+			continue
+		}
+		seat(func(key ed25519.PublicKey) bool {
+			claims := slices.ContainsFunc(p.Keys, func(held []byte) bool { return address(held) == addressOf(key) })
+			return claims && (takesWord || identity.Possesses(other.Key, identity.PublicKey(key), p.Proofs))
+		})
+	}
+	return len(seated)
+}
+
+func (n *node) rules() uint32 {
+	if n.chain.last == nil {
+		return n.cfg.Genesis.InForce().Rules
+	}
+	state := n.disk.store.Final()
+	defer state.Release()
+	return n.chain.executor.broker.View(state).Registry().InForce().Rules
 }

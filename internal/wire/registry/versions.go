@@ -19,6 +19,9 @@ const (
 // FirstRules is the version of the broker's rules on a ledger whose state names none.
 const FirstRules = 2
 
+// PossessionRules is the first version under which every node's program proves which validator keys it holds.
+const PossessionRules = 3
+
 // Versions says which code makes a ledger's blocks. Every later build must be able to read it from
 // the registry, and every earlier one too, for that is how it learns that it must stop.
 type Versions struct {
