@@ -1,4 +1,4 @@
-// Package disks_test runs a CometBFT ledger of real processes whose disks run short or are replaced.
+// Package disks_test runs a CometBFT ledger of real processes whose disks run short, fail or are replaced.
 package disks_test
 
 import (
@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
@@ -26,7 +27,7 @@ func (d markedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func TestMain(m *testing.M) {
-	vfs.Default = markedDisk{vfs.Default}
+	vfs.Default = markedDisk{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(obeyMarkers))}
 	testnet.Main(m, nil)
 }
 

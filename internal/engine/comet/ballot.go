@@ -12,9 +12,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
 
-// machineHeights is how often CometBFT is started afresh, which keeps its log short.
-const machineHeights = 256
-
 // ballot is all that a node knows about the height after its last stored block.
 type ballot struct {
 	height int64
@@ -200,7 +197,7 @@ func (n *node) commit() (done bool, err error) {
 		n.host.Executed(n.disk.store.Tip())
 	}
 	n.forwarder.bodies.advance(b.height, d.txs)
-	if b.decidedBy >= 0 || n.chain.beginsEpoch() || b.height%machineHeights == 0 || !b.joined {
+	if b.decidedBy >= 0 || n.chain.beginsEpoch() || !b.joined {
 		n.stopMachine()
 	}
 	n.pacer.decided(d.stamp, n.clock.now())

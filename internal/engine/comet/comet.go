@@ -27,6 +27,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/contract"
@@ -79,8 +80,10 @@ type Config struct {
 	// Watermark is a file beside the keys, outside DataDir. The last signature is kept in its directory too.
 	Watermark string
 	DataDir   string
-	Keyring   keyring.Config
-	History   history.Config
+	// Disk holds those files, and is the machine's own unless set.
+	Disk    vfs.FS
+	Keyring keyring.Config
+	History history.Config
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.
 	Listener, ConsensusListener net.Listener
 	Logger                      *slog.Logger
@@ -138,6 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	defer cfg.ConsensusListener.Close()
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.Disk = cmp.Or(cfg.Disk, vfs.Default)
 	if cfg.Metrics == nil {
 		cfg.Metrics = prometheus.NewRegistry()
 	}

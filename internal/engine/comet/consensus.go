@@ -77,10 +77,11 @@ type (
 
 // startMachine starts consensus at a height. The parent is nil for an epoch's first block.
 func startMachine(
-	log logger, path consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook,
+	log logger, file consensusLog, e *epoch, key *signer, height int64, parent *types.Commit, first *outlook,
 ) (*machine, error) {
 	before := e.stateBefore(height, parent)
-	if err := path.rewrite(e, height, before.LastBlockHeight); err != nil {
+	writer, err := file.open(e, height)
+	if err != nil {
 		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
 	}
 	m := &machine{
@@ -91,7 +92,6 @@ func startMachine(
 	m.ctx, m.cancel = context.WithCancel(log.stopping)
 	log.stopping = m.ctx
 	m.outlook.Store(first)
-	m.settings.SetWalFile(string(path))
 	m.settings.CreateEmptyBlocks, m.settings.TimeoutCommit = false, 0
 
 	blocks, evidence := blockStore{machine: m, parent: parent}, state.EmptyEvidencePool{}
@@ -99,7 +99,8 @@ func startMachine(
 	executor := state.NewBlockExecutor(stateStore{epoch: e}, log, app, &mempool.NopMempool{}, evidence, blocks)
 	m.state = consensus.NewState(m.settings, before, executor, blocks, m, evidence)
 	m.state.SetLogger(log)
-	m.state.SetPrivValidator(voter{key, m})
+	m.state.SetPrivValidator(loggedVoter{voter{key, m}, writer})
+	writer.install(m.state)
 
 	// Consensus needs a bus, and a reactor to drain its statistics. The bus is stopped, so publishing to it
 	// costs nothing, and the reactor has no peers.
@@ -115,7 +116,6 @@ func startMachine(
 }
 
 func (m *machine) run(reactor *consensus.Reactor) {
-	defer releaseLog(m.state)
 	if err := reactor.Start(); err != nil {
 		m.tell(fmt.Errorf("start CometBFT: %w", err))
 		return

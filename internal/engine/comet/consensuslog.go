@@ -1,21 +1,27 @@
 package comet
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	ossignal "os/signal"
-	"path/filepath"
+	"io"
+	"io/fs"
 	"reflect"
+	"slices"
+	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
-// consensusLog is the path of CometBFT's write-ahead log. Replaying it gives a validator back its lock.
-type consensusLog string
+// consensusLog is the file of the messages that CometBFT has had at one height, in CometBFT's own encoding.
+// Replaying them gives a validator back its lock.
+type consensusLog struct {
+	disk vfs.FS
+	path string
+}
 
 // logged is one entry of the log, with its vote if it is one.
 type logged struct {
@@ -24,11 +30,15 @@ type logged struct {
 }
 
 // read returns what the log holds for one height.
-func (path consensusLog) read(height int64) (entries []logged, err error) {
+func (l consensusLog) read(height int64) (entries []logged, err error) {
+	names, err := l.rotated()
+	if err != nil {
+		return nil, err
+	}
 	var written []byte
-	for _, name := range append(path.rotated(), string(path)) {
-		more, err := os.ReadFile(name)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+	for _, name := range append(names, l.path) {
+		more, err := readFile(l.disk, name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
 		written = append(written, more...)
@@ -58,21 +68,27 @@ func (path consensusLog) read(height int64) (entries []logged, err error) {
 	}
 }
 
-// rotated lists the files that CometBFT has moved aside, oldest first.
-func (path consensusLog) rotated() []string {
-	names, _ := filepath.Glob(string(path) + ".[0-9]*") // the pattern is valid
-	return names
+// rotated lists the files that CometBFT's own writer moved aside under an earlier release, oldest first.
+func (l consensusLog) rotated() (paths []string, err error) {
+	dir := l.disk.PathDir(l.path)
+	names, err := l.disk.List(dir)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		suffix, found := strings.CutPrefix(name, l.disk.PathBase(l.path)+".")
+		if found && strings.Trim(suffix, "0123456789") == "" {
+			paths = append(paths, l.disk.PathJoin(dir, name))
+		}
+	}
+	return paths, err
 }
 
-// rewrite leaves only one height's entries, after the mark that CometBFT looks for. Without that mark
-// CometBFT would skip the replay, and so it would with a mark for the height's own end.
+// open leaves only one height's entries in the log, durably, and returns its writer.
 //
 // A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
 // its first is left out.
-func (path consensusLog) rewrite(e *epoch, height, lastBlock int64) error {
-	entries, err := path.read(height)
+func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
+	entries, err := l.read(height)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	votes := newTally(e)
 	for _, entry := range entries {
@@ -80,43 +96,132 @@ func (path consensusLog) rewrite(e *epoch, height, lastBlock int64) error {
 			votes.add(entry.vote)
 		}
 	}
-	file, err := os.Create(string(path) + ".new")
-	if err != nil {
-		return err
+	w := &logWriter{height: height}
+	w.encoder = consensus.NewWALEncoder(&w.entries)
+	if w.file, err = l.disk.Create(l.path+".new", vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
 	}
-	out := bufio.NewWriter(file)
-	encoder := consensus.NewWALEncoder(out)
-	err = encoder.Encode(&consensus.TimedWALMessage{Msg: consensus.EndHeightMessage{Height: lastBlock}})
 	for _, entry := range entries {
 		if entry.vote == nil || !votes.overruled(entry.vote) {
-			err = errors.Join(err, encoder.Encode(entry.TimedWALMessage))
+			err = errors.Join(err, w.encoder.Encode(entry.TimedWALMessage))
 		}
 	}
-	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, w.sync()); err == nil {
+		err = l.replace()
+	}
+	if err != nil {
+		return nil, errors.Join(err, w.file.Close())
+	}
+	return w, nil
+}
+
+// replace puts the new file in the place of all the old ones.
+func (l consensusLog) replace() error {
+	rotated, err := l.rotated()
+	if err == nil {
+		err = l.disk.Rename(l.path+".new", l.path)
+	}
+	for _, path := range rotated {
+		if err == nil {
+			err = l.disk.Remove(path)
+		}
+	}
+	return errors.Join(err, syncDir(l.disk, l.disk.PathDir(l.path)))
+}
+
+// logWriter takes the place of CometBFT's own, which syncs five times a block, and after one failed write
+// refuses every later vote in silence. This one keeps a height's entries in memory until a signature rests
+// on them. Each height overwrites the last, whose block the driver has by then. It belongs to CometBFT's goroutine.
+type logWriter struct {
+	file    vfs.File
+	encoder *consensus.WALEncoder
+	height  int64
+	entries bytes.Buffer
+	// synced is how many of those bytes are on the disk.
+	synced int
+}
+
+// install gives the writer to a state that has not started. CometBFT takes any consensus.WAL that it finds in this
+// field, and exports no way to set it.
+func (w *logWriter) install(state *consensus.State) {
+	field := reflect.ValueOf(state).Elem().FieldByName("wal")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(w))
+}
+
+func (w *logWriter) Write(message consensus.WALMessage) error {
+	switch message := message.(type) {
+	case types.EventDataRoundState: // a replay works its steps out again
+		return nil
+	case consensus.EndHeightMessage:
+		w.entries.Reset()
+		w.height, w.synced = message.Height+1, 0
+		return nil
+	}
+	return w.encoder.Encode(&consensus.TimedWALMessage{Msg: message})
+}
+
+// WriteSync is for this validator's own votes, which its last signatures restore, and for the end of a height.
+func (w *logWriter) WriteSync(message consensus.WALMessage) error { return w.Write(message) }
+
+// FlushAndSync comes before each signature, and is not told which. loggedVoter is, and syncs in its place.
+func (*logWriter) FlushAndSync() error { return nil }
+
+func (w *logWriter) sync() error {
+	if _, err := w.file.WriteAt(w.entries.Bytes()[w.synced:], int64(w.synced)); err != nil {
 		return err
 	}
-	err = os.Rename(file.Name(), string(path))
-	for _, name := range path.rotated() {
-		if err == nil {
-			err = os.Remove(name)
-		}
+	if err := w.file.SyncData(); err != nil {
+		return err
 	}
-	return errors.Join(err, syncDir(filepath.Dir(string(path))))
+	w.synced = w.entries.Len()
+	return nil
 }
 
-// releaseLog ends the two goroutines, the ticker and the signal handler that a stopped state's log leaves behind.
-// CometBFT expects to stop only with its process, and exports no way to reach them.
-func releaseLog(stopped *consensus.State) {
-	if log, opened := unexported(stopped, "wal").(*consensus.BaseWAL); opened {
-		file := log.Group().Head
-		if hangups, has := unexported(file, "hupc").(chan os.Signal); has {
-			ossignal.Stop(hangups)
-		}
-		_ = file.Close() // the state has synced it
+// SearchForEndHeight returns what is to be replayed after an earlier height.
+func (w *logWriter) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	if height >= w.height {
+		return nil, false, nil
 	}
+	return io.NopCloser(bytes.NewReader(slices.Clone(w.entries.Bytes()))), true, nil
 }
 
-func unexported(pointer any, name string) any {
-	field := reflect.ValueOf(pointer).Elem().FieldByName(name)
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
+func (*logWriter) Start() error  { return nil }
+func (w *logWriter) Stop() error { return w.file.Close() }
+func (*logWriter) Wait()         {}
+
+// loggedVoter signs only once all that led to the signature is on the disk. The exceptions are the proposal and
+// the prevote of round 0: no lock can precede them, and neither makes one.
+type loggedVoter struct {
+	voter
+	log *logWriter
+}
+
+func (v loggedVoter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if err := v.syncIf(proposal.Round > 0); err != nil {
+		return err
+	}
+	return v.voter.SignProposal(chainID, proposal)
+}
+
+func (v loggedVoter) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if err := v.syncIf(vote.Round > 0 || vote.Type == cmtproto.PrecommitType); err != nil {
+		return err
+	}
+	return v.voter.SignVote(chainID, vote)
+}
+
+// syncIf ends the node on a failed write. It signs nothing more meanwhile, since a second sync may falsely succeed.
+func (v loggedVoter) syncIf(needed bool) error {
+	if v.machine.ctx.Err() != nil {
+		return errWithheld
+	}
+	if !needed {
+		return nil
+	}
+	err := v.log.sync()
+	if err != nil {
+		v.machine.tell(fmt.Errorf("write CometBFT's log: %w", err))
+		v.machine.cancel()
+	}
+	return err
 }

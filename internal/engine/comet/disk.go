@@ -3,6 +3,7 @@ package comet
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -25,27 +26,28 @@ type disk struct {
 
 func openDisk(cfg *Config) (_ *disk, err error) {
 	dir := filepath.Join(cfg.DataDir, "consensus")
-	d := &disk{log: consensusLog(filepath.Join(dir, "log"))}
+	d := &disk{log: consensusLog{cfg.Disk, filepath.Join(dir, "log")}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
 		}
 	}()
-	if d.store, err = store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{Logger: cfg.Logger}); err != nil {
+	d.store, err = store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{Logger: cfg.Logger, FS: cfg.Disk})
+	if err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.store.Close)
-	if err := errors.Join(os.MkdirAll(dir, 0o700), syncDir(cfg.DataDir)); err != nil {
+	if err := errors.Join(cfg.Disk.MkdirAll(dir, 0o700), syncDir(cfg.Disk, cfg.DataDir)); err != nil {
 		return nil, err
 	}
-	if d.recent, err = openRecent(dir); err != nil {
+	if d.recent, err = openRecent(cfg.Disk, dir); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.recent.close)
 
 	// Where there are peers, they stand in for a lost watermark.
 	alone := len(cfg.Nodes) == 1
-	if d.watermark, err = watermark.Open(vfs.Default, cfg.Watermark, !alone || d.store.Height() == 0); err != nil {
+	if d.watermark, err = watermark.Open(cfg.Disk, cfg.Watermark, !alone || d.store.Height() == 0); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
@@ -54,7 +56,8 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
-	if d.lastSigned, err = openLastSigned(filepath.Join(filepath.Dir(cfg.Watermark), "last-signed")); err != nil {
+	d.lastSigned, err = openLastSigned(cfg.Disk, filepath.Join(filepath.Dir(cfg.Watermark), "last-signed"))
+	if err != nil {
 		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
 	}
 	d.closers = append(d.closers, d.lastSigned.file.Close)
@@ -73,4 +76,21 @@ func (d *disk) close() (err error) {
 		err = errors.Join(err, d.closers[i]())
 	}
 	return err
+}
+
+func readFile(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func syncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

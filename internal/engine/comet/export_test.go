@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -116,7 +117,7 @@ func (f Forger) Vary(p *Packet, by time.Duration) bool {
 // LoseUnsyncedLog cuts a stopped node's consensus log back to where it was when the node made its last
 // signature, if that is the log's last vote. Nothing after that point need have reached the disk.
 func LoseUnsyncedLog(path, lastSignedPath string) error {
-	last := must(openLastSigned(lastSignedPath))
+	last := must(openLastSigned(vfs.Default, lastSignedPath))
 	defer last.file.Close()
 	written := must(os.ReadFile(path))
 	reader := bytes.NewReader(written)

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
@@ -56,7 +58,7 @@ func (p *pair) start(self int) *node {
 	}))
 	h.Start(host.Final{Block: &ledgerv1.Block{}, State: state}, state)
 	f := &forwarder{
-		host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(p.t.TempDir())),
+		host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(vfs.Default, p.t.TempDir())),
 		feeds: map[int]*feed{},
 	}
 	f.setOpen(true)

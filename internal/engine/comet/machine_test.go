@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -79,7 +80,7 @@ func someBlock(name string) types.BlockID {
 }
 
 func (c council) signer(t *testing.T, dir string, as address) *signer {
-	last := must(openLastSigned(filepath.Join(dir, "last-signed")))
+	last := must(openLastSigned(vfs.Default, filepath.Join(dir, "last-signed")))
 	t.Cleanup(func() { _ = last.file.Close() })
 	return &signer{last, c.epoch, c.keys[as]}
 }
@@ -122,8 +123,8 @@ func TestRestartKeepsTheLock(t *testing.T) {
 			}
 			key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
 			start := func() *machine {
-				return must(startMachine(log, consensusLog(filepath.Join(dir, "log")), c.epoch, key, height, parent,
-					&outlook{patience: time.Hour}))
+				file := consensusLog{vfs.Default, filepath.Join(dir, "log")}
+				return must(startMachine(log, file, c.epoch, key, height, parent, &outlook{patience: time.Hour}))
 			}
 			voteAt := func(m *machine, at step) *types.Vote {
 				for output := range m.outputs {
@@ -170,13 +171,13 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	sign := func(s *signer, at step, block string) (*types.Vote, error) {
 		return s.signVote(c.vote(self, at, someBlock(block)).ToProto())
 	}
-	first := &signer{must(openLastSigned(filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
+	first := &signer{must(openLastSigned(vfs.Default, filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
 	earlier := must(sign(first, prevote, "one"))
 	if err := first.last.file.Close(); err != nil {
 		t.Fatal(err)
 	}
 
-	kept := &signer{must(openLastSigned(filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
+	kept := &signer{must(openLastSigned(vfs.Default, filepath.Join(dir, "last-signed"))), c.epoch, c.keys[self]}
 	for name, at := range map[string]step{
 		"the same step": prevote, "an earlier height": {9, 5, cmtproto.PrecommitType},
 	} {

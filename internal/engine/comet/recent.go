@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -58,7 +57,7 @@ type kept struct {
 	decision *decision
 }
 
-func openRecent(dir string) (_ *recent, err error) {
+func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 	r := &recent{heights: map[int64]*kept{}}
 	defer func() {
 		if err != nil {
@@ -67,11 +66,11 @@ func openRecent(dir string) (_ *recent, err error) {
 	}()
 	for i := range r.files {
 		path := filepath.Join(dir, fmt.Sprint("recent-", i))
-		if r.files[i].File, err = vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		if r.files[i].File, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
 		}
 		// A killed process may have left records in the page cache alone.
-		written, err := os.ReadFile(path)
+		written, err := readFile(disk, path)
 		if err := errors.Join(err, r.files[i].SyncData()); err != nil {
 			return nil, err
 		}
@@ -79,7 +78,7 @@ func openRecent(dir string) (_ *recent, err error) {
 			return nil, err
 		}
 	}
-	return r, syncDir(dir)
+	return r, syncDir(disk, dir)
 }
 
 // load takes a file's records, up to the first that is torn or left from an earlier height.
@@ -225,12 +224,4 @@ func (r *recent) close() (err error) {
 		}
 	}
 	return err
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 	c, dir := newCouncil(4), t.TempDir()
-	r := must(openRecent(dir))
+	r := must(openRecent(vfs.Default, dir))
 	decide := func(block *content) {
 		p := c.propose(0, nil, block.manifest)
 		if err := r.keep(block); err != nil {
@@ -46,7 +48,7 @@ func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 		if err := os.WriteFile(path, append(after[:written:written], before[written:]...), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		r := must(openRecent(dir))
+		r := must(openRecent(vfs.Default, dir))
 		if found := r.content(height, lost.id); (found != nil) != (written >= afterLost) {
 			t.Fatalf("with %d bytes written, the first content is %v", written, found)
 		}

@@ -53,8 +53,8 @@ type lastSigned struct {
 	recalled map[step]bool
 }
 
-func openLastSigned(path string) (*lastSigned, error) {
-	file, err := watermark.Open(vfs.Default, path, true)
+func openLastSigned(disk vfs.FS, path string) (*lastSigned, error) {
+	file, err := watermark.Open(disk, path, true)
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func newChain(config Config) *chain {
 
 // open brings the ledger to its last durable block, signed and served.
 func (c *chain) open() (err error) {
-	if c.store, err = store.Open(c.DataDir, store.Options{Logger: c.Logger, FS: c.disk}); err != nil {
+	if c.store, err = store.Open(c.DataDir, store.Options{Logger: c.Logger, FS: c.Disk}); err != nil {
 		return err
 	}
 	if c.signer, err = openSigner(&c.Config, c.store.Height() == 0); err != nil {

@@ -85,14 +85,14 @@ func newFixture(t *testing.T) *fixture {
 		DataDir: filepath.Join(t.TempDir(), "data"), Watermark: filepath.Join(t.TempDir(), "watermark"),
 		Validators: f.heldKeys, DecryptionKeys: t.TempDir(),
 		Verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
-		Key:       identity.NewKey(), Logger: slog.New(slog.DiscardHandler), disk: vfs.Default,
+		Key:       identity.NewKey(), Logger: slog.New(slog.DiscardHandler), Disk: vfs.Default,
 	}
 	return f
 }
 
 // inMemory moves the ledger to another disk.
 func (f *fixture) inMemory(disk vfs.FS) {
-	f.disk, f.DataDir, f.Watermark = disk, "data", "watermark"
+	f.Disk, f.DataDir, f.Watermark = disk, "data", "watermark"
 }
 
 // open returns a chain that has no goroutines: the test cuts and finalizes its blocks.

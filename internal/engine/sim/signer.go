@@ -26,7 +26,7 @@ type signer struct {
 }
 
 func openSigner(config *Config, unused bool) (*signer, error) {
-	file, err := watermark.Open(config.disk, config.Watermark, unused)
+	file, err := watermark.Open(config.Disk, config.Watermark, unused)
 	if errors.Is(err, fs.ErrNotExist) && !unused {
 		return nil, fmt.Errorf("its data holds blocks but its watermark is missing, so nothing shows that the data "+
 			"is the latest; "+

@@ -77,7 +77,8 @@ type Config struct {
 	// Stuck is as in host.Config.
 	Stuck func(run string)
 
-	disk vfs.FS
+	// Disk holds the data and the watermark, and is the machine's own unless set.
+	Disk vfs.FS
 }
 
 func (c *Config) validate() error {
@@ -98,7 +99,7 @@ func (c *Config) validate() error {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.disk = cmp.Or(config.disk, vfs.Default)
+	config.Disk = cmp.Or(config.Disk, vfs.Default)
 	if config.Metrics == nil {
 		config.Metrics = prometheus.NewRegistry()
 	}

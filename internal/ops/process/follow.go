@@ -73,7 +73,7 @@ func (p *process) staysIn(network *netfile.Network) bool {
 }
 
 // follow runs the process whenever the network lists it, and starts it afresh when its address or its
-// ledger's nodes change.
+// ledger's nodes change, or its disk has stalled.
 func (p *process) follow(ctx context.Context, run runner) error {
 	metrics := new(runMetrics)
 	p.Metrics.MustRegister(metrics)
@@ -109,11 +109,16 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		metrics.Store(prometheus.NewRegistry())
 		next.Metrics = metrics.Load()
 		replaced, err := next.runOnce(ctx, run)
-		if metrics.Store(nil); !replaced {
+		metrics.Store(nil)
+		switch {
+		case replaced:
+			p.Logger.Info("following a change to its ledger's machines")
+		case errors.Is(err, errStalled):
+			p.Logger.Warn("the disk answers again, so this node starts afresh")
+		default:
 			return err
 		}
 		p.Ready(false)
-		p.Logger.Info("following a change to its ledger's machines")
 		seen = nil
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
@@ -57,7 +58,8 @@ func runLedger(ctx context.Context, p *process) error {
 		return err
 	}
 	headroom.Limit()
-	return abandonIfStuck(ctx, p, func() error { return afterLedger(run(ctx, p, past)) })
+	node := func(ctx context.Context) error { return afterLedger(run(ctx, p, past)) }
+	return abandonIfStuck(ctx, p, func() error { return leaveWhileStalled(ctx, p, node) })
 }
 
 // keepName refuses a network file that names another network than the one that the node has served.
@@ -83,6 +85,10 @@ func keepName(p *process) error {
 func afterLedger(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 		return hint.Next(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
+	}
+	if errors.Is(err, store.ErrRemoved) {
+		return hint.Next(err, "stop whatever removes its files, put them back or else empty the data directory, "+
+			"and start it again")
 	}
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+

@@ -42,7 +42,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
 		EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes:       nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
-		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name),
+		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: p.Disk,
 		Keyring: keyringOf(p), History: past,
 		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger,
 		Metrics: p.Metrics,

@@ -23,6 +23,7 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		Assist:         l.Assists(),
 		History:        past,
 		DataDir:        p.Layout.NodeData(p.Name),
+		Disk:           p.Disk,
 		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),
 		Watermark:      p.Layout.Watermark(p.Name),
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },

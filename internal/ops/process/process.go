@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/chain"
@@ -72,6 +73,8 @@ type process struct {
 	// Listener is open on the process's address. A relay has none.
 	Listener net.Listener
 	Metrics  prometheus.Registerer
+	// Disk is for a node's data and watermarks.
+	Disk vfs.FS
 	// Ready must be called with true once the process serves: the launcher waits for that. Later calls
 	// change the answer of /readyz.
 	Ready func(ready bool)

@@ -70,7 +70,28 @@ func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) 
 		return 0, err
 	}
 	l.size += int64(size)
-	return plain, l.file.SyncData()
+	if err := l.file.SyncData(); err != nil {
+		return 0, err
+	}
+	return plain, l.checkPresent()
+}
+
+// checkPresent fails if a restart would not find the block that was just synced. Writes to a file that has
+// been deleted, or replaced by a copy, go on succeeding.
+func (l *blockLog) checkPresent() error {
+	for _, name := range []string{formatName, tablesName} {
+		if _, err := l.dir.fs.Stat(l.dir.join(name)); err != nil {
+			return fmt.Errorf("%w: %w", ErrRemoved, err)
+		}
+	}
+	named, err := l.dir.fs.Stat(l.dir.join(l.name))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRemoved, err)
+	}
+	if named.Size() < l.size {
+		return fmt.Errorf("%w: %s is another file now", ErrRemoved, l.name)
+	}
+	return nil
 }
 
 func (l *blockLog) close() error {

@@ -33,6 +33,8 @@ import (
 var (
 	// ErrCorrupt means that the files are not what the store wrote. A torn last write is not corruption.
 	ErrCorrupt = errors.New("the data directory is corrupt")
+	// ErrRemoved means that files were deleted or replaced while the store had them open.
+	ErrRemoved = errors.New("the data directory was deleted or replaced under the running node")
 	// ErrNoBlock means that the history does not hold that height.
 	ErrNoBlock = errors.New("no such block")
 )
@@ -40,7 +42,7 @@ var (
 // Options may be left zero.
 type Options struct {
 	Logger *slog.Logger
-	// FS stands in for the disk in tests of power loss and write errors.
+	// FS is the disk, and the machine's own unless set.
 	FS vfs.FS
 	// GenerationBytes is the usual weight of blocks between two checkpoints.
 	GenerationBytes int

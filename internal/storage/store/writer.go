@@ -28,7 +28,7 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 	}
 	w.salt.putHeader(header, height, flags, body...)
 	size := sizeOf(parts)
-	if size >= directBytes && w.dir.fs == vfs.Default {
+	if size >= directBytes && vfs.Root(w.dir.fs) == vfs.Default {
 		if direct, err := openDirect(w.dir.join(name)); err == nil {
 			return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
 		}
