@@ -46,6 +46,9 @@ type Env struct {
 	Allow func(Work) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
+	// PlacelessErrors keeps files and lines out of handlers' errors under rules 2, as later rules do. It is for a
+	// ledger whose validators all change to a new version of Ferry at one height.
+	PlacelessErrors bool
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)

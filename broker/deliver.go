@@ -162,6 +162,10 @@ func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
 			if err != nil || reader.Len() > 0 {
 				return errors.New("a rotation is malformed or not the last message")
 			}
+			// Validators' builds may differ in their verifiers for other kinds.
+			if b.settings.versions.Rules >= 3 && root.Kind != r.peer.Root.Kind {
+				return errors.New("a rotation changes the kind of trust root")
+			}
 			return b.broker.config.Verifier.CheckRoot(root)
 		}
 		p := b.pair(r, message.Kind == route.Receipt, message.Pair)

@@ -3,11 +3,8 @@ package broker
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"tidewater.example/ferry/contract"
@@ -84,7 +81,7 @@ func (h *handlerContext) lend(original []byte) []byte {
 }
 
 // guard runs contract code, and returns nil if it succeeded. panicked gets what the failure's text leaves out.
-func guard(inBroker *bool, handler func() error, panicked func(cause any)) (failed *failure) {
+func guard(inBroker *bool, words wording, handler func() error, panicked func(cause any)) (failed *failure) {
 	defer func() {
 		cause := recover()
 		if *inBroker {
@@ -95,28 +92,13 @@ func guard(inBroker *bool, handler func() error, panicked func(cause any)) (fail
 		}
 		if cause != nil {
 			panicked(cause)
-			failed = &failure{text: cleanText(codePanic + ": " + describe(cause)), panicked: true}
+			failed = &failure{text: words.of(codePanic + ": " + describe(cause)), panicked: true}
 		}
 	}()
 	if err := handler(); err != nil {
-		return &failure{text: cleanText(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+		return &failure{text: words.of(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
 	}
 	return nil
-}
-
-// describe avoids printing an arbitrary value, whose addresses would differ between validators.
-func describe(cause any) string {
-	switch cause.(type) {
-	case runtime.Error:
-		return codeRuntimeError
-	case string, error:
-		return fmt.Sprint(cause)
-	}
-	return fmt.Sprintf("%T", cause)
-}
-
-func cleanText(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "")
 }
 
 // run commits the handler's effects if it succeeds, and discards them if not.

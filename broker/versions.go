@@ -58,14 +58,23 @@ func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
 	return nil
 }
 
-// MayAccept refuses a transaction that asks for versions which this program lacks. It is for admission and
-// for votes, which keep such an upgrade out of blocks until a quorum has it. Execution must not depend on it.
+// MayAccept refuses a transaction that asks for versions or a verifier which this program lacks. It is for admission
+// and for votes, which keep such a change out of blocks until a quorum can run it. Execution must not depend on it.
 func (b *Broker) MayAccept(tx *txn.Tx) error {
 	for _, body := range tx.AdminChanges() {
-		if change, _, _ := registry.DecodeChange(body); change.Upgrade != nil {
+		var err error
+		switch change, _, _ := registry.DecodeChange(body); {
+		case change.Upgrade != nil:
 			if lacking := b.build.Lacks(change.Upgrade.Versions); !lacking.Empty() {
-				return fmt.Errorf("this node lacks %.200v", lacking)
+				err = fmt.Errorf("this node lacks %.200v", lacking)
 			}
+		case change.SetPeer != nil:
+			err = b.config.Verifier.CheckKind(change.SetPeer.Root.Kind)
+		case change.Trust != nil:
+			err = b.config.Verifier.CheckKind(change.Trust.Root.Kind)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -99,7 +99,7 @@ func (v *View) QueryContract(service string, input []byte) (output []byte, err e
 	}
 	reader := &appReader{view: v, service: service}
 	var cause any
-	failed := guard(&reader.inBroker, func() (err error) {
+	failed := guard(&reader.inBroker, wording{}, func() (err error) {
 		output, err = found.handlers.Query(reader, input)
 		return err
 	}, func(panicked any) { cause = panicked })

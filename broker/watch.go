@@ -44,11 +44,11 @@ func (h *handlerContext) watched(handler func() error) *failure {
 	}
 	watcher := b.broker.watcher
 	if watcher == nil {
-		return guard(&h.inBroker, handler, func(any) {})
+		return guard(&h.inBroker, b.wording(), handler, func(any) {})
 	}
 	watcher.Started(h.named())
 	defer watcher.Ended()
-	return guard(&h.inBroker, handler, watcher.Panicked)
+	return guard(&h.inBroker, b.wording(), handler, watcher.Panicked)
 }
 
 func (h *handlerContext) named() Run {

@@ -93,6 +93,14 @@ func (v *Verifiers) CheckRoot(root TrustRoot) error {
 	return verifier.CheckRoot(root.Data)
 }
 
+// CheckKind returns an error unless there is a verifier for a kind of trust root.
+func (v *Verifiers) CheckKind(kind string) error {
+	if v.kinds[kind] == nil {
+		return fmt.Errorf("this program has no verifier for trust roots of kind %.64q", kind)
+	}
+	return nil
+}
+
 // CheckExpiry returns an error that wraps ErrProof if the root has expired at a time.
 func (v *Verifiers) CheckExpiry(root TrustRoot, nowMs int64) error {
 	expirer, expires := v.kinds[root.Kind].(Expirer)

@@ -1,0 +1,43 @@
+package broker
+
+import (
+	"fmt"
+	"regexp"
+	"runtime"
+	"strings"
+)
+
+// sourcePlaces matches what libraries of errors add to a text: " [dir/file.go:10]", or the frames of a stack.
+var sourcePlaces = regexp.MustCompile(` \[[^\[\]\n]*\.go:\d+\]|\n[^\n]*\n\t[^\n]*\.(go|s):\d+( \+0x[0-9a-f]+)?`)
+
+// wording makes a handler's failure into text for receipts and state.
+type wording struct {
+	// placeless leaves out places in the source code, which differ between two builds of one contract.
+	placeless bool
+}
+
+func (b *Block) wording() wording {
+	return wording{placeless: b.settings.versions.Rules >= 3 || b.env.PlacelessErrors}
+}
+
+func (w wording) of(text string) string {
+	if w.placeless && strings.Contains(text, ".go:") {
+		text = sourcePlaces.ReplaceAllString(text, "")
+	}
+	return cleanText(text)
+}
+
+// describe avoids printing an arbitrary value, whose addresses would differ between validators.
+func describe(cause any) string {
+	switch cause.(type) {
+	case runtime.Error:
+		return codeRuntimeError
+	case string, error:
+		return fmt.Sprint(cause)
+	}
+	return fmt.Sprintf("%T", cause)
+}
+
+func cleanText(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "")
+}
