@@ -10,9 +10,15 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-// maxDescriptionTerms bounds the keys and values in a record's description, and so the work of reading it. A node
-// is ten terms in at least 105 bytes, so a sound record reaches member.MaxBytes first.
-const maxDescriptionTerms = 8192
+// These bound the work of reading a record's description.
+const (
+	// maxTerms counts keys and values. A gateway is seven in over 100 bytes, so a sound record reaches
+	// member.MaxBytes first.
+	maxTerms = 8192
+	// maxKeyNames keeps the work linear, since the decoder compares each key with the others of its table. A sound
+	// record has some fifty, and one for each contract.
+	maxKeyNames = 512
+)
 
 // PartOf reads a record's description, and checks that it speaks of its own member alone.
 //
@@ -27,8 +33,8 @@ func PartOf(record *member.Record) (*Network, error) {
 }
 
 func readPart(record *member.Record) (*Network, error) {
-	if countTerms(record.Description) > maxDescriptionTerms {
-		return nil, fmt.Errorf("it has over %d keys and values", maxDescriptionTerms)
+	if terms, keyNames := measure(record.Description); terms > maxTerms || keyNames > maxKeyNames {
+		return nil, fmt.Errorf("it has over %d keys and values, or over %d different keys", maxTerms, maxKeyNames)
 	}
 	described := new(Network)
 	if err := toml.Unmarshal(record.Description, described); err != nil {
@@ -49,12 +55,16 @@ func readPart(record *member.Record) (*Network, error) {
 	return part, part.CheckPart(record.Name)
 }
 
-// countTerms stops at the first syntax error, as the decoder will.
-func countTerms(text []byte) (terms int) {
+// measure stops at the first syntax error, as the decoder will.
+func measure(text []byte) (terms, keyNames int) {
+	names := map[string]bool{}
 	var count func(*unstable.Node)
 	count = func(node *unstable.Node) {
 		if node.Kind != unstable.KeyValue {
 			terms++
+		}
+		if node.Kind == unstable.Key {
+			names[string(node.Data)] = true
 		}
 		for children := node.Children(); children.Next(); {
 			count(children.Node())
@@ -64,5 +74,5 @@ func countTerms(text []byte) (terms int) {
 	for parser.Reset(text); parser.NextExpression(); {
 		count(parser.Expression())
 	}
-	return terms
+	return terms, len(names)
 }

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-// costlyDescriptions are each past the limit on terms at size 30,000, and within it at 2,000.
 func costlyDescriptions(size int) map[string]string {
 	var keys, tables strings.Builder
 	for i := range min(size, 6000) {
@@ -50,6 +49,13 @@ func TestR20NoDescriptionIsCostlyToRefuse(t *testing.T) {
 				t.Errorf("%s of size %d took %d bytes, and gave %.1000v", name, size, allocated, err)
 			}
 		}
+	}
+}
+
+func TestR20ADescriptionHasFewDifferentKeys(t *testing.T) {
+	_, err := netfile.PartOf(recordOf([]byte(costlyDescriptions(513)["unknown tables"])))
+	if err == nil || !strings.Contains(err.Error(), "512 different keys") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -58,6 +58,8 @@ type follower struct {
 	// ids are those of current's records.
 	ids   []uint64
 	links map[endpoint]*Link
+	// answered is the last list of its own ledger's nodes at which the process got an answer.
+	answered []netfile.Node
 	// contact is the node with which a relay last swapped records, unless that failed.
 	contact *contact
 	// complaints holds the last failure of each task, so that one which lasts is logged once.
@@ -161,15 +163,20 @@ func (f *follower) home(network *netfile.Network) []netfile.Node {
 }
 
 // askHome turns to nodes that a relay has only heard of when those that it knew are gone. A thief with the
-// record key could otherwise keep it from ever hearing of the next key.
+// record key could otherwise keep it from ever hearing of the next key. Last it tries those that answered before,
+// since a node whose new address was mistyped stays on its old one, and gets the correction there.
 func (f *follower) askHome(ctx context.Context, turn int) {
-	known, heard := f.home(f.trusted), f.home(f.current)
-	if len(known) == 0 {
+	choices := [][]netfile.Node{f.home(f.trusted), f.home(f.current), f.answered}
+	if len(choices[0]) == 0 {
 		return
 	}
-	f.closeLinks(slices.Concat(known, heard))
-	if !f.askNodes(ctx, known, turn) && !slices.EqualFunc(known, heard, netfile.Node.Same) {
-		f.askNodes(ctx, heard, turn)
+	f.closeLinks(slices.Concat(choices...))
+	same := func(a, b []netfile.Node) bool { return slices.EqualFunc(a, b, netfile.Node.Same) }
+	for _, nodes := range slices.CompactFunc(choices, same) {
+		if len(nodes) > 0 && f.askNodes(ctx, nodes, turn) {
+			f.answered = nodes
+			return
+		}
 	}
 }
 

@@ -3,7 +3,9 @@ package directory_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,31 +23,37 @@ import (
 // scripted is a node of the ledger port that has one record or none.
 type scripted struct {
 	memberv1connect.UnimplementedMemberServiceHandler
-	record *member.Record
+	record atomic.Pointer[member.Record]
 }
 
 func (s *scripted) Exchange(context.Context, *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
 	answer := &memberv1.ExchangeResponse{Ledger: "port"}
-	if s.record != nil {
-		answer.Records = [][]byte{s.record.Encode()}
+	if record := s.record.Load(); record != nil {
+		answer.Records = [][]byte{record.Encode()}
 	}
 	return answer, nil
 }
 
+func (s *scripted) serve(t *testing.T) netfile.Node {
+	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, services := identity.NewKey(), connect.NewServer()
+	memberv1connect.RegisterMemberServiceHandler(services, s)
+	config := rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
+	t.Cleanup(serving.Wait)
+	return netfile.Node{Address: listener.Addr().String(), Key: identity.Public(key)}
+}
+
 // serve starts a node for each record.
 func serve(t *testing.T, records ...*member.Record) (nodes []netfile.Node) {
-	var serving sync.WaitGroup
-	t.Cleanup(serving.Wait)
 	for _, record := range records {
-		listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		key, services, node := identity.NewKey(), connect.NewServer(), &scripted{record: record}
-		memberv1connect.RegisterMemberServiceHandler(services, node)
-		config := rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)}
-		serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
-		nodes = append(nodes, netfile.Node{Address: listener.Addr().String(), Key: identity.Public(key)})
+		node := new(scripted)
+		node.record.Store(record)
+		nodes = append(nodes, node.serve(t))
 	}
 	return nodes
 }
@@ -82,9 +90,7 @@ func TestProcessesThatStartedWithNoRecordsFollowTheFirst(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			moved := network.Part("port")
-			moved.Ledgers[0].Gateways[0].Address = "127.0.0.1:1"
-			sound, forged := moved.Describe("port"), network.Part("port").Describe("port")
+			sound, forged := network.Part("port").Describe("port"), network.Part("port").Describe("port")
 			sound.Number, forged.Number = 1, 2
 			sound.Sign(identity.NewKey())
 			forged.Sign(identity.NewKey())
@@ -105,5 +111,45 @@ func TestProcessesThatStartedWithNoRecordsFollowTheFirst(t *testing.T) {
 				t.Errorf("it follows %+v", got)
 			}
 		})
+	}
+}
+
+func TestAProcessHearsTheCorrectionOfAMistypedAddressAtTheOldOne(t *testing.T) {
+	t.Parallel()
+	layout := netfile.In(t.TempDir())
+	network, err := netfile.Generate(layout,
+		netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{{Ledger: netfile.Ledger{Name: "port"}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	node, key := new(scripted), identity.NewKey()
+	serving, listed := node.serve(t), &network.Ledgers[0].Nodes[0]
+	listed.Address, listed.Key = serving.Address, serving.Key
+	// The mistyped address is that of another of this test's nodes, whose key is not the one listed.
+	mistyped := new(scripted).serve(t).Address
+	publish := func(number uint64, address string) {
+		part := network.Part("port")
+		part.Ledgers[0].Nodes[0].Address = address
+		record := part.Describe("port")
+		record.Number = number
+		record.Sign(key)
+		node.record.Store(record)
+	}
+	publish(1, mistyped)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var addresses []string
+	directory.Follow(ctx, directory.Config{
+		File: layout.File, Network: network, Stamp: netfile.Stamp(layout.File), Name: "port.relay-0", Relay: true,
+		Logger: slog.New(slog.DiscardHandler), Changed: func(changed *netfile.Network) {
+			addresses = append(addresses, changed.Ledger("port").Nodes[0].Address)
+			publish(2, serving.Address)
+			if len(addresses) == 2 {
+				cancel()
+			}
+		},
+	})
+	if !slices.Equal(addresses, []string{mistyped, serving.Address}) {
+		t.Errorf("it followed the node to %v", addresses)
 	}
 }
