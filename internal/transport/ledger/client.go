@@ -1,10 +1,13 @@
 // Package ledger is the client of the one ledger interface, for relays, gateways and admins. It knows
 // no engine.
 //
-// A ledger may have several nodes. A client uses one at a time, so that what it submits meets one
-// mempool in order, and moves to another when that one fails, goes silent or falls behind. Every
-// request is safe to repeat, which is what allows the move. After one, reads may come from a block or
-// two earlier than before; each response names its height.
+// A client believes no single node of a ledger that tolerates a faulty one. It returns a read or a refusal
+// only once so many nodes have given it that a sound validator is among them, and never a read from before
+// a block that it has seen. Heads, cursors and a mempool's answers are hints, and come from one node.
+//
+// For those, a client uses one node at a time, so that what it submits meets one mempool in order, and
+// moves to another when that one fails, goes silent or falls behind. Every request is safe to repeat, which
+// is what allows the move.
 package ledger
 
 import (
@@ -33,12 +36,18 @@ type Node struct {
 	// Address is host:port.
 	Address string
 	Key     identity.PublicKey
+	// Validators is how many its ledger has. Zero means that every node is one.
+	Validators int
 }
 
 // NodesOf returns the nodes that a network file lists for a ledger.
 func NodesOf(l *netfile.Ledger) (nodes []Node) {
+	validators := l.Validators
+	for _, rotation := range l.Rotations {
+		validators = rotation.Validators
+	}
 	for _, node := range l.Nodes {
-		nodes = append(nodes, Node{Name: node.Name, Address: node.Address, Key: node.Key})
+		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators)})
 	}
 	return nodes
 }
@@ -67,6 +76,13 @@ type Client struct {
 	life    context.Context
 	close   context.CancelFunc
 	watcher sync.WaitGroup
+
+	// witnesses and quorum are as thresholds returns them.
+	witnesses, quorum int
+	// prompt has the nodes that agreed first last time, which are the first to be asked.
+	prompt atomic.Pointer[[]int]
+	// seen is the greatest height that the ledger is known to have reached.
+	seen atomic.Uint64
 
 	stay atomic.Pointer[stay]
 	// doubts has a value when Compare has been called.
@@ -112,6 +128,8 @@ func Dial(config Config) (*Client, error) {
 		c.nodes = append(c.nodes,
 			node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
 	}
+	c.witnesses, c.quorum = thresholds(config.Nodes)
+	c.prompt.Store(new(rand.Perm(c.witnesses)))
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))
 	if len(c.nodes) > 1 {

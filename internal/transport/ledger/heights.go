@@ -15,7 +15,7 @@ const lagTolerance = 75 * time.Millisecond
 
 // Highest returns the greatest height that any node reports in time, or zero if none does.
 func (c *Client) Highest(ctx context.Context) uint64 {
-	return uint64(max(0, slices.Max(c.probe(ctx))))
+	return uint64(max(0, slices.Max(c.probe(ctx, len(c.nodes)))))
 }
 
 // tolerance is how long to wait for a node before leaving it. Leaving twice in quick succession suggests
@@ -85,7 +85,7 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 		case <-overdue:
 			best := -1
 			for index, height := range heights {
-				if height >= believed(heights) && (best < 0 || reported[index] < reported[best]) {
+				if height >= c.believed(heights) && (best < 0 || reported[index] < reported[best]) {
 					best = index
 				}
 			}
@@ -97,7 +97,7 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 			overdue = nil
 		}
 		if now := c.stay.Load(); overdue == nil || now != stay || heights[now.index] >= owed {
-			if stay, owed, overdue = now, believed(heights), nil; heights[now.index] < owed {
+			if stay, owed, overdue = now, c.believed(heights), nil; heights[now.index] < owed {
 				overdue = time.After(patience.of(lagTolerance))
 			}
 		}

@@ -55,10 +55,10 @@ func (c *Client) approach() {
 		if !slices.Contains(distances, unmeasured) && asNear(distances[from.index], slices.Min(distances)) {
 			continue
 		}
-		heights := c.probe(c.life)
+		heights := c.probe(c.life, len(c.nodes))
 		sound := func(index int) bool {
 			left := c.nodes[index].left.Load()
-			return heights[index] >= max(0, believed(heights)-maxLagBlocks) &&
+			return heights[index] >= max(0, c.believed(heights)-maxLagBlocks) &&
 				(left == nil || time.Since(*left) > shunnedFor)
 		}
 		c.moveTo(from, nearest(from.index, distances, sound), fmt.Errorf("round trips to the nodes are %v", distances))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -44,25 +45,31 @@ func (c *Client) watch() {
 		}
 		from := c.stay.Load()
 		c.heard.Store(false)
-		heights := c.probe(c.life)
+		heights := c.probe(c.life, len(c.nodes))
 		if heights[from.index] < 0 && c.heard.Load() {
 			continue // The node is at work, and the probe is queued behind that.
 		}
-		c.moveTo(from, choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
+		c.moveTo(from, c.choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
 	}
 }
 
-// probe returns each node's height, or -1 for one that does not answer in time.
-func (c *Client) probe(ctx context.Context) []int64 {
+// probe returns each node's height, or -1 for one that does not answer in time. Once enough have answered, the
+// rest have only as long again.
+func (c *Client) probe(ctx context.Context, enough int) []int64 {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	heights := make([]int64, len(c.nodes))
+	began := time.Now()
+	var answered atomic.Int64
 	var probes sync.WaitGroup
 	for i, n := range c.nodes {
 		probes.Go(func() {
 			heights[i] = -1
 			if info, err := n.service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
 				heights[i] = signed(info.GetHeight())
+				if answered.Add(1) == int64(enough) {
+					time.AfterFunc(time.Since(began)+straggle, cancel)
+				}
 			}
 		})
 	}
@@ -72,16 +79,15 @@ func (c *Client) probe(ctx context.Context) []int64 {
 
 func signed(height uint64) int64 { return int64(min(height, 1<<62)) }
 
-// believed is the height that over a third of the nodes report, so nodes that are too few to break
-// consensus cannot draw clients by claiming to be ahead.
-func believed(heights []int64) int64 {
-	sorted := slices.Sorted(slices.Values(heights))
-	return sorted[len(sorted)-1-(len(sorted)-1)/3]
+// believed is the greatest of the nodes' figures that a sound validator is sure to have reached, so liars
+// cannot draw clients by claiming to be ahead.
+func (c *Client) believed(figures []int64) int64 {
+	return slices.Sorted(slices.Values(figures))[len(figures)-c.witnesses]
 }
 
 // choose returns the node to use.
-func choose(current int, heights []int64) int {
-	bar := max(0, believed(heights)-maxLagBlocks)
+func (c *Client) choose(current int, heights []int64) int {
+	bar := max(0, c.believed(heights)-maxLagBlocks)
 	for step := range heights {
 		if index := (current + step) % len(heights); heights[index] >= bar {
 			return index

@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+const (
+	// straggle is how long a node may take beyond twice the first answer's time before all the others are asked.
+	straggle = 20 * time.Millisecond
+	// Nodes that differ are asked again after pauses that double from firstRetry, so many times.
+	maxRounds = 8
+)
+
+// thresholds returns how many nodes must give an answer for a sound validator to be among them, and how many are
+// sure to be at work while the ledger makes blocks.
+//
+// A client cannot tell a spare from a validator. So each spare asks for one more witness, for as long as the sound
+// validators can still provide them all.
+func thresholds(nodes []Node) (witnesses, quorum int) {
+	// A node that is moving is listed at both its addresses, and is still one witness.
+	names := map[string]bool{}
+	for _, node := range nodes {
+		names[node.Name] = true
+	}
+	count, validators := len(names), len(names)
+	if nodes[0].Validators > 0 {
+		validators = nodes[0].Validators
+	}
+	faulty, spares := (validators-1)/3, max(0, count-validators)
+	quorum = min(validators-faulty, count-(count-1)/3)
+	// The network file may not know that the spares have since been seated.
+	witnesses = max(min(faulty+1+spares, quorum), (count-1)/3+1)
+	return witnesses, max(quorum, witnesses)
+}
+
+// A question is put to the nodes until enough of them answer alike.
+type question[Answer any] struct {
+	ask func(ctx context.Context, node int) (Answer, error)
+	// alike reports whether two nodes bear each other out.
+	alike func(a, b Answer) bool
+	// stale, if set, reports that an answer is too old to count.
+	stale func(Answer) bool
+	// patience is how long the first nodes have, before the others are asked too.
+	patience time.Duration
+}
+
+type testimony[Answer any] struct {
+	node   int
+	answer Answer
+	err    error
+}
+
+// A hearing is one question's course. Only the goroutine of agree uses it.
+type hearing[Answer any] struct {
+	question[Answer]
+	client *Client
+	// waiting and heard are by node. One that is still at work is not asked again.
+	waiting, heard []bool
+	failures       []error
+	// kept has the answers of every round, since nodes that are asked together may reach a height apart.
+	kept []testimony[Answer]
+}
+
+// agree returns the answers of the first nodes that are enough to believe, or the refusal that enough have given.
+func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]Answer, error) {
+	count := len(c.nodes)
+	h := hearing[Answer]{
+		question: q, client: c, waiting: make([]bool, count), heard: make([]bool, count),
+		failures: make([]error, count),
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	testimonies := make(chan testimony[Answer], count)
+	ask := func(node int) {
+		h.waiting[node] = true
+		asking.Go(func() {
+			answer, err := q.ask(ctx, node)
+			testimonies <- testimony[Answer]{node, answer, err}
+		})
+	}
+	for _, node := range *c.prompt.Load() {
+		ask(node)
+	}
+	began, round := time.Now(), 0
+	widen := time.NewTimer(q.patience)
+	defer widen.Stop()
+	var again <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, c.wrap(connect.NewError(codeOfEnd(ctx), h.verdict().Error()).WithCause(ctx.Err()))
+		case <-widen.C:
+			for node := range count {
+				if !h.waiting[node] && !h.heard[node] && h.failures[node] == nil {
+					ask(node)
+				}
+			}
+		case <-again:
+			if round++; round >= maxRounds && !slices.Contains(h.waiting, true) {
+				return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
+			}
+			again = nil
+			for _, node := range h.worthAsking() {
+				ask(node)
+			}
+		case t := <-testimonies:
+			if agreed, err := h.take(t); agreed != nil || err != nil {
+				return agreed, err
+			}
+			if t.err != nil {
+				widen.Reset(0)
+			} else {
+				widen.Reset(min(time.Since(began)+straggle, q.patience))
+			}
+		}
+		if again == nil && len(h.worthAsking()) > 0 {
+			again = time.After(min(firstRetry<<min(round, maxRounds)/4, lastRetry))
+		}
+	}
+}
+
+func codeOfEnd(ctx context.Context) connect.Code {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return connect.CodeDeadlineExceeded
+	}
+	return connect.CodeCanceled
+}
+
+// take returns nothing while the question is open.
+func (h *hearing[Answer]) take(t testimony[Answer]) ([]Answer, error) {
+	c := h.client
+	h.waiting[t.node], h.heard[t.node], h.failures[t.node] = false, t.err == nil, t.err
+	if t.err != nil && h.refusers(t.err) >= c.refusersNeeded(t.err) {
+		return nil, c.wrap(t.err)
+	}
+	if t.err == nil && (h.stale == nil || !h.stale(t.answer)) {
+		if agreed := h.bearOut(t); agreed != nil {
+			return agreed, nil
+		}
+	}
+	if h.hopeless() {
+		return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
+	}
+	return nil, nil
+}
+
+// hopeless reports that too few nodes are left to agree, on an answer or on a refusal.
+func (h *hearing[Answer]) hopeless() bool {
+	answered, refused, awaited := 0, 0, 0
+	for node, failure := range h.failures {
+		switch {
+		case h.heard[node]:
+			answered++
+		case failure == nil:
+			awaited++
+		case Refusal(failure):
+			refused++
+		}
+	}
+	tooFewAnswers := answered+awaited < h.client.witnesses
+	return tooFewAnswers && (awaited == 0 || refused+awaited < h.client.witnesses)
+}
+
+// bearOut keeps an answer, and returns it with those like it if they are enough.
+func (h *hearing[Answer]) bearOut(t testimony[Answer]) []Answer {
+	var nodes []int
+	var answers []Answer
+	names := map[string]bool{}
+	h.kept = append(h.kept[max(0, len(h.kept)-2*len(h.heard)):], t)
+	for i, kept := range h.kept {
+		name := h.client.nodes[kept.node].Name
+		if !names[name] && (i == len(h.kept)-1 || h.alike(kept.answer, t.answer)) {
+			nodes, answers, names[name] = append(nodes, kept.node), append(answers, kept.answer), true
+		}
+	}
+	if len(nodes) < h.client.witnesses {
+		return nil
+	}
+	h.client.prompt.Store(&nodes)
+	return answers
+}
+
+// refusers counts the nodes that have refused as err does. Each may word it in its own way.
+func (h *hearing[Answer]) refusers(err error) int {
+	names := map[string]bool{}
+	for node, failure := range h.failures {
+		if Refusal(failure) && connect.CodeOf(failure) == connect.CodeOf(err) {
+			names[h.client.nodes[node].Name] = true
+		}
+	}
+	return len(names)
+}
+
+// refusersNeeded asks more of a loss, since a sound node may lack a block that others still have.
+func (c *Client) refusersNeeded(err error) int {
+	if connect.CodeOf(err) == connect.CodeDataLoss {
+		return c.quorum
+	}
+	return c.witnesses
+}
+
+// worthAsking lists the idle nodes whose next answer may settle the question: all that have not refused, if enough
+// have answered and differ, and otherwise those that failed and might yet bear an answer out.
+func (h *hearing[Answer]) worthAsking() (nodes []int) {
+	answered := 0
+	for _, heard := range h.heard {
+		if heard {
+			answered++
+		}
+	}
+	differ := answered >= h.client.witnesses
+	for node, failure := range h.failures {
+		if !h.waiting[node] && !Refusal(failure) && (differ || answered > 0 && failure != nil) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// verdict says why there is no answer.
+func (h *hearing[Answer]) verdict() error {
+	why := fmt.Errorf("%d nodes must give the same answer from a recent block, and they do not", h.client.witnesses)
+	for node, failure := range h.failures {
+		if name := h.client.nodes[node].Name; failure != nil {
+			why = fmt.Errorf("%w; %s: %.200s", why, name, failure.Error())
+		} else if h.waiting[node] && !h.heard[node] {
+			why = fmt.Errorf("%w; %s: %w", why, name, errSilent)
+		}
+	}
+	return why
+}

@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+// queryPatience outlasts the time after which a node refuses a Query that has not returned, so that such a one
+// is started on no more nodes than any answer takes.
+const queryPatience = 1500 * time.Millisecond
+
+// stated is an answer from the state as of one block.
+type stated interface {
+	proto.Message
+	GetHeight() uint64
+}
+
+// A reading says what the nodes' answers to one method must share, beside their height.
+type reading[Request any, Response stated] struct {
+	method func(service, context.Context, Request) (Response, error)
+	// alike is for answers with parts that are each node's own. If it is nil, they must be equal.
+	alike func(a, b Response) bool
+	// anyHeight lets them be from different blocks.
+	anyHeight bool
+	patience  time.Duration
+}
+
+// all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
+func (r reading[Request, Response]) all(ctx context.Context, c *Client, request Request) ([]Response, error) {
+	wait := cmp.Or(r.patience, c.config.Patience, patience)
+	if c.witnesses == 1 {
+		response, err := callWithin(ctx, c, wait, r.method, request)
+		return []Response{response}, err
+	}
+	if c.seen.Load() == 0 {
+		// A liar could otherwise side with a sound node that has been cut off for long.
+		c.see(uint64(max(0, c.believed(c.probe(ctx, c.quorum)))))
+	}
+	seen := c.seen.Load()
+	agreed, err := agree(ctx, c, question[Response]{
+		ask: func(ctx context.Context, node int) (Response, error) {
+			return r.method(c.nodes[node].service, ctx, request)
+		},
+		alike: func(a, b Response) bool {
+			if r.alike == nil {
+				return proto.Equal(a, b)
+			}
+			return (r.anyHeight || a.GetHeight() == b.GetHeight()) && r.alike(a, b)
+		},
+		stale:    func(response Response) bool { return response.GetHeight() < seen },
+		patience: wait,
+	})
+	if err == nil && !r.anyHeight {
+		c.see(agreed[0].GetHeight())
+	}
+	return agreed, err
+}
+
+func (r reading[Request, Response]) one(ctx context.Context, c *Client, request Request) (none Response, _ error) {
+	agreed, err := r.all(ctx, c, request)
+	if err != nil {
+		return none, err
+	}
+	return agreed[0], nil
+}
+
+func read[Request any, Response stated](
+	ctx context.Context, c *Client, method func(service, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return reading[Request, Response]{method: method}.one(ctx, c, request)
+}
+
+// see notes a height that the ledger is known to have reached.
+func (c *Client) see(height uint64) {
+	for seen := c.seen.Load(); seen < height && !c.seen.CompareAndSwap(seen, height); {
+		seen = c.seen.Load()
+	}
+}
+
+// Info returns the ledger's height and limits. The counts of deliveries are one node's word.
+func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	agreed, err := reading[*ledgerv1.InfoRequest, *ledgerv1.InfoResponse]{
+		method: service.Info,
+		alike: func(a, b *ledgerv1.InfoResponse) bool {
+			return a.Ledger == b.Ledger && a.Engine == b.Engine && a.TimeUnixMs == b.TimeUnixMs &&
+				a.MaxBatchOps == b.MaxBatchOps && a.MaxTransactionBytes == b.MaxTransactionBytes
+		},
+	}.all(ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	// Keys are dated by this. One that is dated too early is still saved, and one too late is not.
+	return slices.MinFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) }), nil
+}
+
+// Lookup returns the source's records of calls.
+func (c *Client) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	return read(ctx, c, service.Lookup, request)
+}
+
+// Find returns the blocks in which certain calls ended. Sound nodes may name different blocks beside those, so it
+// takes all that any of enough nodes names, and none of them can hide one.
+func (c *Client) Find(ctx context.Context, request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
+	answers, err := reading[*ledgerv1.FindRequest, *ledgerv1.FindResponse]{
+		method: service.Find, anyHeight: true, alike: func(_, _ *ledgerv1.FindResponse) bool { return true },
+	}.all(ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	found := answers[0]
+	for _, other := range answers[1:] {
+		found.Height, found.Through = min(found.Height, other.Height), min(found.Through, other.Through)
+		found.Heights = append(found.Heights, other.Heights...)
+	}
+	// Nor can one keep a reader from advancing.
+	if found.Through < request.From && request.From <= found.Height {
+		found.Through, found.Heights = request.From, []uint64{request.From}
+	}
+	slices.Sort(found.Heights)
+	found.Heights = slices.DeleteFunc(slices.Compact(found.Heights),
+		func(height uint64) bool { return height < request.From || height > found.Through })
+	return found, nil
+}
+
+// Pairs returns this ledger's end of each pair.
+func (c *Client) Pairs(ctx context.Context, request *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
+	return read(ctx, c, service.Pairs, request)
+}
+
+// Held lists the pairs whose head cannot move.
+func (c *Client) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
+	return read(ctx, c, service.Held, request)
+}
+
+// Routes returns the state of the routes with every peer. What it says of handlers, validators and relays is one
+// node's word.
+func (c *Client) Routes(ctx context.Context, request *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
+	return reading[*ledgerv1.RoutesRequest, *ledgerv1.RoutesResponse]{
+		method: service.Routes,
+		alike: func(a, b *ledgerv1.RoutesResponse) bool {
+			return a.TimeUnixMs == b.TimeUnixMs &&
+				proto.Equal(&ledgerv1.RoutesResponse{Routes: a.Routes}, &ledgerv1.RoutesResponse{Routes: b.Routes})
+		},
+	}.one(ctx, c, request)
+}
+
+// Inbox reads the undecided calls of a worker's pairs.
+func (c *Client) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
+	return read(ctx, c, service.Inbox, request)
+}
+
+// Registry returns the ledger's registry. The build is one node's word.
+func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return reading[*ledgerv1.RegistryRequest, *ledgerv1.RegistryResponse]{
+		method: service.Registry,
+		alike:  func(a, b *ledgerv1.RegistryResponse) bool { return bytes.Equal(a.Registry, b.Registry) },
+	}.one(ctx, c, request)
+}
+
+// Query runs a contract's read-only handler. No node is asked again while it is still at work.
+func (c *Client) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+	return reading[*ledgerv1.QueryRequest, *ledgerv1.QueryResponse]{
+		method: service.Query, patience: queryPatience,
+	}.one(ctx, c, request)
+}
+
+// Evidence returns what a peer was last frozen for.
+func (c *Client) Evidence(ctx context.Context, request *ledgerv1.EvidenceRequest) (*ledgerv1.EvidenceResponse, error) {
+	if c.witnesses == 1 {
+		return call(ctx, c, service.Evidence, request)
+	}
+	// Its height is that of the freeze, and tells nothing of the answer's age.
+	agreed, err := agree(ctx, c, question[*ledgerv1.EvidenceResponse]{
+		ask: func(ctx context.Context, node int) (*ledgerv1.EvidenceResponse, error) {
+			return c.nodes[node].service.Evidence(ctx, request)
+		},
+		alike:    func(a, b *ledgerv1.EvidenceResponse) bool { return proto.Equal(a, b) },
+		patience: patience,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return agreed[0], nil
+}
