@@ -92,6 +92,7 @@ func Hold(ctx context.Context) (release func()) {
 // context. It returns once all handlers have, so the caller may then close what they use.
 func Serve(ctx context.Context, listener net.Listener, services *connect.Server, config ServerConfig) error {
 	defer listener.Close()
+	services = wrapped(ctx, services)
 	tlsConfig, err := identity.ServerTLS(config.Key, config.Host, !config.Anonymous)
 	if err != nil {
 		return err

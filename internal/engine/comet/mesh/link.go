@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ type Link struct {
 
 	conn   *tls.Conn
 	lane   Lane
+	tamper Tamper
 	reader *bufio.Reader
 	// heard is when bytes last arrived, in Unix nanoseconds.
 	heard atomic.Int64
@@ -41,8 +43,9 @@ type Link struct {
 
 type outgoing struct{ head, body []byte }
 
-func newLink(conn *tls.Conn, peer int, lane Lane) *Link {
+func newLink(conn *tls.Conn, peer int, lane Lane, tamper Tamper) *Link {
 	l := &Link{Peer: peer, conn: conn, lane: lane, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	l.tamper = tamper
 	l.reader = bufio.NewReaderSize(patientReader{l}, 512)
 	l.writer.Go(l.write)
 	return l
@@ -125,10 +128,13 @@ func (l *Link) write() {
 		// The buffer keeps its first error for Flush.
 		written := 0
 		for _, message := range queue {
+			written += queuedBytes + len(message.head) + len(message.body)
+			if l.tamper != nil {
+				message = outgoing{body: l.tamper(l.Peer, slices.Concat(message.head, message.body))}
+			}
 			size := len(message.head) + len(message.body)
 			_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(size)), message.head...))
 			_, _ = out.Write(message.body)
-			written += queuedBytes + size
 		}
 		if out.Flush() != nil {
 			return

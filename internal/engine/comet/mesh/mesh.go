@@ -189,7 +189,7 @@ func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer, lane int) {
 
 	place.serving.Lock()
 	defer place.serving.Unlock()
-	link := newLink(conn, peer, m.Lanes[lane])
+	link := newLink(conn, peer, m.Lanes[lane], tamperOf(ctx, lane))
 	defer link.close()
 	if err := m.Lanes[lane].Serve(ctx, link); lane == 0 && ctx.Err() == nil {
 		m.Logger.Info("lost a node", "peer", m.Peers[peer].Name, "error", err)
