@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/chain"
+	"tidewater.example/ferry/harness/liar"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -40,7 +41,7 @@ func Command(engines ...chain.Engine) *cobra.Command {
 		}),
 	}
 	c.addFlags(command)
-	command.AddCommand(c.prepareCommand(), c.joinCommand(), workerCommand())
+	command.AddCommand(c.prepareCommand(), c.joinCommand(), workerCommand(), liar.Command())
 	return command
 }
 

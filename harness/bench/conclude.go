@@ -57,6 +57,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 			run.Events[i].EndUs = max(run.Events[i].EndUs, event.EndUs)
 			run.Events[i].Rejoin = max(run.Events[i].Rejoin, event.Rejoin)
 			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
+			run.Events[i].AddLies(event.Lies)
 			// Each host asks the ledgers for the present carriers, and one may ask just after a takeover.
 			if !slices.Equal(event.Targets, run.Events[i].Targets) {
 				run.Events[i].Notes = append(run.Events[i].Notes,
@@ -77,14 +78,27 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	p.logf("checking")
 	judged := check.Check(p.record)
 	result := report.Build(run, judged)
-	return result, errors.Join(judged.Err(), p.keep(result))
+	return result, errors.Join(judged.Err(), p.checkLies(result), p.keep(result))
+}
+
+// checkLies fails a run that was to withstand liars and met none.
+func (p *part) checkLies(result *report.Report) error {
+	wanted := slices.ContainsFunc(p.plan.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Lie })
+	if wanted && result.Lies == 0 {
+		return errors.New("the scenario has a lie fault, and no lie was told")
+	}
+	return nil
 }
 
 func (p *part) collect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, collectPatience)
 	defer cancel()
 	sources := map[string]record.Source{}
-	for _, admin := range p.bed.Admins {
+	for number := range p.bed.Admins {
+		admin, err := p.injector.Sound(number)
+		if err != nil {
+			return err
+		}
 		sources[admin.Name()] = admin
 	}
 	// A ledger that was dead until now may still be finding its feet.

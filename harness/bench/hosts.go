@@ -94,9 +94,9 @@ func Join(
 		return nil, errors.New("sites need processes that the harness started: stop `ferry up` and add --up")
 	}
 	for _, f := range s.Faults {
-		if !up && fault.NeedsOwnership(f.Kind) {
-			return nil, fmt.Errorf("fault %s: a %s needs processes that the harness started: stop `ferry up` "+
-				"and add --up", f.Name, f.Kind)
+		if !up && fault.NeedsOwnership(f) {
+			return nil, fmt.Errorf("fault %s needs processes that the harness started: stop `ferry up` "+
+				"and add --up", f.Name)
 		}
 	}
 	if err := options.makeKeep(); err != nil {

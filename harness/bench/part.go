@@ -291,8 +291,9 @@ func (p *part) drain(ctx context.Context, start time.Time) error {
 	}
 	return p.team.stop(func() {
 		// No client waits for the calls that handlers made, so the ledgers are asked.
-		for _, admin := range p.bed.Admins {
-			for !settled(draining, admin) && sleepUntil(draining, time.Now().Add(pollEvery)) == nil {
+		for number := range p.bed.Admins {
+			admin, err := p.injector.Sound(number)
+			for err == nil && !settled(draining, admin) && sleepUntil(draining, time.Now().Add(pollEvery)) == nil {
 				continue
 			}
 		}

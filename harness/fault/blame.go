@@ -16,8 +16,8 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 		inA, inB := nodesIn(&l, a), nodesIn(&l, b)
 		out, cutOff := inA, false
 		switch {
-		case e.Kind == scenario.BadInput, e.Kind == scenario.RotateValidators, e.Kind == scenario.Reorg &&
-			l.Engine == netfile.Comet:
+		case e.Kind == scenario.BadInput, e.Kind == scenario.RotateValidators, e.Kind == scenario.Lie,
+			e.Kind == scenario.Reorg && l.Engine == netfile.Comet:
 			out = nil
 		case e.Kind == scenario.Partition:
 			// The larger side of a cut between nodes goes on without the smaller.

@@ -25,6 +25,13 @@ func (in *Injector) resolve(ctx context.Context, e *episode) error {
 			continue
 		}
 		d.once.Do(func() {
+			if d.target.Scope == scenario.ServingValidators {
+				nodes := in.serving(ctx)
+				in.mu.Lock()
+				defer in.mu.Unlock()
+				d.units = singly(nodes)
+				return
+			}
 			carriers := in.survey(ctx, d.target)
 			in.mu.Lock()
 			defer in.mu.Unlock()

@@ -44,9 +44,10 @@ type draw struct {
 	once  sync.Once
 }
 
-// live reports whether the target depends on who carries what, which only the running network knows.
+// live reports whether the target depends on who carries or serves what, which only the running network knows.
 func (d *draw) live() bool {
-	return d != nil && (d.target.Scope == scenario.BusiestRelays || d.target.Scope == scenario.HotRelays)
+	scopes := []scenario.Scope{scenario.BusiestRelays, scenario.HotRelays, scenario.ServingValidators}
+	return d != nil && slices.Contains(scopes, d.target.Scope)
 }
 
 func (s side) members() []netfile.Process {
@@ -116,7 +117,9 @@ func (p *planner) add(fault *scenario.Fault, at time.Duration, random *rand.Rand
 		a = p.draw(fault.Target, at, random)
 	}
 	units := len(a.units)
-	if a.live() {
+	if a.target.Scope == scenario.ServingValidators {
+		units = len(p.plan.Ledgers)
+	} else if a.live() {
 		units = cmp.Or(a.target.Count, p.plan.MostRelays())
 	}
 	for first := 0; first == 0 || first < units; first += cmp.Or(fault.Wave, units+1) {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/ferry/harness/liar"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/network/identity"
@@ -43,7 +44,9 @@ type Event struct {
 	// Rejoin is the longest that a node which it restarted took to vote again, or scenario.Forever.
 	// It is 0 if it restarted no node.
 	Rejoin time.Duration
-	Notes  []string
+	// Lies counts those that it had this machine's nodes tell.
+	Lies  map[liar.Way]uint64
+	Notes []string
 }
 
 // Injector runs a scenario's faults on one machine.
@@ -93,6 +96,9 @@ func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)
 		}
 		in.events = append(in.events, Event{Name: e.Name, Kind: e.Kind, EndUs: Never})
 	}
+	if slices.ContainsFunc(in.episodes, (*episode).needsLiars) {
+		bed.AllowLies()
+	}
 	if err := in.wire(); err != nil {
 		in.Close()
 		return nil, err
@@ -100,10 +106,10 @@ func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)
 	return in, nil
 }
 
-// NeedsOwnership reports whether a kind of fault works only on processes that the harness started.
-func NeedsOwnership(kind scenario.Kind) bool {
-	return slices.Contains([]scenario.Kind{scenario.Restart, scenario.AddRelays, scenario.Slow, scenario.Partition},
-		kind)
+// NeedsOwnership reports whether a fault works only on processes that the harness started.
+func NeedsOwnership(f scenario.Fault) bool {
+	kinds := []scenario.Kind{scenario.Restart, scenario.AddRelays, scenario.Slow, scenario.Partition, scenario.Lie}
+	return slices.Contains(kinds, f.Kind) || f.Target == scenario.Serving
 }
 
 // Run injects each episode at its time. It returns when ctx ends or the last episode has.
@@ -149,6 +155,8 @@ func (in *Injector) run(ctx context.Context, e *episode, start time.Time) error 
 		err = in.rotate(ctx, e)
 	case scenario.BadInput:
 		err = in.forge(ctx, e, end)
+	case scenario.Lie:
+		err = in.lie(ctx, e, end)
 	default:
 		err = in.hold(ctx, e, end)
 	}
@@ -164,6 +172,9 @@ func (in *Injector) prepare(ctx context.Context, e *episode, start time.Time) er
 	switch {
 	case e.Disk == scenario.DiskOld:
 		if err := sleepUntil(ctx, start.Add(e.at-scenario.Seconds(e.AgeS))); err != nil {
+			return err
+		}
+		if err := in.resolve(ctx, e); err != nil {
 			return err
 		}
 		return in.copyDisks(e)
@@ -203,7 +214,12 @@ func (in *Injector) setActive(ctx context.Context, e *episode, active bool) erro
 	if e.onLinks() {
 		return nil
 	}
-	return in.each(e.a.members(), func(p netfile.Process) error { return in.enforce(ctx, p, e.Kind) })
+	return in.each(e.a.members(), func(p netfile.Process) error {
+		if e.Kind == scenario.Lie {
+			return in.setLying(ctx, e, p)
+		}
+		return in.enforce(ctx, p, e.Kind)
+	})
 }
 
 // each acts on those of the processes that are this machine's, all at once.
@@ -260,10 +276,13 @@ func (in *Injector) Events() []Event { return in.events }
 // Heal ends every fault on this machine's ledgers and brings back the dead ones, so that their
 // histories can be read. It comes after Run.
 func (in *Injector) Heal(ctx context.Context) error {
-	for _, e := range in.episodes {
-		if e.active {
-			if err := in.setActive(ctx, e, false); err != nil {
-				return err
+	// A liar must be awake to be told to stop, so lies end last.
+	for _, lies := range []bool{false, true} {
+		for _, e := range in.episodes {
+			if e.active && (e.Kind == scenario.Lie) == lies {
+				if err := in.setActive(ctx, e, false); err != nil {
+					return err
+				}
 			}
 		}
 	}

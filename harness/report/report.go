@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/harness/check"
 	"tidewater.example/ferry/harness/fault"
+	"tidewater.example/ferry/harness/liar"
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
@@ -51,6 +52,7 @@ type Report struct {
 	Seed int64  `json:"seed"`
 	Section
 	Violations uint64            `json:"violations"`
+	Lies       uint64            `json:"lies"`
 	CatchUpS   map[string]Number `json:"catch_up_s"`
 	RejoinS    map[string]Number `json:"rejoin_s"`
 	Windows    []Window          `json:"windows"`
@@ -171,12 +173,13 @@ type RSS struct {
 
 // Fault is one episode of a fault, in seconds from the start of the load.
 type Fault struct {
-	Name    string        `json:"name"`
-	Kind    scenario.Kind `json:"kind"`
-	StartS  Number        `json:"start_s"`
-	EndS    Number        `json:"end_s"`
-	Targets []string      `json:"targets"`
-	Notes   []string      `json:"notes,omitempty"`
+	Name    string              `json:"name"`
+	Kind    scenario.Kind       `json:"kind"`
+	StartS  Number              `json:"start_s"`
+	EndS    Number              `json:"end_s"`
+	Targets []string            `json:"targets"`
+	Lies    map[liar.Way]uint64 `json:"lies,omitempty"`
+	Notes   []string            `json:"notes,omitempty"`
 }
 
 // Load is how the generator itself did.
@@ -223,6 +226,11 @@ func Build(run *Run, judged *check.Report) *Report {
 		Timeline: run.timeline(sources),
 		Section:  run.section(sources, 0, spans[0]), Load: run.load(),
 	}
+	for _, f := range r.Faults {
+		for _, count := range f.Lies {
+			r.Lies += count
+		}
+	}
 	// The checker also knows of follow-on calls that never settled.
 	r.Unresolved = judged.Unresolved
 	lastHeardUs := run.at(run.Plan.LoadS)
@@ -266,7 +274,8 @@ func (run *Run) faults() []Fault {
 	for _, e := range run.Events {
 		if e.StartUs != 0 {
 			faults = append(faults, Fault{
-				e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Notes,
+				e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Lies,
+				e.Notes,
 			})
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"tidewater.example/ferry/harness/fault"
 )
 
 func (n Number) text(decimals int) string {
@@ -154,6 +156,7 @@ func (r *Report) writeNotes(out io.Writer) {
 			fmt.Fprintf(out, "%q: voted again %s s after its start\n", name, took.text(1))
 		}
 	}
+	r.writeLies(out)
 	for _, cause := range slices.Sorted(maps.Keys(r.Refusals)) {
 		fmt.Fprintf(out, "%d attempts refused as %s, such as %q\n", r.Refusals[cause].Attempts, cause,
 			r.Refusals[cause].Example)
@@ -168,6 +171,20 @@ func (r *Report) writeNotes(out io.Writer) {
 		late.P99.text(1), late.Max.text(1))
 	fmt.Fprintf(out, "its longest write to a gateway took %s ms, and it resent %d calls\n",
 		r.Load.LongestWriteMS.text(1), r.Load.Resent)
+}
+
+func (r *Report) writeLies(out io.Writer) {
+	var all fault.Event
+	for _, f := range r.Faults {
+		all.AddLies(f.Lies)
+	}
+	var counts []string
+	for _, way := range slices.Sorted(maps.Keys(all.Lies)) {
+		counts = append(counts, fmt.Sprint(all.Lies[way], " ", way))
+	}
+	if counts != nil {
+		fmt.Fprintf(out, "%d lies: %s\n", r.Lies, strings.Join(counts, ", "))
+	}
 }
 
 func (r *Report) writeHosts(out io.Writer) {

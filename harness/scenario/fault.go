@@ -24,6 +24,7 @@ const (
 	StaleReads       Kind = "stale_reads"
 	DropTxs          Kind = "drop_txs"
 	BadInput         Kind = "bad_input"
+	Lie              Kind = "lie"
 )
 
 // The disks that a restart may come back with.
@@ -61,6 +62,9 @@ type Fault struct {
 	RPS     float64 `toml:"rps"`
 }
 
+// Serving is the target that stands for the node of each ledger that its first gateway reads from.
+const Serving = "validators:serving"
+
 // Scope is the sort of thing that a target names.
 type Scope int
 
@@ -75,6 +79,7 @@ const (
 	OneValidator
 	SomeHosts
 	SomeWorkers
+	ServingValidators
 )
 
 // Target is a parsed target.
@@ -92,6 +97,9 @@ type Target struct {
 func (s *Scenario) ParseTarget(text string) (Target, error) {
 	if text == "everything" {
 		return Target{Scope: Everything}, nil
+	}
+	if text == Serving {
+		return Target{Scope: ServingValidators}, nil
 	}
 	if name, ok := strings.CutPrefix(text, "relays:hot:"); ok {
 		for i, hot := range s.Hot {
@@ -124,9 +132,8 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 		ledgers, err := s.Select(rest)
 		return Target{Scope: OneValidator, Ledgers: ledgers}, err
 	}
-	return Target{},
-		fmt.Errorf("%q is not a target; write relays:, gateways:, workers:, hosts:, ledger:, validator: or everything",
-			text)
+	return Target{}, fmt.Errorf("%q is not a target; write relays:, gateways:, workers:, hosts:, ledger:, "+
+		"validator:, validators:serving or everything", text)
 }
 
 func counted(scope Scope, text string, most int) (Target, error) {

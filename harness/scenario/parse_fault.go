@@ -31,6 +31,7 @@ var rules = map[Kind]rule{
 	RotateValidators: {required: []string{"target", "replace"}, ledgersOnly: true},
 	StaleReads:       {required: []string{"target", "share", "blocks"}, optional: []string{"for_s"}, ledgersOnly: true},
 	DropTxs:          {required: []string{"target", "share"}, optional: []string{"for_s"}, ledgersOnly: true},
+	Lie:              {required: []string{"target"}, optional: []string{"for_s"}},
 	BadInput:         {required: []string{"target", "rps"}, optional: []string{"for_s"}, ledgersOnly: true},
 }
 
@@ -109,6 +110,13 @@ func (c *checker) target(path, text string, kind Kind) {
 	}
 	if target.Scope == SomeWorkers {
 		c.workers(path, target, kind)
+	}
+	if target.Scope == ServingValidators && (kind == Slow || kind == Partition) {
+		c.fail(path, "a node's links are laid before it starts, so %s needs validator:GROUP/i", kind)
+	}
+	hasValidators := slices.Contains([]Scope{ServingValidators, OneValidator, WholeLedgers, SomeHosts}, target.Scope)
+	if kind == Lie && !hasValidators {
+		c.fail(path, "only validators lie: write validators:serving, validator:, ledger: or hosts:")
 	}
 	rule := rules[kind]
 	if target.Scope == Everything {

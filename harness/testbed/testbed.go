@@ -39,6 +39,13 @@ type Testbed struct {
 	group launch.Group
 	// members holds this machine's processes by name. The map never changes.
 	members map[string]*member
+	// nodes reach every machine's nodes by name, and adminKeys are by ledger. Neither map changes.
+	nodes     map[string]*rpc.Client
+	adminKeys map[string]ed25519.PrivateKey
+
+	mu sync.Mutex
+	// dialled has what AdminOf has returned.
+	dialled []*ledger.Client
 }
 
 // member is one of this machine's processes, through all its runs.
@@ -70,9 +77,10 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 	}
 	t := &Testbed{
 		Plan: plan, Layout: layout, Network: network, Crashed: make(chan error, 1), members: map[string]*member{},
+		nodes: map[string]*rpc.Client{}, adminKeys: map[string]ed25519.PrivateKey{},
 	}
 	t.group.Exited = t.exited
-	keys := map[string]ed25519.PrivateKey{}
+	keys := t.adminKeys
 	for number, l := range network.Ledgers {
 		if keys[l.Name], err = identity.LoadKeyFor(layout.AdminKey(l.Name), l.Admin); err != nil {
 			return nil, err
@@ -82,19 +90,20 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 			return nil, err
 		}
 		t.Admins = append(t.Admins, admin)
+		for _, node := range l.Nodes {
+			link := rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: keys[l.Name]}
+			if t.nodes[node.Name], err = rpc.NewClient(link); err != nil {
+				return nil, err
+			}
+		}
 	}
 	local := slices.DeleteFunc(network.Processes(), func(p netfile.Process) bool {
 		return host != "" && p.Host != host
 	})
 	for i, spec := range launch.Specs(layout, local) {
-		m := &member{spec: spec}
-		if p := local[i]; p.Role == netfile.RoleLedger {
+		m := &member{spec: spec, admin: t.nodes[spec.Name]}
+		if local[i].Role == netfile.RoleLedger {
 			m.spec.Args = append(m.spec.Args, "--allow-faults")
-			if m.admin, err = rpc.NewClient(rpc.ClientConfig{
-				Address: p.Address, Server: p.Key, Key: keys[p.Ledger.Name],
-			}); err != nil {
-				return nil, err
-			}
 		}
 		t.members[spec.Name] = m
 	}
@@ -105,18 +114,42 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 // Dial returns a client of a ledger that holds the given key.
 func (t *Testbed) Dial(number int, key ed25519.PrivateKey) (*ledger.Client, error) {
 	l := &t.Network.Ledgers[number]
-	config := ledger.Config{
-		Network: t.Network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key,
-		Logger: slog.New(slog.DiscardHandler),
+	return t.dial(l, ledger.NodesOf(l), key)
+}
+
+func (t *Testbed) dial(l *netfile.Ledger, nodes []ledger.Node, key ed25519.PrivateKey) (*ledger.Client, error) {
+	return ledger.Dial(ledger.Config{
+		Network: t.Network.Name, Name: l.Name, Nodes: nodes, Key: key, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// AdminOf is like one of Admins, but reaches only some of the ledger's nodes.
+func (t *Testbed) AdminOf(number int, nodes []ledger.Node) (*ledger.Client, error) {
+	l := &t.Network.Ledgers[number]
+	admin, err := t.dial(l, nodes, t.adminKeys[l.Name])
+	if err != nil {
+		return nil, err
 	}
-	return ledger.Dial(config)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dialled = append(t.dialled, admin)
+	return admin, nil
+}
+
+// AllowLies runs this machine's nodes under package liar. It comes before Up.
+func (t *Testbed) AllowLies() {
+	for _, m := range t.members {
+		if m.spec.Role == netfile.RoleLedger {
+			m.spec.Args = append([]string{"bench", "liar", t.Layout.Dir}, m.spec.Args...)
+		}
+	}
 }
 
 // Local reports whether a process is this machine's. The methods that take a name need one that is.
 func (t *Testbed) Local(name string) bool { return t.members[name] != nil }
 
-// Node returns a link to a ledger's node, as the ledger's admin.
-func (t *Testbed) Node(name string) *rpc.Client { return t.members[name].admin }
+// Node returns a link to a ledger's node on any machine, as the ledger's admin.
+func (t *Testbed) Node(name string) *rpc.Client { return t.nodes[name] }
 
 // UseFile gives a process a network file of its own. It comes before Up.
 func (t *Testbed) UseFile(name, path string) {
@@ -239,13 +272,11 @@ func (t *Testbed) Telemetry(name string) string {
 
 // Close stops the processes that the testbed started, and reports those that did not stop cleanly.
 func (t *Testbed) Close() error {
-	for _, admin := range t.Admins {
+	for _, admin := range slices.Concat(t.Admins, t.dialled) {
 		admin.Close()
 	}
-	for _, m := range t.members {
-		if m.admin != nil {
-			m.admin.Close()
-		}
+	for _, link := range t.nodes {
+		link.Close()
 	}
 	err := t.group.Stop()
 	select {
