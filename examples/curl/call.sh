@@ -9,9 +9,11 @@ case $key in
 esac
 
 # The token goes in on standard input, where other users' `ps` does not show it.
+# Every request is safe to repeat, so curl does that after a timeout, its own or a proxy's.
 rpc() {
 	printf 'Authorization: Bearer %s\n' "$(cat "$dir/keys/ledgers/port/tokens/app.token")" |
-		curl --silent --show-error --fail-with-body --cacert "$dir/certs/port.gateway0.pem" \
+		curl --silent --show-error --fail-with-body --max-time 50 --retry 10 \
+			--cacert "$dir/certs/port.gateway0.pem" \
 			--write-out '\n' --header @- --json "$2" "https://$address/ferry.v1.GatewayService/$1"
 }
 

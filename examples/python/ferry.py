@@ -20,9 +20,11 @@ from psycopg.types.json import Jsonb
 Message = dict[str, Any]
 Database = psycopg.Connection[tuple[Any, ...]]
 
-# A request may wait 30 s for its block. A stream that is silent for longer is opened again.
+# A request may wait 30 s for its block. A stream is never silent for so long, unless it is broken.
 TIMEOUT_SECONDS = 40
+# The pause after a failure doubles between these.
 RETRY_SECONDS = 0.2
+LAST_RETRY_SECONDS = 3.2
 
 
 class Refusal(Exception):
@@ -43,17 +45,19 @@ class Gateway:
 
     def follow(self, method: str, request: Callable[[], Message]) -> Iterator[Message]:
         """Yields a stream's responses for ever. After a failure it makes the request afresh."""
+        pause = RETRY_SECONDS
         while True:
             connection = http.client.HTTPSConnection(self.address, context=self.trust, timeout=TIMEOUT_SECONDS)
-            pause = RETRY_SECONDS
+            asked = 0.0
             try:
                 connection.request("POST", f"/ferry.v1.GatewayService/{method}", json.dumps(request()), self.headers)
                 response = connection.getresponse()
                 for line in response:
                     message = json.loads(line)
                     if response.status != http.client.OK or "error" in message:
-                        pause = retry_seconds(message.get("error", message)["details"][0]["debug"])
+                        asked = retry_seconds(failure_of(message))
                         break
+                    pause = RETRY_SECONDS
                     yield message
             except ssl.SSLCertVerificationError:
                 raise
@@ -61,7 +65,16 @@ class Gateway:
                 print(f"{method}: {broken!r}; trying again", file=sys.stderr)
             finally:
                 connection.close()
-            time.sleep(pause)
+            time.sleep(max(pause, asked))
+            pause = min(2 * pause, LAST_RETRY_SECONDS)
+
+
+def failure_of(message: Message) -> Message:
+    """Returns the gateway's account of an error. One that has none is a proxy's, and counts as a broken connection."""
+    match message:
+        case {"details": [{"debug": failure}]} | {"error": {"details": [{"debug": failure}]}}:
+            return dict(failure)
+    raise http.client.HTTPException(message)
 
 
 def retry_seconds(failure: Message) -> float:

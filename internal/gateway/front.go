@@ -27,6 +27,10 @@ func front(services *connect.Server, next http.Handler) http.Handler {
 		contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
 		compression := cmp.Or(r.Header.Get("Content-Encoding"), r.Header.Get("Connect-Content-Encoding"),
 			r.Header.Get("Grpc-Encoding"), "identity")
+		if kind&connect.StreamTypeServer != 0 {
+			// Otherwise nginx holds responses back until its buffer is full.
+			w.Header().Set("X-Accel-Buffering", "no")
+		}
 		switch {
 		case !known:
 			next.ServeHTTP(w, r)

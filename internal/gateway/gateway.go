@@ -127,7 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key,
 		g.metrics, log)
 
-	services := connect.NewServer(g.admit)
+	services := connect.NewServer(g.admit, withHeartbeats)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 
 	group, running := errgroup.WithContext(ctx)

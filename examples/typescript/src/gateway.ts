@@ -24,9 +24,13 @@ export function connect(address: string, certificateFile: string, tokenFile: str
   return createClient(GatewayService, transport);
 }
 
+const firstPauseMs = 250;
+const lastPauseMs = 4000;
+
 /** Repeats a request, unchanged, until it succeeds or the gateway says that repeating it is of no use. */
 export async function persist<T>(request: () => Promise<T>): Promise<T> {
-  for (;;) {
+  for (let pauseMs = firstPauseMs; ; pauseMs = Math.min(2 * pauseMs, lastPauseMs)) {
+    const began = Date.now();
     try {
       return await request();
     } catch (error) {
@@ -35,7 +39,9 @@ export async function persist<T>(request: () => Promise<T>): Promise<T> {
       // With no detail, it is the connection that failed.
       if (failure ? failure.retry !== Retry.SAME_KEY : error.code === Code.Unimplemented) throw error;
       console.error(`retrying: ${error.message}`);
-      await setTimeout(Math.max(failure?.retryAfterMs ?? 0, 250));
+      // A stream that lasted was no failed attempt.
+      if (Date.now() - began > lastPauseMs) pauseMs = firstPauseMs;
+      await setTimeout(Math.max(failure?.retryAfterMs ?? 0, pauseMs));
     }
   }
 }
