@@ -16,9 +16,10 @@ import (
 const (
 	// One read brings readBytes, about 13,000 calls of 300 bytes, so a relay that reads again at once
 	// fills any block in a few round trips. It comes in deliveries of pieceBytes: their proofs cost under
-	// 0.1%, and the destination can share a block between routes that finely.
-	readBytes  = 4 << 20
-	pieceBytes = 1 << 20
+	// 0.2%, and the destination can share a block between routes that finely.
+	readBytes = 4 << 20
+	// With its proof, a piece fits a Cosmos SDK chain's transaction, whatever the terms allow.
+	pieceBytes = registry.MaxSegmentBytes
 	// readSegments bounds the work of a read, when segments are tiny.
 	readSegments = route.MaxDeliverySegments
 )

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -63,10 +65,29 @@ The receiving ledger raises --accept first. A sender that raises --send before t
 				if err := errors.Join(setTerms(&peer.Accept, *accept), setTerms(&peer.Send, *send)); err != nil {
 					return err
 				}
+				if err := checkOrderable(ctx, client, (*accept)["delivery_bytes"]); err != nil {
+					return err
+				}
 				return s.checkAccepted(ctx, args[0], args[1], *send)
 			})
 		})
 	})
+}
+
+// checkOrderable refuses a size of delivery that an attached ledger's chain would never take.
+func checkOrderable(ctx context.Context, client *admin.Admin, deliveryBytes int64) error {
+	if deliveryBytes == 0 || !client.Ledger.Traits().Attached {
+		return nil
+	}
+	info, err := client.Info(ctx, &ledgerv1.InfoRequest{})
+	if err != nil {
+		return err
+	}
+	if limit := info.GetMaxTransactionBytes(); uint64(deliveryBytes) > limit {
+		return hint.Next(fmt.Errorf("the chain of %s takes no transaction over %d bytes", client.Ledger.Name, limit),
+			"keep delivery_bytes within that")
+	}
+	return nil
 }
 
 // checkAccepted refuses terms for sending that would get a ledger frozen (R15). It can tell only if the
@@ -130,6 +151,10 @@ A planned rotation needs none of this: it travels on the route.`,
 		root, err := trustRootOf(s.network, peer, *texts, *data)
 		if err != nil {
 			return err
+		}
+		if a.verifiers().CheckExpiry(root, time.Now().UnixMilli()) != nil {
+			return hint.Next(errors.New("that trust root has expired"), "ask the member of %s for its present one",
+				peer.Name)
 		}
 		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`",
 			peer.Name, args[0])
