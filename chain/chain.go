@@ -44,6 +44,12 @@ type Chain interface {
 	State(ctx context.Context, height uint64) (State, error)
 }
 
+// A Payer is a Chain whose transactions cost fees.
+type Payer interface {
+	// CanPay returns an error that says what to do, unless the adapter can afford the largest transaction.
+	CanPay(ctx context.Context) error
+}
+
 // Progress says how far a node has come.
 type Progress struct {
 	// Executed is the last block that has run and can never be undone.

@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	// retryAfter is the wait before the adapter turns to a chain that has failed.
-	retryAfter = 200 * time.Millisecond
+	// The wait before the adapter turns to a chain that has failed doubles between these.
+	firstRetry, lastRetry = 200 * time.Millisecond, 1600 * time.Millisecond
 	// warnEvery is how often a failure that lasts is logged.
 	warnEvery = 30 * time.Second
 	// requestLimit bounds each request to the chain but Await, so that a paused node counts as a failed one.
@@ -100,8 +100,12 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (a *adapter) keepFollowing(ctx context.Context) {
-	for {
+	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+		before := a.shown
 		err := a.follow(ctx)
+		if a.shown > before {
+			pause = firstRetry
+		}
 		a.host.Unload()
 		a.Answering(false)
 		if ctx.Err() == nil && time.Since(a.warned) >= warnEvery {
@@ -111,7 +115,7 @@ func (a *adapter) keepFollowing(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(retryAfter):
+		case <-time.After(pause):
 		}
 	}
 }

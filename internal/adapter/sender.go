@@ -36,6 +36,7 @@ type sender struct {
 	proposal    attempt
 	repeatAfter time.Duration
 	warned      time.Time
+	health      health
 }
 
 // An attempt is the moment at which something was given to the chain.
@@ -62,15 +63,19 @@ func (s *sender) executed(height uint64, key broker.OwnKey) {
 }
 
 func (s *sender) run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for retry := firstRetry; ctx.Err() == nil; {
 		pause, arrived := s.repeatAfter, s.host.Arrived()
-		if err := s.send(ctx); err != nil {
-			pause, arrived = retryAfter, nil
+		if err := s.send(ctx); err == nil {
+			retry = firstRetry
+		} else {
+			s.health.refusal = err
+			pause, arrived, retry = retry, nil, min(2*retry, lastRetry)
 			if ctx.Err() == nil && time.Since(s.warned) >= warnEvery {
 				s.warned = time.Now()
 				s.logger.Warn("the chain's node does not take transactions", "reason", err)
 			}
 		}
+		s.report(ctx)
 		select {
 		case <-ctx.Done():
 		case <-arrived:
@@ -111,6 +116,7 @@ func (s *sender) send(ctx context.Context) error {
 		if err := s.chain.Submit(ctx, due); err != nil {
 			return err
 		}
+		s.health = health{reported: s.health.reported}
 	}
 	s.sent = sent
 	return nil

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
@@ -38,6 +39,8 @@ type intake struct {
 	arrived  chan struct{}
 	// senders follow the keys in told.
 	senders *senders
+	// cannotSubmit is a string, which only an adapter sets.
+	cannotSubmit atomic.Value
 }
 
 func (in *intake) start(tip State, pool *mempool.Pool) {
@@ -136,6 +139,9 @@ func (h *Host) Pending() (txs []*txn.Tx) {
 	h.intake.with(func(pool *mempool.Pool) { txs = pool.Pending() })
 	return txs
 }
+
+// SetCannotSubmit tells admins why what is pending reaches no block, until it is given "".
+func (h *Host) SetCannotSubmit(why string) { h.intake.cannotSubmit.Store(why) }
 
 // Backlogged reports whether any transaction waits for a block, or the ledger needs one for a new encryption key.
 func (h *Host) Backlogged() bool {

@@ -180,9 +180,11 @@ func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledger
 
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
+		cannotSubmit, _ := s.intake.cannotSubmit.Load().(string)
 		return &ledgerv1.RoutesResponse{
 			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: r.Routes(),
 			StuckHandler: s.handlers.stuck(), Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
+			CannotSubmit: cannotSubmit,
 		}, nil
 	})
 }

@@ -42,7 +42,7 @@ func (in *Inspector) probe(ctx context.Context, p netfile.Process) probed {
 	if err != nil && !refused(err) {
 		return probed{cause: explain(err)}
 	}
-	return probed{relays: response.GetRelays()}
+	return probed{cause: response.GetCannotSubmit(), relays: response.GetRelays()}
 }
 
 func probeGateway(ctx context.Context, client *connect.Client) (cause string) {

@@ -2369,7 +2369,9 @@ type RoutesResponse struct {
 	// The relays that have a stream open to the answering node.
 	Relays []string `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
 	// With `stuck_handler`: the order that would skip that run, unsigned. Empty if none can.
-	StuckOrder    []byte `protobuf:"bytes,15,opt,name=stuck_order,json=stuckOrder,proto3" json:"stuck_order,omitempty"`
+	StuckOrder []byte `protobuf:"bytes,15,opt,name=stuck_order,json=stuckOrder,proto3" json:"stuck_order,omitempty"`
+	// Why the answering adapter cannot get transactions into its chain's blocks, if it cannot.
+	CannotSubmit  string `protobuf:"bytes,16,opt,name=cannot_submit,json=cannotSubmit,proto3" json:"cannot_submit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2453,13 @@ func (x *RoutesResponse) GetStuckOrder() []byte {
 		return x.StuckOrder
 	}
 	return nil
+}
+
+func (x *RoutesResponse) GetCannotSubmit() string {
+	if x != nil {
+		return x.CannotSubmit
+	}
+	return ""
 }
 
 // Validators is how a ledger's validators look from the answering node.
@@ -3268,7 +3277,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
-	"\rRoutesRequest\"\x94\x02\n" +
+	"\rRoutesRequest\"\xb9\x02\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3280,7 +3289,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"validators\x12\x16\n" +
 	"\x06relays\x18\x06 \x03(\tR\x06relays\x12\x1f\n" +
 	"\vstuck_order\x18\x0f \x01(\fR\n" +
-	"stuckOrder\"\x82\x01\n" +
+	"stuckOrder\x12#\n" +
+	"\rcannot_submit\x18\x10 \x01(\tR\fcannotSubmit\"\x82\x01\n" +
 	"\n" +
 	"Validators\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x18\n" +
