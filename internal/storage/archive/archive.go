@@ -115,7 +115,7 @@ func (a *Archive) unseal(label string, object []byte) ([]byte, error) {
 // Manifest reads the manifest of the run that starts at a height.
 func (a *Archive) Manifest(ctx context.Context, first uint64) (Manifest, error) {
 	name := a.manifestName(first)
-	content, err := a.bucket.get(ctx, name)
+	content, err := a.get(ctx, name)
 	if err == nil {
 		content, err = a.unseal(name, content)
 	}
@@ -150,7 +150,7 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 }
 
 func (a *Archive) openPart(ctx context.Context, first uint64, p part) (*opened, error) {
-	object, err := a.bucket.get(ctx, a.partName(first, p))
+	object, err := a.get(ctx, a.partName(first, p))
 	if err != nil {
 		return nil, err
 	}

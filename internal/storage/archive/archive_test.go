@@ -168,7 +168,7 @@ func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
 }
 
 func TestABucketNeedsCredentialsInTheEnvironment(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	clearEnvironment(t)
 	_, err := Open(Config{Bucket: &url.URL{Scheme: "http", Host: "127.0.0.1:1", Path: "/ferry"}, Secret: secret})
 	if err == nil || !strings.Contains(err.Error(), "AWS_ACCESS_KEY_ID") {
 		t.Errorf("got %v", err)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 )
 
 var (
@@ -16,6 +17,15 @@ var (
 type bucket interface {
 	// put returns once the object is durable. It appears whole or not at all.
 	put(ctx context.Context, name string, content []byte) error
-	// get fails with ErrMissing if there is no such object.
-	get(ctx context.Context, name string) ([]byte, error)
+	// open fails with ErrMissing if there is no such object.
+	open(ctx context.Context, name string) (io.ReadCloser, error)
+}
+
+func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	object, err := a.bucket.open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return io.ReadAll(io.LimitReader(object, mostObjectBytes))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -44,15 +45,15 @@ func (d directory) put(_ context.Context, name string, content []byte) error {
 	return err
 }
 
-func (d directory) get(_ context.Context, name string) ([]byte, error) {
+func (d directory) open(_ context.Context, name string) (io.ReadCloser, error) {
 	root, err := os.OpenRoot(string(d))
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	content, err := root.ReadFile(name)
+	file, err := root.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	}
-	return content, err
+	return file, err
 }

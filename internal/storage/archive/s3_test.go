@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func clearEnvironment(t *testing.T) {
+	for _, name := range []string{
+		"AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_SHARED_CREDENTIALS_FILE",
+		"AWS_PROFILE",
+	} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("AWS_REGION", "us-east-1")
+}
+
+func serve(t *testing.T, handler http.HandlerFunc) *url.URL {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	address, err := url.Parse(server.URL + "/ferry")
+	must(t, err)
+	return address
+}
+
+// behind opens an archive whose store is the handler.
+func behind(t *testing.T, handler http.HandlerFunc) *Archive {
+	clearEnvironment(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	return open(t, Config{Bucket: serve(t, handler), Secret: secret})
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+}
+
+func TestOnlyTheStoreCanSayThatAnObjectIsMissing(t *testing.T) {
+	router := behind(t, http.NotFound)
+	if _, err := router.get(t.Context(), "object"); err == nil || errors.Is(err, ErrMissing) {
+		t.Errorf("a router's 404 gave %v", err)
+	}
+	store := behind(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusNotFound, "NoSuchKey") })
+	if _, err := store.get(t.Context(), "object"); !errors.Is(err, ErrMissing) {
+		t.Errorf("the store's 404 gave %v", err)
+	}
+}
+
+func TestAnUploadHasAChecksumAndOutlastsASlowDown(t *testing.T) {
+	content, attempts := []byte("blocks"), new(atomic.Int32)
+	sum := md5.Sum(content)
+	a := behind(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.Header.Get("Content-Md5") != base64.StdEncoding.EncodeToString(sum[:]) {
+			refuse(w, http.StatusBadRequest, "InvalidRequest")
+		} else if attempts.Add(1) <= 3 {
+			refuse(w, http.StatusServiceUnavailable, "SlowDown")
+		}
+	})
+	must(t, a.bucket.put(t.Context(), "object", content))
+}
+
+func TestATransferThatStopsHalfWayFails(t *testing.T) {
+	defer func(usual time.Duration) { stallLimit = usual }(stallLimit)
+	stallLimit = 200 * time.Millisecond
+	a := behind(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "8")
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		_, _ = io.WriteString(w, "half")
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})
+	if _, err := a.get(t.Context(), "object"); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTemporaryCredentialsAreReadAgain(t *testing.T) {
+	// It trades a token for a key of the same name, which has expired already.
+	tokenService := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("RoleArn") != "archiver" {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+			return
+		}
+		fmt.Fprintf(w, `<AssumeRoleWithWebIdentityResponse xmlns="https://sts.amazonaws.com/doc/2011-06-15/">
+			<AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>%s</AccessKeyId>
+			<SecretAccessKey>secret</SecretAccessKey><Expiration>2001-01-01T00:00:00Z</Expiration></Credentials>
+			</AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>`, r.FormValue("WebIdentityToken"))
+	})
+	for variable, format := range map[string]string{
+		"AWS_SHARED_CREDENTIALS_FILE": "[default]\naws_access_key_id = %s\naws_secret_access_key = secret\n",
+		"AWS_WEB_IDENTITY_TOKEN_FILE": "%s",
+	} {
+		file, signedWith := filepath.Join(t.TempDir(), "credentials"), make(chan string, 1)
+		clearEnvironment(t)
+		t.Setenv(variable, file)
+		t.Setenv("AWS_ENDPOINT_URL_STS", tokenService.String())
+		t.Setenv("AWS_ROLE_ARN", "archiver")
+		store := serve(t, func(_ http.ResponseWriter, r *http.Request) { signedWith <- r.Header.Get("Authorization") })
+		a := open(t, Config{Bucket: store, Secret: secret})
+		for _, id := range []string{"first", "second"} {
+			must(t, os.WriteFile(file, fmt.Appendf(nil, format, id), 0o600))
+			must(t, a.bucket.put(t.Context(), "object", nil))
+			if header := <-signedWith; !strings.Contains(header, "Credential="+id+"/") {
+				t.Errorf("with %s holding the %s credentials, a request had %q", variable, id, header)
+			}
+		}
+	}
+}
