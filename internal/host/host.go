@@ -71,7 +71,7 @@ type Config struct {
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery. It must not block or call the host.
 	Gossip func(raw []byte, carrier string)
-	// Validators, if set, lists the public halves of the validator keys that this node holds.
+	// Validators, if set, gives identity.ProvePossession of each validator key that this node holds.
 	Validators func() ([][]byte, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -83,6 +84,10 @@ func (s memberService) Validators(
 		return nil, connect.Errorf(connect.CodeUnimplemented, "the one node of ledger %s holds all its validator keys",
 			s.config.Ledger)
 	}
-	keys, err := s.config.Validators()
-	return &memberv1.ValidatorsResponse{Keys: keys}, err
+	proofs, err := s.config.Validators()
+	response := &memberv1.ValidatorsResponse{Proofs: proofs}
+	for _, proof := range proofs {
+		response.Keys = append(response.Keys, proof[:ed25519.PublicKeySize])
+	}
+	return response, err
 }

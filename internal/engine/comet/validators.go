@@ -60,14 +60,11 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 	return k.proofs
 }
 
-// heldValidators lists the public halves of the keys in a node's directory.
-func heldValidators(cfg *Config) (public [][]byte, err error) {
+// heldValidators proves that a node has the keys that are now in its directory.
+func heldValidators(cfg *Config) ([][]byte, error) {
 	held := newValidatorKeys(cfg.ValidatorKeys)
-	err = held.refresh()
-	for _, key := range held.keys {
-		public = append(public, key.PubKey().Bytes())
-	}
-	return public, err
+	err := held.refresh()
+	return held.prove(cfg.Key), err
 }
 
 func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {

@@ -320,8 +320,10 @@ func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ValidatorsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Each shows that this node holds one of the keys.
+	Proofs        [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *ValidatorsResponse) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *ValidatorsResponse) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
@@ -389,9 +398,10 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x11OpenPairsResponse\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\x13\n" +
-	"\x11ValidatorsRequest\"(\n" +
+	"\x11ValidatorsRequest\"@\n" +
 	"\x12ValidatorsResponse\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys2\x8b\x02\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs2\x8b\x02\n" +
 	"\rMemberService\x12O\n" +
 	"\bExchange\x12 .ferry.member.v1.ExchangeRequest\x1a!.ferry.member.v1.ExchangeResponse\x12R\n" +
 	"\tOpenPairs\x12!.ferry.member.v1.OpenPairsRequest\x1a\".ferry.member.v1.OpenPairsResponse\x12U\n" +
