@@ -81,10 +81,13 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 	return result, errors.Join(judged.Err(), p.checkLies(result), p.keep(result))
 }
 
+func (p *part) hasLiars() bool {
+	return slices.ContainsFunc(p.plan.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Lie })
+}
+
 // checkLies fails a run that was to withstand liars and met none.
 func (p *part) checkLies(result *report.Report) error {
-	wanted := slices.ContainsFunc(p.plan.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Lie })
-	if wanted && result.Lies == 0 {
+	if p.hasLiars() && result.Lies == 0 {
 		return errors.New("the scenario has a lie fault, and no lie was told")
 	}
 	return nil

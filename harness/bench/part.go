@@ -133,6 +133,7 @@ func (p *part) drawLoad() error {
 			continue
 		}
 		config := load.Config{Plan: p.plan, Ledger: number, Calls: calls, Admin: p.bed.Admins[number], Tick: p.Tick}
+		config.LookUps = p.hasLiars() // Elsewhere they would only add to the figures for CPU.
 		for _, gateway := range l.Gateways {
 			config.Gateways = append(config.Gateways,
 				client.Gateway{Address: gateway.Address, Key: ed25519.PublicKey(gateway.Key[:])})

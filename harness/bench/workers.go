@@ -72,6 +72,9 @@ func (p *part) readStores(ctx context.Context) (stores []record.Store, err error
 				break
 			}
 		}
+		if err == nil {
+			store.Offers, err = worker.ReadOffers(p.layout.NodeData(w.Name))
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read the store of worker %s: %w", w.Name, err)
 		}

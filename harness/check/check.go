@@ -34,6 +34,7 @@ func Check(evidence *record.Record) *Report {
 	inParallel(report, len(evidence.Ledgers), 1, func(part *Report, from, _ int) {
 		c.sortLedger(part, evidence.Ledgers[from])
 		c.sortCommits(part, evidence.Ledgers[from])
+		c.sortOffers(part, evidence.Ledgers[from])
 	})
 	inParallel(report, len(evidence.Pairs), 64, func(part *Report, from, to int) {
 		judge := pairJudge{checker: c, report: part}
@@ -90,7 +91,7 @@ func inParallel(report *Report, total, span int, work func(part *Report, from, t
 type history struct {
 	sends, handlers, outcomes     []uint32
 	executions, verdicts, commits []uint32
-	arrivals                      []uint32
+	arrivals, offers              []uint32
 	source, destination           *record.End
 }
 
@@ -171,6 +172,9 @@ func (c *checker) judgeCall(report *Report, client *record.Client, number uint32
 	}
 	if call.Marks&record.TwoOutcomes != 0 {
 		report.violate(Split, where(), "the client was told two outcomes")
+	}
+	if call.Marks&record.Denied != 0 {
+		report.violate(Misheard, where(), "a look-up denied the outcome that the client had heard")
 	}
 	switch {
 	case !saved && (call.Index != 0 || call.HeardUs != 0):

@@ -78,6 +78,7 @@ func TestBrokenRecords(t *testing.T) {
 		{"client told another index", check.Misheard, func(s *sample) { s.call(plain).Index = second }},
 		{"client told another verdict", check.Misheard, func(s *sample) { s.call(plain).Reason = contract.Refused }},
 		{"client told another result", check.Misheard, func(s *sample) { s.call(plain).ResultSum++ }},
+		{"look-up denies an outcome", check.Misheard, func(s *sample) { s.client.Mark(s.id(plain), record.Denied) }},
 		{"expired at its deadline", check.WrongExpiry, func(s *sample) {
 			s.call(expired).TimeoutMs, s.run(s.port, app.Sent, expired).Detail = 1000, 1000
 		}},

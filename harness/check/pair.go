@@ -47,7 +47,7 @@ func (j *pairJudge) violate(kind Kind, index uint32, format string, args ...any)
 func (j *pairJudge) judge(pair uint32) {
 	history := &j.histories[pair]
 	entries := len(history.sends) + len(history.executions) + len(history.verdicts) + len(history.outcomes) +
-		len(history.handlers) + len(history.commits)
+		len(history.handlers) + len(history.commits) + len(history.offers)
 	if entries == 0 {
 		return
 	}
@@ -90,6 +90,7 @@ func (j *pairJudge) judge(pair uint32) {
 	for i := range j.slots {
 		j.judgeSlot(uint32(i+1), &j.slots[i])
 	}
+	j.judgeOffers(history.offers)
 	j.judgeSource(history.source)
 	j.judgeDestination(history.destination)
 }

@@ -27,6 +27,30 @@ func (c *checker) sortCommits(report *Report, ledger *record.Ledger) {
 	}
 }
 
+// sortOffers deals what the workers were offered to the pairs' histories.
+func (c *checker) sortOffers(report *Report, ledger *record.Ledger) {
+	for i, offer := range ledger.Offers {
+		if offer.Pair == record.NoPair || c.homes[c.Pairs[offer.Pair].To] != ledger {
+			report.violate(Misheard, name(ledger.Name),
+				"a worker was offered index %d of a pair that no client used to call it", offer.Index)
+			continue
+		}
+		c.histories[offer.Pair].offers = append(c.histories[offer.Pair].offers, uint32(i))
+	}
+}
+
+// judgeOffers needs each call that a worker was shown to be one that was saved, whatever became of the vote.
+func (j *pairJudge) judgeOffers(positions []uint32) {
+	for _, position := range positions {
+		offer := j.destination.Offers[position]
+		if int(offer.Index-1) >= len(j.slots) || j.slots[offer.Index-1].send == nil {
+			j.violate(Misheard, offer.Index, "the worker was offered a call that nobody made")
+		} else if j.slots[offer.Index-1].send.Sum != offer.PayloadSum {
+			j.violate(Misheard, offer.Index, "the worker was offered another payload than the one saved")
+		}
+	}
+}
+
 // judgeCommit holds a worker's store to the verdict. What it committed as executed then stands for the
 // call's execution. It returns false if the worker had no time to commit the call.
 func (j *pairJudge) judgeCommit(index uint32, s *slot) bool {

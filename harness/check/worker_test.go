@@ -22,6 +22,8 @@ func served(tickets ...uint32) (r *record.Record, bank *record.Ledger) {
 			Tag: app.TagOf(r.Pair(run.Pair)), Index: run.Index, Height: run.Height, ID: run.ID, PayloadSum: run.Sum,
 			ResultSum: sum, Ticket: tickets[i],
 		})
+		store.Offers = append(store.Offers,
+			worker.Offer{Tag: app.TagOf(r.Pair(run.Pair)), Index: run.Index, PayloadSum: run.Sum})
 		port.Outcomes[i].ResultSum, port.Runs[2*i+1].Sum, client.Call(uint32(i)).ResultSum = sum, sum, sum
 	}
 	bank.Runs, bank.Ends[0].Account, bank.Ends[1].Account = nil, app.Account{}, app.Account{}
@@ -50,6 +52,12 @@ func TestAWorkersStoreIsHeldToTheVerdicts(t *testing.T) {
 		{"never decided", check.Split, sound, func(l *record.Ledger) { l.Verdicts = l.Verdicts[:5] }},
 		{"another payload", check.Altered, sound, func(l *record.Ledger) { l.Commits[0].PayloadSum++ }},
 		{"another result", check.Altered, sound, func(l *record.Ledger) { l.Commits[0].ResultSum++ }},
+		{"offered twice", "", sound, func(l *record.Ledger) { l.Offers = append(l.Offers, l.Offers...) }},
+		{"offered another payload", check.Misheard, sound, func(l *record.Ledger) { l.Offers[0].PayloadSum++ }},
+		{"offered a call that nobody made", check.Misheard, sound, func(l *record.Ledger) { l.Offers[0].Index = 4 }},
+		{"offered on an unknown pair", check.Misheard, sound, func(l *record.Ledger) {
+			l.Offers[0].Pair = record.NoPair
+		}},
 		{"unknown pair", check.Altered, sound, func(l *record.Ledger) { l.Commits[0].Pair = record.NoPair }},
 	} {
 		r, bank := served(test.tickets...)

@@ -96,8 +96,8 @@ func flipped(data []byte) []byte {
 
 func forgeCall(call *ferryv1.CallStatus) {
 	oneOf(
-		func() { *call = ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND} },
-		func() { *call = ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: call.Key} },
+		func() { call.Reset(); call.Stage = ferryv1.Stage_STAGE_NOT_FOUND },
+		func() { call.Reset(); call.Stage = ferryv1.Stage_STAGE_WITHDRAWN },
 		func() { call.Index, call.Result = call.Index+1, flipped(call.Result) },
 		func() {
 			call.Stage, call.Result = ferryv1.Stage_STAGE_SETTLED, nil

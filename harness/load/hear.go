@@ -26,7 +26,7 @@ func (d *Driver) hearer() func(context.Context, *client.Link, func()) error {
 			if err != nil {
 				return err
 			}
-			if err := d.hear(response.Outcomes, time.Now().UnixMicro()); err != nil {
+			if err := d.hear(response.Outcomes, response.Height, time.Now().UnixMicro()); err != nil {
 				return err
 			}
 			request = &ferryv1.OutcomesRequest{Cursor: response.Cursor}
@@ -35,7 +35,7 @@ func (d *Driver) hearer() func(context.Context, *client.Link, func()) error {
 	}
 }
 
-func (d *Driver) hear(outcomes []*ferryv1.Outcome, nowUs int64) error {
+func (d *Driver) hear(outcomes []*ferryv1.Outcome, height uint64, nowUs int64) error {
 	heard := 0
 	for _, outcome := range outcomes {
 		id, _, ok := app.ParseKey(outcome.Key)
@@ -59,7 +59,9 @@ func (d *Driver) hear(outcomes []*ferryv1.Outcome, nowUs int64) error {
 				errProtocol, outcome.Key)
 		}
 		d.keys.forget(id.Number())
-		heard++
+		if heard++; heard == 1 {
+			d.lastEnded.Store(&ended{id, outcome.Key, height})
+		}
 	}
 	d.counts.heard.Add(int64(heard))
 	return nil

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/client"
@@ -38,6 +39,8 @@ type Config struct {
 	Admin *ledger.Client
 	// Tick is how often due calls are sent when they are not held against the ledger's plan.
 	Tick time.Duration
+	// LookUps has the clients also look up some of the calls that have ended.
+	LookUps bool
 }
 
 // NewRecord returns an empty record whose pairs have the plan's numbers.
@@ -63,13 +66,14 @@ type Driver struct {
 	twice   []bool
 	failing map[uint32][]uint32
 
-	started  chan struct{}
-	start    time.Time
-	sender   sender
-	keys     keys
-	doubts   queue
-	lateness Lateness
-	counts   counts
+	started   chan struct{}
+	start     time.Time
+	sender    sender
+	keys      keys
+	doubts    queue
+	lateness  Lateness
+	counts    counts
+	lastEnded atomic.Pointer[ended]
 }
 
 // New draws the ledger's calls into its record. It does no I/O.
@@ -140,6 +144,7 @@ func (d *Driver) Run(ctx context.Context, ready func()) error {
 		})
 	}
 	workers.Go(func() { d.withdraw(ctx) })
+	workers.Go(func() { d.lookUp(ctx) })
 	workers.Go(func() { d.waive(ctx) })
 	if opened.Wait(); ctx.Err() == nil {
 		ready()

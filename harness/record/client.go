@@ -41,6 +41,8 @@ const (
 	TwoIndices
 	// TwoOutcomes: two outcomes differed.
 	TwoOutcomes
+	// Denied: after its outcome was heard, a look-up said that it had none, or failed for good.
+	Denied
 )
 
 // Refused reports whether the client may conclude that the call will never be saved: its key was
@@ -157,7 +159,7 @@ func (c *Client) Refused(id app.ID, backpressure bool) {
 	})
 }
 
-// Mark records that the call was Withdrawn or Cancelled.
+// Mark records that the call was Withdrawn, Cancelled or Denied.
 func (c *Client) Mark(id app.ID, mark Marks) {
 	c.update(id, func(call *Call) { call.Marks |= mark })
 }

@@ -157,7 +157,7 @@ func (e *exporter) call(id app.ID, call *Call) {
 		Panic:    asks(app.Panic),
 		Attempts: call.Attempts, Refusals: call.Refusals, Answer: "unknown", HeardUs: call.HeardUs,
 		Backpressure: call.Marks&Backpressure != 0, Cancelled: call.Marks&Cancelled != 0,
-		Contradicted: call.Marks&(TwoIndices|TwoOutcomes) != 0,
+		Contradicted: call.Marks&(TwoIndices|TwoOutcomes|Denied) != 0,
 	}
 	switch {
 	case call.Refused():

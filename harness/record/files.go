@@ -54,6 +54,7 @@ func (r *Record) Save(dir string) error {
 				writeTable(tablePath(dir, "verdicts", i), ledger.Verdicts),
 				writeTable(tablePath(dir, "outcomes", i), ledger.Outcomes),
 				writeTable(tablePath(dir, "arrivals", i), ledger.Arrivals),
+				writeTable(tablePath(dir, "offers", i), ledger.Offers),
 				writeTable(tablePath(dir, "commits", i), ledger.Commits),
 				writeTable(tablePath(dir, "ends", i), ledger.Ends))
 		})
@@ -149,9 +150,10 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		readTable(tablePath(dir, "outcomes", position), &l.Outcomes),
 		readTable(tablePath(dir, "commits", position), &l.Commits),
 		readTable(tablePath(dir, "ends", position), &l.Ends))
-	// The records of earlier releases have no stall limits, and no arrivals to hold to them.
+	// The records of earlier releases have no stall limits, and lack these tables.
 	if l.StallLimitsMs != nil {
-		err = errors.Join(err, readTable(tablePath(dir, "arrivals", position), &l.Arrivals))
+		err = errors.Join(err, readTable(tablePath(dir, "arrivals", position), &l.Arrivals),
+			readTable(tablePath(dir, "offers", position), &l.Offers))
 	}
 	if err != nil {
 		return err
@@ -167,6 +169,9 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 	}
 	for _, arrival := range l.Arrivals {
 		sound = sound && int(arrival.Pair) < pairs && int(arrival.Height-1) < len(l.Blocks)
+	}
+	for _, offer := range l.Offers {
+		sound = sound && (int(offer.Pair) < pairs || offer.Pair == NoPair)
 	}
 	for _, commit := range l.Commits {
 		sound = sound && (int(commit.Pair) < pairs || commit.Pair == NoPair)

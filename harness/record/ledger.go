@@ -36,6 +36,8 @@ type Ledger struct {
 	Arrivals []Arrival `json:"-"`
 	// Commits is what the workers' stores hold, each in its own order.
 	Commits []Commit `json:"-"`
+	// Offers is what the workers were asked to vote on.
+	Offers []Offer `json:"-"`
 	// Ends has the state of each pair's end that was in use at the horizon.
 	Ends []End `json:"-"`
 }

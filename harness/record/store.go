@@ -8,6 +8,7 @@ type Store struct {
 	// Due is a height up to which the worker had the time to commit every verdict.
 	Due     uint32
 	Entries []worker.Entry
+	Offers  []worker.Offer
 }
 
 // Commit is a worker.Entry with its pair's number.
@@ -16,6 +17,9 @@ type Commit struct {
 	Pair uint32
 }
 
+// Offer is a worker.Offer with its pair's number.
+type Offer struct{ Pair, Index, PayloadSum uint32 }
+
 // AddStore adds a worker's store to its ledger's history. It comes after Collect.
 func (r *Record) AddStore(store Store) {
 	ledger := r.Ledger(store.Ledger)
@@ -23,6 +27,9 @@ func (r *Record) AddStore(store Store) {
 		ledger.Workers = map[string]uint32{}
 	}
 	ledger.Workers[store.Service] = store.Due
+	for _, offer := range store.Offers {
+		ledger.Offers = append(ledger.Offers, Offer{r.tagged(offer.Tag), offer.Index, offer.PayloadSum})
+	}
 	for _, entry := range store.Entries {
 		ledger.Commits = append(ledger.Commits, Commit{entry, r.tagged(entry.Tag)})
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"os"
 	"strings"
 	"time"
 
@@ -28,7 +29,8 @@ func AppendTicket(result []byte, ticket uint32) []byte {
 }
 
 type server struct {
-	store *store
+	store  *store
+	offers *os.File
 	// lastTicket is the highest that was committed or, in this life, promised.
 	lastTicket uint32
 }
@@ -40,6 +42,9 @@ func Serve(ctx context.Context, ferry *client.Client, service, dir string, ready
 		return err
 	}
 	s := &server{store: store}
+	if s.offers, err = openOffers(dir); err != nil {
+		return errors.Join(err, store.file.Close())
+	}
 	for _, entry := range entries {
 		s.lastTicket = max(s.lastTicket, entry.Ticket)
 	}
@@ -48,12 +53,14 @@ func Serve(ctx context.Context, ferry *client.Client, service, dir string, ready
 		client.Worker{Service: service, Cursor: cursor, Vote: s.vote, Commit: s.commit}); ctx.Err() != nil {
 		err = nil
 	}
-	return errors.Join(err, store.file.Close())
+	return errors.Join(err, store.file.Close(), s.offers.Close())
 }
 
 func (s *server) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
 	votes := make([]client.Vote, len(run.Offers))
+	seen, tag := make([]Offer, len(run.Offers)), tagOf(run.Pair)
 	for i, offer := range run.Offers {
+		seen[i] = Offer{Tag: tag, Index: uint32(offer.Index), PayloadSum: app.Sum(offer.Payload)}
 		id, spec, err := app.ParsePayload(offer.Payload)
 		app.Spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
 		if err != nil || spec.Behaviour&app.Refuse != 0 {
@@ -61,19 +68,18 @@ func (s *server) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, error
 			continue
 		}
 		s.lastTicket++
-		votes[i].Result = AppendTicket(app.AppendResult(nil, id, app.Sum(offer.Payload), spec.ResultBytes),
+		votes[i].Result = AppendTicket(app.AppendResult(nil, id, seen[i].PayloadSum, spec.ResultBytes),
 			s.lastTicket)
 	}
-	return votes, nil
+	return votes, binary.Write(s.offers, binary.LittleEndian, seen)
 }
 
 func (s *server) commit(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 	entries := make([]Entry, len(decisions))
 	for i, d := range decisions {
-		pair := contract.Pair{From: address(d.Pair.From), To: address(d.Pair.To), Lane: uint8(d.Pair.Lane)}
 		entry := &entries[i]
 		*entry = Entry{
-			Tag: app.TagOf(pair), Index: uint32(d.Index), Height: uint32(d.Height), Reason: contract.Reason(d.Reason),
+			Tag: tagOf(d.Pair), Index: uint32(d.Index), Height: uint32(d.Height), Reason: contract.Reason(d.Reason),
 		}
 		if d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED && len(d.Result) >= TicketBytes {
 			entry.ID, _, _ = app.ParsePayload(d.Payload) // The checker finds an ID of 0.
@@ -83,6 +89,10 @@ func (s *server) commit(_ context.Context, decisions []*ferryv1.Decision, next *
 		}
 	}
 	return s.store.commit(entries, next)
+}
+
+func tagOf(pair *ferryv1.Pair) app.Tag {
+	return app.TagOf(contract.Pair{From: address(pair.From), To: address(pair.To), Lane: uint8(pair.Lane)})
 }
 
 func address(name string) contract.Address {

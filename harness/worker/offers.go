@@ -1,0 +1,44 @@
+package worker
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tidewater.example/ferry/harness/app"
+)
+
+// Offer is a call that the worker was asked to vote on.
+type Offer struct {
+	Tag               app.Tag
+	Index, PayloadSum uint32
+}
+
+// offersName is a file of Offers beside the store. It is only evidence, so it is never synced.
+const offersName = "offers"
+
+// ReadOffers returns what the worker in dir was offered. The worker may be running.
+func ReadOffers(dir string) ([]Offer, error) {
+	data, err := os.ReadFile(filepath.Join(dir, offersName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	offers := make([]Offer, len(data)/binary.Size(Offer{}))
+	_, err = binary.Decode(data, binary.LittleEndian, offers)
+	return offers, err
+}
+
+// openOffers drops a row that a crash cut short.
+func openOffers(dir string) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(dir, offersName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, file.Truncate(info.Size() - info.Size()%int64(binary.Size(Offer{})))
+}
