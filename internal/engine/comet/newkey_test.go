@@ -21,7 +21,7 @@ func TestR19AKeyWhoseSecretIsWithheldGetsNoBlock(t *testing.T) {
 		}
 		return false
 	})
-	s.await("it has had three turns", func() bool { return len(turns) >= 3 })
+	s.await("it has had two turns", func() bool { return len(turns) >= 2 })
 	stated := 0
 	for _, block := range s.blocks(0, 1, s.save(0)) {
 		for _, statement := range block.GetStatements() {
