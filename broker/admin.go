@@ -17,10 +17,12 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 	change, field, err := registry.DecodeChange(encoded)
 	switch {
 	case err != nil:
-	case change.Basis != nil && b.settings.Versions.Rules < registry.BasisRules:
-		err = fmt.Errorf("a change with a basis needs rules %d", registry.BasisRules)
+	case change.Rules() > max(b.settings.Versions.Rules, registry.FirstRules):
+		err = registry.ErrNotAChange
 	case change.Basis != nil && *change.Basis != b.settings.BasisOf(change):
 		return refuse(event.Conflict, "what the change would overwrite is not as its admin read it")
+	case change.DropRecord == b.broker.config.Ledger:
+		err = errors.New("a ledger keeps its own record")
 	case change.Thaw != nil:
 		if err = b.thaw(change.Thaw.Peer); err == nil {
 			b.grantPardon(change.Thaw)

@@ -123,3 +123,33 @@ func TestRetiringMemberDrainsAndKeepsItsCounters(t *testing.T) {
 	f.equal(f.a.Step(recordOf("b", "b", 3, member.Active).Encode()).Errors[0], nil)
 	f.equal(f.a.Do(f.calls(0, "back")...)[0].Index, uint64(3))
 }
+
+// R20, R21.
+func TestAdminDropsARecordUntilItApprovesAnother(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.admin(f.a, registry.Change{SetMember: recordOf("a", "a", 1, member.Active)})
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 9, member.Retired, "b.one")})
+	for _, name := range []string{"a", "b", "c"} {
+		f.equal(f.a.Admin(registry.Change{DropRecord: name}).Code, event.Rejected)
+	}
+	f.suspend(f.a, true)
+	f.admin(f.a, registry.Change{DropRecord: "b"})
+	f.suspend(f.a, false)
+	f.relays("b.one")
+	f.equal(f.a.Step(recordOf("b", "b", 10, member.Active).Encode()).Errors[0] != nil, true)
+	f.equal(f.a.View().Registry().Member("b") == nil, true)
+
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 2, member.Active, "b.two")})
+	f.relays("b.two")
+}
+
+// A node of the last release runs the same block, and has never heard of these fields.
+func TestNewerChangesFailUnderTheFirstRulesAsUnknownOnesDo(t *testing.T) {
+	l := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", FirstRules: true})[0]
+	for _, change := range []registry.Change{{DropRecord: "b"}, {RetireKey: true, Basis: new(registry.Key)}} {
+		got := l.Admin(change)
+		if got.Code != event.Rejected || got.Detail != "not the encoding of exactly one change" {
+			t.Errorf("%s gave %+v", change.Encode(), got)
+		}
+	}
+}

@@ -58,6 +58,12 @@ func TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine(t *testing.T) {
 		}
 		clitest.New(t).Expect("member join customs "+rollOf(port), 1, "--without")
 	}
+
+	port.Expect("member drop port", 1, "keeps its own record")
+	port.Expect("member drop bnak", 1, "is not registered")
+	port.Expect("member drop bank", 0, "drop the record of bank final")
+	port.Expect("member drop bank", 0, "already so")
+	clitest.New(t).Expect("member join customs "+rollOf(port), 0, "1 other member")
 }
 
 func TestANewcomerIsToldThatAProofIsOlderThanItsValidators(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // ErrNotRegistered refuses the removal of a name that is not on its list.
 var ErrNotRegistered = errors.New("is not registered")
 
+// ErrNotAChange is also the answer to a change that is newer than the ledger's rules. Its text goes into the block's
+// events, and must be that of a program which cannot decode the change.
+var ErrNotAChange = errors.New("not the encoding of exactly one change")
+
 // Change is one act of an admin. Exactly one field is set, beside any Basis.
 //
 // Peers and services are never removed, and no change touches a counter (R1).
@@ -34,6 +38,8 @@ type Change struct {
 	RemoveRelay   string `json:"remove_relay,omitempty"`
 	RemoveGateway string `json:"remove_gateway,omitempty"`
 	RemoveToken   string `json:"remove_token,omitempty"`
+	// DropRecord forgets another member's record. The ledger takes none of that member's until SetMember.
+	DropRecord string `json:"drop_record,omitempty"`
 
 	// Rotate hands this ledger to new validators (R14).
 	Rotate *route.TrustRoot `json:"rotate,omitempty"`
@@ -74,6 +80,17 @@ type Waiver struct {
 	Index uint64 `json:"index"`
 }
 
+// Rules is the first version of the rules that has the change.
+func (c Change) Rules() uint32 {
+	switch {
+	case c.Basis != nil:
+		return BasisRules
+	case c.DropRecord != "":
+		return dropRules
+	}
+	return FirstRules
+}
+
 // Encode gives the change's one encoding, the body of a txn.Admin operation.
 func (c Change) Encode() []byte { return mustMarshal(c) }
 
@@ -101,7 +118,7 @@ func DecodeChange(encoded []byte) (change Change, field string, err error) {
 		bytes.Equal(change.Encode(), encoded)
 	delete(fields, "basis")
 	if !canonical || len(fields) != 1 {
-		return Change{}, "", errors.New("not the encoding of exactly one change")
+		return Change{}, "", ErrNotAChange
 	}
 	return change, slices.Collect(maps.Keys(fields))[0], nil
 }
@@ -140,6 +157,8 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Gateways, err = remove(r.Gateways, change.RemoveGateway)
 	case change.RemoveToken != "":
 		next.Tokens, err = remove(r.Tokens, change.RemoveToken)
+	case change.DropRecord != "":
+		err = next.dropRecord(change.DropRecord)
 	default:
 		err = errors.New("not a change to the registry's lists")
 	}

@@ -8,6 +8,9 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
+// dropRules is the first version of the rules under which an admin can drop a record.
+const dropRules = 3
+
 // Member returns the record of an approved member, or nil.
 func (r *Registry) Member(name string) *member.Record {
 	if at := slices.IndexFunc(r.Members, func(m *member.Record) bool { return m.Name == name }); at >= 0 {
@@ -66,6 +69,20 @@ func (r *Registry) setMember(record *member.Record) error {
 			r.Relays = append(r.Relays, Node{relay.Name, relay.Key})
 		}
 	}
+	return nil
+}
+
+// dropRecord leaves the member's relays and routes as they are.
+func (r *Registry) dropRecord(name string) error {
+	held := r.Member(name)
+	if held == nil {
+		return fmt.Errorf("a record of %.80q %w", name, ErrNotRegistered)
+	}
+	takesCalls := find(r.Peers, name) >= 0 && !r.Suspended(name)
+	if held.Standing != member.Active && takesCalls {
+		return fmt.Errorf("%s is %v, and only its record stops new calls to it: suspend it first", name, held.Standing)
+	}
+	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(m *member.Record) bool { return m == held })
 	return nil
 }
 
