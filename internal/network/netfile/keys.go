@@ -39,12 +39,20 @@ func (l Layout) FirstValidator(ledger *Ledger, node string) error {
 	return err
 }
 
+// Holder returns the place of the node that keeps a validator key on this machine, or -1.
+func (l Layout) Holder(ledger *Ledger, key identity.PublicKey) int {
+	for node := range ledger.Nodes {
+		if _, err := os.Stat(keyFile(l.SigningKeys(ledger, node), key)); err == nil {
+			return node
+		}
+	}
+	return -1
+}
+
 // Successor is NewValidator for the node on this machine that holds the old key.
 func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.PublicKey, error) {
-	for node := range ledger.Nodes {
-		if _, err := os.Stat(keyFile(l.SigningKeys(ledger, node), old)); err == nil {
-			return l.NewValidator(ledger, node)
-		}
+	if node := l.Holder(ledger, old); node >= 0 {
+		return l.NewValidator(ledger, node)
 	}
 	return identity.PublicKey{},
 		fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -80,10 +81,29 @@ func (a *Admin) Current(ctx context.Context) (*registry.Registry, error) {
 	return registry.Decode(response.Registry)
 }
 
+// Latest is Current for a caller that acts on the answer: it shows every change that was final before the call.
+//
+// Nodes that agree may be a faulty one and a slow one. So this first has the ledger refuse an empty change, and the
+// client then takes no answer from before that block.
+func (a *Admin) Latest(ctx context.Context) (*registry.Registry, error) {
+	if len(a.config.Nodes) > 1 {
+		if _, err := a.Admin(ctx, registry.Change{}); !refusedAs(err, event.Rejected) {
+			return nil, err
+		}
+	}
+	return a.Current(ctx)
+}
+
+func refusedAs(err error, code event.Code) bool {
+	refused, is := errors.AsType[*ledger.RefusedError](err)
+	return is && refused.Code == code
+}
+
 // Apply makes a change to the registry's lists, and returns the height at which it is final, or zero
-// if the registry already showed it. edit derives the change from the present registry.
+// if the registry already showed it. edit derives the change from the present registry, and the ledger
+// refuses it if what it overwrites is not as it was read.
 func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (registry.Change, error)) (uint64, error) {
-	current, err := a.Current(ctx)
+	current, err := a.Latest(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -98,7 +118,12 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	if reflect.DeepEqual(next, current) {
 		return 0, nil
 	}
-	return a.Admin(ctx, change)
+	if record := change.SetMember; record != nil && record.Name == a.Ledger.Name {
+		if err := a.checkRecord(ctx, current, record); err != nil {
+			return 0, err
+		}
+	}
+	return a.Admin(ctx, current.Bind(change))
 }
 
 // Set is Apply for a change that does not depend on the registry.

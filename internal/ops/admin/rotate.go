@@ -3,27 +3,17 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Successors returns the ledger's validators with new keys in place of some, or of all if replace is
 // zero. Each new key is stored beside the one that it replaces, which must be on this machine.
-func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicKey, error) {
-	current, err := a.Current(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var validators []identity.PublicKey
-	for _, key := range quorum.Validators(current.Root.Data) {
-		validators = append(validators, identity.PublicKey(key))
-	}
+func (a *Admin) Successors(current *registry.Registry, replace int) (_ []identity.PublicKey, err error) {
+	validators := ValidatorsOf(current)
 	if replace < 0 || replace > len(validators) {
 		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators),
 			a.Ledger.Name)
@@ -36,11 +26,17 @@ func (a *Admin) Successors(ctx context.Context, replace int) ([]identity.PublicK
 	return validators, nil
 }
 
-// Rotate hands the ledger to new validators (R14). Their nodes must have the private keys already.
-// The height is zero if the same rotation, as from a run that was cut short, came first in the block.
-func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (uint64, error) {
+// Rotate hands the ledger to new validators (R14), unless the present ones are not those of the registry given.
+// Their nodes must have the private keys already. The height is zero if the same rotation, as from a run that was cut
+// short, came first.
+func (a *Admin) Rotate(ctx context.Context, from *registry.Registry, validators []identity.PublicKey) (uint64, error) {
+	if a.Ledger.Traits().Consensus {
+		if err := a.checkValidators(ctx, from, validators); err != nil {
+			return 0, err
+		}
+	}
 	root := a.network.TrustRoot(a.Ledger, validators)
-	return a.unless(ctx, registry.Change{Rotate: &root}, func() bool {
+	return a.unless(ctx, from.Bind(registry.Change{Rotate: &root}), func() bool {
 		current, err := a.Current(ctx)
 		return err == nil && current.Root.Equal(root)
 	})
@@ -50,7 +46,7 @@ func (a *Admin) Rotate(ctx context.Context, validators []identity.PublicKey) (ui
 func (a *Admin) Reseal(ctx context.Context, peer string) (last uint64, _ error) {
 	for {
 		height, err := a.Admin(ctx, registry.Change{Reseal: peer})
-		if refused, ok := errors.AsType[*ledger.RefusedError](err); ok && refused.Code == event.TooLate {
+		if refusedAs(err, event.TooLate) {
 			return last, nil
 		} else if err != nil {
 			return 0, err

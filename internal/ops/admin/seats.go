@@ -5,17 +5,25 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Seats says which of a CometBFT ledger's nodes hold which validator keys.
+//
+// A node can prove that it holds a key, but not that it holds no other. So what a node says of itself never
+// clears it of a seat: only another node's proof does.
 type Seats struct {
-	// Validators is the present set.
+	// Validators is the set in Registry.
 	Validators []identity.PublicKey
+	Registry   *registry.Registry
 	// held has the keys of each node that answered, which it does only once it has caught up.
 	held  map[string][]identity.PublicKey
 	nodes []netfile.Node
@@ -23,55 +31,84 @@ type Seats struct {
 
 // Seats asks every node.
 func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
-	current, err := a.Current(ctx)
+	current, err := a.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	seats := &Seats{held: map[string][]identity.PublicKey{}, nodes: a.Ledger.Nodes}
-	for _, key := range quorum.Validators(current.Root.Data) {
-		seats.Validators = append(seats.Validators, identity.PublicKey(key))
-	}
+	return a.seats(ctx, current, a.Ledger.Nodes), nil
+}
+
+func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []netfile.Node) *Seats {
+	seats := &Seats{ValidatorsOf(current), current, map[string][]identity.PublicKey{}, nodes}
 	// A node that fails has no entry.
-	answers, _ := directory.AskEach(ctx, seats.nodes, a.config.Key,
-		func(ctx context.Context, link *directory.Link) (*memberv1.ValidatorsResponse, error) {
-			return link.Validators(ctx, &memberv1.ValidatorsRequest{})
-		})
+	answers, _ := directory.AskEach(ctx, nodes, a.config.Key, askForKeys)
+	// Under earlier rules a node's program may give no proofs.
+	takesWord := current.InForce().Rules < registry.PossessionRules
 	for i, answer := range answers {
 		if answer == nil {
 			continue
 		}
 		keys := []identity.PublicKey{}
-		for _, key := range answer.GetKeys() {
-			if len(key) == len(identity.PublicKey{}) {
-				keys = append(keys, identity.PublicKey(key))
+		for _, raw := range answer.GetKeys() {
+			if len(raw) != len(identity.PublicKey{}) {
+				continue
+			}
+			if key := identity.PublicKey(raw); takesWord || identity.Possesses(nodes[i].Key, key, answer.GetProofs()) {
+				keys = append(keys, key)
 			}
 		}
-		seats.held[seats.nodes[i].Name] = keys
+		seats.held[nodes[i].Name] = keys
 	}
-	return seats, nil
+	return seats
 }
 
-// Of returns the place in Validators of a node's key, or -1 for a spare. That of a node which does not answer
-// is the one that no other node holds.
+// askForKeys gets an empty answer from a node whose engine has no seats.
+func askForKeys(ctx context.Context, link *directory.Link) (*memberv1.ValidatorsResponse, error) {
+	answer, err := link.Validators(ctx, &memberv1.ValidatorsRequest{})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return &memberv1.ValidatorsResponse{}, nil
+	}
+	return answer, err
+}
+
+// ValidatorsOf lists a ledger's own validators.
+func ValidatorsOf(r *registry.Registry) (validators []identity.PublicKey) {
+	for _, key := range quorum.Validators(r.Root.Data) {
+		validators = append(validators, identity.PublicKey(key))
+	}
+	return validators
+}
+
+// Of returns the place in Validators of a node's key, or -1 if every key is another node's.
 func (s *Seats) Of(node string) (int, error) {
-	if keys, answered := s.held[node]; answered {
-		return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(keys, key) }),
-			nil
-	}
-	unheld := slices.Clone(s.Validators)
-	for _, other := range s.nodes {
-		keys, answered := s.held[other.Name]
-		if !answered && other.Name != node {
-			return 0, fmt.Errorf("neither %s nor %s answers, so nothing shows which validator key is whose",
-				node, other.Name)
+	var open, claimed []int
+	for seat, key := range s.Validators {
+		holders := s.holders(key)
+		own := slices.Contains(holders, node)
+		if own {
+			claimed = append(claimed, seat)
 		}
-		unheld = slices.DeleteFunc(unheld, func(key identity.PublicKey) bool { return slices.Contains(keys, key) })
+		if len(holders) == 0 || own && len(holders) == 1 {
+			open = append(open, seat)
+		}
 	}
-	if len(unheld) > 1 {
-		return 0, fmt.Errorf("%s does not answer, and no other node holds any of %d validator keys", node, len(unheld))
+	silent := slices.DeleteFunc(s.silent(), func(name string) bool { return name == node })
+	sole := slices.DeleteFunc(slices.Clone(claimed), func(seat int) bool { return !slices.Contains(open, seat) })
+	switch {
+	case len(open) == 0 && len(claimed) == 0:
+		return -1, nil
+	case len(open) == 0:
+		key := s.Validators[claimed[0]]
+		return 0, fmt.Errorf("validator key %s is held by each of %s", key, hint.Some(s.holders(key)))
+	case len(open) == 1 && len(silent) == 0:
+		return open[0], nil
+	case len(sole) == 1 && len(open)-1 <= len(silent):
+		return sole[0], nil
+	case len(silent) > 0:
+		return 0, fmt.Errorf("nothing shows which validator key is whose while these do not answer: %s",
+			hint.Some(s.silent()))
 	}
-	return slices.IndexFunc(s.Validators, func(key identity.PublicKey) bool { return slices.Contains(unheld, key) }),
-		nil
+	return 0, fmt.Errorf("nothing shows which key is that of %s: no other node holds any of %d", node, len(open))
 }
 
 // Passing returns the validators after one node has taken another's seat, or nil if the other has none.
@@ -84,12 +121,50 @@ func (s *Seats) Passing(from, to string) ([]identity.PublicKey, error) {
 	if err != nil || seat < 0 {
 		return nil, err
 	}
-	if taken, _ := s.Of(to); taken >= 0 || len(keys) == 0 {
+	if seatOf(keys, s.Validators) >= 0 || len(keys) == 0 {
 		return nil, fmt.Errorf("%s is a validator already, or has no validator key", to)
+	}
+	if holders := s.holders(keys[0]); slices.Contains(holders, from) {
+		return nil, fmt.Errorf("%s has the validator key of %s too", from, to)
 	}
 	validators := slices.Clone(s.Validators)
 	validators[seat] = keys[0]
 	return validators, nil
+}
+
+// holders names the nodes that have a key.
+func (s *Seats) holders(key identity.PublicKey) (names []string) {
+	for _, node := range s.nodes {
+		if slices.Contains(s.held[node.Name], key) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// silent names the nodes that did not answer.
+func (s *Seats) silent() (names []string) {
+	for _, node := range s.nodes {
+		if _, answered := s.held[node.Name]; !answered && !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// signers counts the validators of a set as which the nodes that answered could sign. Each signs as one.
+func (s *Seats) signers(validators []identity.PublicKey) int {
+	seated := map[int]bool{}
+	for _, keys := range s.held {
+		if seat := seatOf(keys, validators); seat >= 0 {
+			seated[seat] = true
+		}
+	}
+	return len(seated)
+}
+
+func seatOf(held, validators []identity.PublicKey) int {
+	return slices.IndexFunc(validators, func(key identity.PublicKey) bool { return slices.Contains(held, key) })
 }
 
 // node is the one that answered last.

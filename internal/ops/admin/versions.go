@@ -73,7 +73,7 @@ var ErrNotOnEveryNode = errors.New("nothing was sent")
 // Upgrade plans an upgrade once the nodes report that they have it. It returns the plan, and the height
 // at which that is final, or zero if the ledger had the versions or the plan already.
 func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.Upgrade, uint64, error) {
-	current, err := a.Current(ctx)
+	current, err := a.Latest(ctx)
 	if err != nil {
 		return registry.Upgrade{}, 0, err
 	}
@@ -110,7 +110,7 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 
 // CancelUpgrade calls off the planned upgrade. The height is zero if none was planned.
 func (a *Admin) CancelUpgrade(ctx context.Context) (uint64, error) {
-	before, err := a.Current(ctx)
+	before, err := a.Latest(ctx)
 	if err != nil || before.Upgrade == nil {
 		return 0, err
 	}

@@ -55,7 +55,15 @@ that node, which need not be running. If it is cut short, run it again.`,
 				l.Nodes = append(l.Nodes, node)
 			}
 			return nil
-		}); err != nil || *old == "" || nodeAt(l, *old) < 0 {
+		}); err != nil || *old == "" {
+			return err
+		}
+		if nodeAt(l, *old) < 0 {
+			// Either an earlier run has done it all, or the name is mistyped.
+			seated, err := s.hasSeat(ctx, l.Name, node.Name)
+			if err == nil && !seated {
+				return noNode(l, *old)
+			}
 			return err
 		}
 		if err := s.passSeat(ctx, l.Name, *old, node.Name); err != nil {
@@ -68,22 +76,23 @@ that node, which need not be running. If it is cut short, run it again.`,
 
 // passSeat rotates one node's validator key out and another's in, as soon as the nodes can say which those are.
 func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
-	var present, validators []identity.PublicKey
+	var seats *admin.Seats
+	var validators []identity.PublicKey
 	if err := until(ctx, func() error {
-		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) error {
-			seats, err := client.Seats(ctx)
-			if err == nil {
-				present = seats.Validators
+		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) (err error) {
+			if seats, err = client.Seats(ctx); err == nil {
 				validators, err = seats.Passing(from, to)
 			}
 			return err
 		})
 	}); err != nil {
-		return hint.Next(err, "%s keeps its seat: see that `ferry ledger %s` runs, and run this again", from, to)
+		return hint.Next(err, "%s keeps its seat: see that the other nodes and %s run, and run this again; or name "+
+			"the whole set with `ferry admin rotate --validators`", from, to)
 	}
+	present := seats.Validators
 	if validators != nil {
 		if err := s.on(ledger, "seat "+to+" in place of "+from, func(client *admin.Admin) (uint64, error) {
-			return patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, validators) })
+			return patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, seats.Registry, validators) })
 		}); err != nil {
 			return err
 		}
@@ -108,7 +117,9 @@ func (a *app) nodeMoveCommand() *cobra.Command {
 		Long: `Publish a node's new address or key. It keeps its validator keys.
 
 A running node takes the new address if that is on its machine.
-If not, stop it afterwards and move its data and keys there.`,
+If not, stop it afterwards and move its data and keys there.
+
+A new --key or --consensus is refused if the ledger could not go on without the node.`,
 		Args: Arguments(3, 3),
 	}
 	key := new(identity.PublicKey)
@@ -146,21 +157,33 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 		if nodeAt(l, args[1]) < 0 {
 			return noNode(l, args[1])
 		}
-		if err := s.withAdmin(s.network, l, func(client *admin.Admin) error {
-			seats, err := patiently(ctx, func() (*admin.Seats, error) { return client.Seats(ctx) })
+		if l.Traits().Consensus {
+			seated, err := s.hasSeat(ctx, l.Name, args[1])
 			if err != nil {
 				return err
 			}
-			if seat, err := seats.Of(args[1]); err != nil || seat >= 0 {
-				return hint.Next(cmp.Or(err, fmt.Errorf("%s is a validator", args[1])),
+			if seated {
+				return hint.Next(fmt.Errorf("%s is a validator, or no other node has shown that it is not", args[1]),
 					"put another node in its place with `ferry admin node add --replace`")
 			}
-			return nil
-		}); err != nil {
-			return err
 		}
 		return s.removeNode(ctx, l.Name, args[1])
 	})
+}
+
+// hasSeat waits until the nodes show whether one of them is a validator.
+func (s *session) hasSeat(ctx context.Context, ledger, node string) (bool, error) {
+	seat := -1
+	err := until(ctx, func() error {
+		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) error {
+			seats, err := client.Seats(ctx)
+			if err == nil {
+				seat, err = seats.Of(node)
+			}
+			return err
+		})
+	})
+	return seat >= 0, hint.Next(err, "see that the other nodes of %s run, and run this again", ledger)
 }
 
 func (s *session) removeNode(ctx context.Context, ledger, name string) error {

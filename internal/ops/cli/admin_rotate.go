@@ -39,9 +39,13 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 				return err
 			}
 		}
-		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
+		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (uint64, error) {
+			current, err := client.Latest(ctx)
+			if err != nil {
+				return 0, err
+			}
 			if validators == nil {
-				if validators, err = client.Successors(ctx, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
+				if validators, err = client.Successors(current, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
 					return 0, hint.Next(err,
 						"run `ferry member key NODE` where each node runs, and give the whole new set with "+
 							"--validators")
@@ -49,8 +53,8 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 					return 0, err
 				}
 			}
-			height, err := client.Rotate(ctx, validators)
-			if err != nil && ctx.Err() != nil {
+			height, err := patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, current, validators) })
+			if err != nil && ctx.Err() != nil && hint.Of(err) == "" {
 				return 0, hint.Next(err,
 					"the rotation may still take effect, but the network file lacks it: rotate again before another "+
 						"member joins")

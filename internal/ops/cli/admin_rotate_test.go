@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // R14: the rotation of a command that was cut short can share a block with that of its second run.
@@ -17,8 +18,11 @@ func TestARotationThatIsSentTwiceSucceedsAndARivalIsRefused(t *testing.T) {
 	port, err := admin.Dial(network, o.Layout, network.Ledger("port"))
 	o.Must(err)
 	defer port.Close()
+	var current *registry.Registry
 	successors := func() []identity.PublicKey {
-		validators, err := port.Successors(t.Context(), 0)
+		current, err = port.Current(t.Context())
+		o.Must(err)
+		validators, err := port.Successors(current, 0)
 		o.Must(err)
 		return validators
 	}
@@ -26,7 +30,7 @@ func TestARotationThatIsSentTwiceSucceedsAndARivalIsRefused(t *testing.T) {
 		heights, failures := make([]uint64, len(sets)), make([]error, len(sets))
 		var running sync.WaitGroup
 		for i, set := range sets {
-			running.Go(func() { heights[i], failures[i] = port.Rotate(t.Context(), set) })
+			running.Go(func() { heights[i], failures[i] = port.Rotate(t.Context(), current, set) })
 		}
 		running.Wait()
 		return heights, errors.Join(failures...)

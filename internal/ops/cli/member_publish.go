@@ -177,9 +177,11 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 	if s.network.Ledger(record.Name) == nil {
 		return nil
 	}
-	l := *s.network.With(record).Ledger(record.Name)
-	l.Nodes = slices.Concat(l.Nodes, slices.DeleteFunc(slices.Clone(s.network.Ledger(l.Name).Nodes),
-		func(old netfile.Node) bool { return slices.ContainsFunc(l.Nodes, old.Same) }))
+	l := *s.network.Ledger(record.Name)
+	moved := slices.DeleteFunc(slices.Clone(s.network.With(record).Ledger(l.Name).Nodes), func(n netfile.Node) bool {
+		return nodeAt(&l, n.Name) < 0 || slices.ContainsFunc(l.Nodes, n.Same)
+	})
+	l.Nodes = slices.Concat(l.Nodes, moved)
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
 		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
 	})

@@ -1,0 +1,154 @@
+package admin_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+func TestMain(m *testing.M) { testnet.Main(m, nil) }
+
+// standIn answers in a node's place, always alike.
+type standIn struct {
+	ledgerv1connect.UnimplementedLedgerServiceHandler
+	memberv1connect.UnimplementedMemberServiceHandler
+	info     *ledgerv1.InfoResponse
+	registry *ledgerv1.RegistryResponse
+	keys     *memberv1.ValidatorsResponse
+}
+
+var errBusy = connect.NewError(connect.CodeUnavailable, "busy")
+
+func (s standIn) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	return s.info, nil
+}
+
+func (s standIn) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return s.registry, nil
+}
+
+func (s standIn) Validators(context.Context, *memberv1.ValidatorsRequest) (*memberv1.ValidatorsResponse, error) {
+	return s.keys, nil
+}
+
+func (standIn) Submit(context.Context, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+	return nil, errBusy
+}
+
+func (standIn) Follow(context.Context, *ledgerv1.FollowRequest, ledgerv1connect.LedgerServiceFollowServerStream) error {
+	return errBusy
+}
+
+// fixture runs port on four validators.
+type fixture struct {
+	*testnet.Net
+	t *testing.T
+	// port is the ledger as the admin reaches it.
+	port netfile.Ledger
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	port := testnet.Ledger("port")
+	port.Engine, port.BlockMS, port.FinalityMS = netfile.Comet, 100, 0
+	f := &fixture{Net: testnet.Start(t, port, testnet.Ledger("bank")), t: t}
+	f.port = *f.Network.Ledger("port")
+	f.port.Nodes = slices.Clone(f.port.Nodes)
+	client := f.dial()
+	f.Until("every node answers", func() bool {
+		return !slices.ContainsFunc(client.Reports(f.Ctx), func(r admin.Report) bool { return r.Build == nil })
+	})
+	return f
+}
+
+func (f *fixture) dial() *admin.Admin {
+	client, err := admin.Dial(f.Network, f.Layout, new(f.port))
+	f.Check(err)
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+// present gives what a node says now.
+func (f *fixture) present() (s standIn) {
+	var err error
+	client := f.dial()
+	s.info, err = client.Info(f.Ctx, &ledgerv1.InfoRequest{})
+	f.Check(err)
+	s.registry, err = client.Registry(f.Ctx, &ledgerv1.RegistryRequest{})
+	f.Check(err)
+	return s
+}
+
+// impersonate puts a stand-in between a node and the clients that are dialled from now on.
+func (f *fixture) impersonate(node int, s standIn) {
+	key, err := identity.LoadKey(f.Layout.ProcessKey(f.port.Nodes[node].Name))
+	f.Check(err)
+	listener, err := rpcserver.Listen(f.Ctx, "127.0.0.1:0")
+	f.Check(err)
+	f.port.Nodes[node].Address = listener.Addr().String()
+	server := connect.NewServer()
+	ledgerv1connect.RegisterLedgerServiceHandler(server, s)
+	memberv1connect.RegisterMemberServiceHandler(server, s)
+	var serving sync.WaitGroup
+	f.t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		config := rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)}
+		_ = rpcserver.Serve(f.t.Context(), listener, server, config) // it ends with the test
+	})
+}
+
+// One node is slow, and a faulty one bears it out: both show the registry from before bank's root was replaced and
+// bank was suspended.
+func TestAChangeRestsOnNoOldRegistry(t *testing.T) {
+	f := newFixture(t)
+	old, honest := f.present(), f.dial()
+	root := f.Network.TrustRoot(f.Network.Ledger("bank"), []identity.PublicKey{identity.Public(identity.NewKey())})
+	f.Admin("port", registry.Change{Trust: &registry.Trust{Peer: "bank", Root: root}})
+	f.impersonate(0, old)
+	f.impersonate(1, old)
+	for run := range 8 {
+		suspended := run%2 == 0
+		height, err := f.dial().EditPeer(f.Ctx, "bank", func(peer *registry.Peer) error {
+			peer.Suspended = suspended
+			return nil
+		})
+		f.Check(err)
+		now, err := honest.Latest(f.Ctx)
+		f.Check(err)
+		if bank := now.Peers[0]; height == 0 || bank.Suspended != suspended || !bank.Root.Equal(root) {
+			t.Fatalf("run %d was final at height %d, and left %+v", run, height, bank)
+		}
+	}
+}
+
+// R14: node 3 names a key as its own, with the proof that another node gave.
+func TestANodeCannotBorrowAProofOfAKey(t *testing.T) {
+	f := newFixture(t)
+	key, liar := identity.NewKey(), f.present()
+	public := identity.Public(key)
+	liar.keys = &memberv1.ValidatorsResponse{
+		Keys: [][]byte{public[:]}, Proofs: [][]byte{identity.ProvePossession(key, f.port.Nodes[0].Key)},
+	}
+	f.impersonate(3, liar)
+	client := f.dial()
+	current, err := client.Latest(f.Ctx)
+	f.Check(err)
+	if height, err := client.Rotate(f.Ctx, current, append(f.port.Validators[:3:3], public)); err == nil {
+		t.Errorf("the key had a seat from block %d", height)
+	}
+}
