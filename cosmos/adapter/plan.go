@@ -44,7 +44,7 @@ func Plan(draft chain.Draft) (broker.TrustRoot, error) {
 	}
 	expires := status.SyncInfo.LatestBlockTime.Add(ferry.TrustingPeriod(staking.Params.UnbondingTime))
 	root := attestation.Root{
-		ChainID: status.NodeInfo.Network, ExpiresMs: expires.UnixMilli(), Validators: validators,
+		ChainID: status.NodeInfo.Network, ExpiresMs: expires.UnixMilli(), Validators: attestation.Usable(validators),
 	}.TrustRoot()
 	return root, attestation.Verifier{}.CheckRoot(root.Data)
 }

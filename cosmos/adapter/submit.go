@@ -56,6 +56,17 @@ func (c *Chain) Propose(ctx context.Context, proposal broker.Proposal, replaces 
 	return nil
 }
 
+// CanPay implements chain.Payer.
+func (c *Chain) CanPay(ctx context.Context) error {
+	account, err := c.payer(ctx)
+	if err != nil {
+		return err
+	}
+	status, _ := c.latest()
+	gas := ferry.BytesGas(MaxTransactionBytes) + status.Params.TransactionStepGas
+	return account.Affords(ctx, gas, MaxTransactionBytes)
+}
+
 func (c *Chain) payer(ctx context.Context) (*link.Account, error) {
 	c.mu.Lock()
 	account := c.account

@@ -18,6 +18,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 )
 
 const (
@@ -106,6 +107,31 @@ func (a *Account) Simulate(ctx context.Context, msg sdk.Msg) error {
 	return err
 }
 
+// Affords returns an error unless the account can pay for a transaction of this size whose messages need this gas.
+func (a *Account) Affords(ctx context.Context, gas uint64, size int) error {
+	_, fee := a.price(gas, size)
+	for _, coin := range fee {
+		held, err := banktypes.NewQueryClient(a.node.GRPC).SpendableBalanceByDenom(ctx,
+			&banktypes.QuerySpendableBalanceByDenomRequest{Address: a.Address, Denom: coin.Denom})
+		if err != nil {
+			return err
+		}
+		if held.Balance.IsLT(coin) {
+			return fmt.Errorf("the account %s has %s, and a fee can be %s: send it coins", a.Address, held.Balance, coin)
+		}
+	}
+	return nil
+}
+
+// price adds what the chain charges for any transaction to the messages' gas.
+func (a *Account) price(messagesGas uint64, size int) (gas uint64, fee sdk.Coins) {
+	gas = messagesGas + baseGas + a.byteGas*uint64(size)
+	for _, price := range a.gasPrice {
+		fee = fee.Add(sdk.NewCoin(price.Denom, price.Amount.MulInt(math.NewIntFromUint64(gas)).Ceil().RoundInt()))
+	}
+	return gas, fee
+}
+
 func (a *Account) nextTimeout() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -124,11 +150,7 @@ func (a *Account) sign(gas uint64, msgs []sdk.Msg) ([]byte, error) {
 		return nil, err
 	}
 	content := &tx.TxBody{Messages: packed, Unordered: true, TimeoutTimestamp: new(a.nextTimeout())}
-	gas += baseGas + a.byteGas*uint64(content.Size())
-	var fee sdk.Coins
-	for _, price := range a.gasPrice {
-		fee = fee.Add(sdk.NewCoin(price.Denom, price.Amount.MulInt(math.NewIntFromUint64(gas)).Ceil().RoundInt()))
-	}
+	gas, fee := a.price(gas, content.Size())
 	direct := &tx.ModeInfo{
 		Sum: &tx.ModeInfo_Single_{Single: &tx.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}},
 	}

@@ -136,6 +136,8 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 		return nil, err
 	}
 	a.SetAnteHandler(a.Ferry.WrapAnteHandler(checks))
+	proposals := baseapp.NewDefaultProposalHandler(a.Mempool(), a)
+	a.SetProcessProposal(a.Ferry.WrapProcessProposal(a.TxDecode, proposals.ProcessProposalHandler()))
 	a.SetInitChainer(a.initChain)
 	a.SetPreBlocker(func(ctx sdk.Context, _ *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
 		return a.Modules.PreBlock(ctx)

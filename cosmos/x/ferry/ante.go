@@ -106,9 +106,11 @@ func (a *admission) submit(raw []byte) error {
 	if err := a.charge(stepsGas(a.params, tx)); err != nil {
 		return err
 	}
-	// Without this the ledger's admin could stop the whole chain, by an upgrade to versions that it lacks (R17).
-	if err := a.keeper.broker(a.params).MayAccept(tx); err != nil {
-		return ErrInvalid.Wrap(err.Error())
+	// The answer depends on the build, so it is for mempools and votes, and never for a block that is decided (R17).
+	if a.ctx.ExecMode() != sdk.ExecModeFinalize {
+		if err := a.keeper.broker(a.params).MayAccept(tx); err != nil {
+			return ErrInvalid.Wrap(err.Error())
+		}
 	}
 	list := proofList
 	switch {

@@ -33,11 +33,12 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	if errors.Is(err, ErrNotJoined) {
 		return nil, nil
 	}
-	ledger, store, height := k.broker(params), newBrokerStore(s), s.head().Blocks
+	store, height := newBrokerStore(s), s.head().Blocks
+	view := k.broker(params).View(store)
+	ledger := k.brokerOfBlocks(params, view.Registry().InForce())
 	if err := ledger.MayRun(store, height); err != nil {
 		return nil, err
 	}
-	view := ledger.View(store)
 	root, rotated := view.Registry().Root, slices.Contains(view.Registry().Rotations, height-1)
 	rotation, err := k.nextRoot(ctx, root, height)
 	if err != nil {
@@ -55,7 +56,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	block := ledger.Begin(store, broker.Env{
 		Height: height, Time: ctx.BlockTime(), Interval: interval(params),
 		Steps: int(params.BlockSteps), Bytes: int(params.BlockBytes), Proposal: proposal(s, q, height),
-		Allow: k.running.allow, AfterRun: k.running.finish,
+		Allow: k.running.allow, AfterRun: k.running.finish, PlacelessErrors: true,
 		CheckRotation: func(route.TrustRoot) error { return errRotate },
 	})
 	if rotated {

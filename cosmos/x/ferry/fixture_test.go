@@ -1,6 +1,7 @@
 package ferry_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -61,11 +62,16 @@ type fixture struct {
 	admin      sdk.AccAddress
 	genesis    map[string]json.RawMessage
 	nonce      time.Duration
+	// db holds the chain's state, and now is the time of its blocks if it is set.
+	db  dbm.DB
+	now time.Time
 }
 
 // newFixture has four validators, and a service "tester" whose Execute does what the call's payload says.
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, world: ledgertest.NewWorld("peer")}
+func newFixture(t *testing.T) *fixture { return fixtureOf(t, ledgertest.NewWorld("peer")) }
+
+func fixtureOf(t *testing.T, world *ledgertest.World) *fixture {
+	f := &fixture{T: t, world: world}
 	f.admin = link.AddressOf(f.world.Genesis.Admin[:])
 	var keys []ed25519.PublicKey
 	for range 4 {
@@ -90,10 +96,21 @@ func (f *fixture) newApp() {
 	db, err := dbm.NewDB("app", dbm.GoLevelDBBackend, f.TempDir())
 	must(f.T, err)
 	f.Cleanup(func() { _ = db.Close() })
-	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: f.world.Contracts}, log.NewNopLogger(), db,
+	f.db = db
+	f.restart(f.world.Contracts, f.execute)
+}
+
+// restart opens the chain's state with another build, which has no tester if execute is nil.
+func (f *fixture) restart(
+	contracts map[string]contract.Contract, execute func(sdk.Context, contract.Call) ([]byte, error),
+) {
+	var err error
+	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: contracts}, log.NewNopLogger(), f.db,
 		baseapp.SetChainID(chainID))
 	must(f.T, err)
-	f.Ferry.Register("tester", ferry.Handlers{Execute: f.execute})
+	if execute != nil {
+		f.Ferry.Register("tester", ferry.Handlers{Execute: execute})
+	}
 }
 
 // execute pays the shop a coin, whatever it does next.
@@ -159,12 +176,20 @@ func (f *fixture) submit(raw []byte) []byte {
 // block runs transactions that no mempool has checked.
 func (f *fixture) block(txs ...[]byte) *abci.ResponseFinalizeBlock {
 	response, err := f.FinalizeBlock(&abci.RequestFinalizeBlock{
-		Height: f.LastBlockHeight() + 1, Time: time.Now(), Txs: txs,
+		Height: f.LastBlockHeight() + 1, Time: cmp.Or(f.now, time.Now()), Txs: txs,
 	})
 	must(f.T, err)
 	_, err = f.Commit()
 	must(f.T, err)
 	return response
+}
+
+func (f *fixture) votesFor(txs ...[]byte) bool {
+	vote, err := f.ProcessProposal(&abci.RequestProcessProposal{
+		Height: f.LastBlockHeight() + 1, Time: time.Now(), Txs: txs,
+	})
+	must(f.T, err)
+	return vote.IsAccepted()
 }
 
 // want checks each transaction's code, where nil is success.

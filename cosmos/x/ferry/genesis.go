@@ -22,6 +22,10 @@ func (k *Keeper) Join(ctx sdk.Context, params *modulev1.Params, encodedRegistry 
 	if root, _ := attestation.DecodeRoot(genesis.Root.Data); root.ChainID != ctx.ChainID() {
 		return fmt.Errorf("the trust root is of chain %q, and this is %q", root.ChainID, ctx.ChainID())
 	}
+	// No peer would take the rotation that replaces it.
+	if k.verifiers.CheckExpiry(genesis.Root, ctx.BlockTime().UnixMilli()) != nil {
+		return errors.New("the trust root has expired: describe the ledger again, with `ferry member init`")
+	}
 	s := k.state(ctx)
 	store := newBrokerStore(s)
 	if err := k.broker(params).Genesis(store, *genesis); err != nil {

@@ -3,7 +3,6 @@ package ferry
 import (
 	"errors"
 
-	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"tidewater.example/ferry/broker"
@@ -31,6 +30,7 @@ type Handlers struct {
 // The texts that callers see. They are in receipts and in the state, so they must not change.
 const (
 	codeOutOfGas = "out_of_gas"
+	codeDropped  = "the chain no longer has the service's contract"
 	codeNoApps   = "the service takes no calls from apps"
 )
 
@@ -65,9 +65,7 @@ func (k *Keeper) Register(name string, handlers Handlers) Caller {
 	return Caller{k, name}
 }
 
-func (k *Keeper) wrapOutcome(
-	handler func(sdk.Context, contract.Outcome) error,
-) func(contract.Context, contract.Outcome) error {
+func (k *Keeper) wrapOutcome(handler func(sdk.Context, contract.Outcome) error) outcomeHandler {
 	if handler == nil {
 		return nil
 	}
@@ -103,17 +101,11 @@ func (r *runner) send(inner contract.Context, handlers *Handlers, call contract.
 }
 
 func (r *runner) run(inner contract.Context, used *uint64, handler func(sdk.Context) error) error {
-	meter := storetypes.NewGasMeter(r.params.HandlerGas)
 	var branch sdk.Context
 	branch, r.keep = r.ctx.CacheContext()
-	defer func() {
-		*used += meter.GasConsumedToLimit()
-		// The meter is asked, and not the panic, because the handler may have recovered from it.
-		if meter.IsPastLimit() {
-			panic(codeOutOfGas)
-		}
-	}()
-	return handler(branch.WithGasMeter(meter).WithValue(brokerContextKey{}, inner))
+	return r.limit(inner, used, func(m metered) error {
+		return handler(branch.WithGasMeter(m.meter).WithValue(brokerContextKey{}, m))
+	})
 }
 
 // finish is the broker's word on the last run. It may discard one that succeeded, if the result is over the terms.

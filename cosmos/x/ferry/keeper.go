@@ -57,7 +57,9 @@ type Keeper struct {
 
 	// running is set during EndBlock, of which there is one at a time.
 	running *runner
-	deleted atomic.Pointer[deletions]
+	// withStandIns is made by the first EndBlock that finds a contract dropped.
+	withStandIns *broker.Broker
+	deleted      atomic.Pointer[deletions]
 }
 
 type parsedKey struct {
@@ -77,7 +79,7 @@ func NewKeeper(config Config) *Keeper {
 	}
 	k.deleted.Store(&deletions{})
 	for name, handlers := range config.Contracts {
-		k.add(name, handlers)
+		k.add(name, k.limited(handlers))
 	}
 	return k
 }
@@ -100,11 +102,15 @@ func (k *Keeper) broker(params *modulev1.Params) *broker.Broker {
 	target := targetOf(params)
 	if k.brokers[target] == nil {
 		clear(k.brokers)
-		k.brokers[target] = broker.New(broker.Config{
-			Network: params.Network, Ledger: params.Ledger, Contracts: k.contracts, Verifier: k.verifiers,
-		})
+		k.brokers[target] = k.newBroker(params, k.contracts)
 	}
 	return k.brokers[target]
+}
+
+func (k *Keeper) newBroker(params *modulev1.Params, contracts map[string]contract.Contract) *broker.Broker {
+	return broker.New(broker.Config{
+		Network: params.Network, Ledger: params.Ledger, Contracts: contracts, Verifier: k.verifiers,
+	})
 }
 
 func (k *Keeper) parse(params *modulev1.Params, raw []byte) (*txn.Tx, error) {

@@ -215,15 +215,24 @@ func (f *fixture) batch(signer ed25519.PrivateKey, ops ...txn.Op) []byte {
 	return batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, signer)
 }
 
+func (f *fixture) change(c registry.Change) []byte {
+	return f.submit(f.batch(f.world.Admin, txn.Op{Kind: txn.Admin, Body: c.Encode()}))
+}
+
 // R17, R22: the ledger's admin can neither stop the chain nor name other validators for it.
 func TestWhatTheAdminCannotDo(t *testing.T) {
 	f := newFixture(t)
 	root, other := f.status().Root, local.Root(chainID, []ed25519.PublicKey{f.world.Genesis.Admin[:]}, time.Hour)
-	change := func(c registry.Change) []byte {
-		return f.submit(f.batch(f.world.Admin, txn.Op{Kind: txn.Admin, Body: c.Encode()}))
+	upgrade := f.change(registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: 99}}})
+	rotate := f.change(registry.Change{Rotate: &other})
+	checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: upgrade})
+	if must(t, err); checked.Code != ferry.ErrInvalid.ABCICode() {
+		t.Errorf("the mempool answers an upgrade that no build has with code %d", checked.Code)
 	}
-	upgrade := registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: 99}}}
-	f.want(f.block(change(upgrade), change(registry.Change{Rotate: &other})), ferry.ErrInvalid, nil)
+	if f.votesFor(rotate, upgrade) || !f.votesFor(rotate) {
+		t.Error("a validator must vote against a block with that upgrade, and for one without it")
+	}
+	f.want(f.block(rotate), nil)
 	if f.block(); !bytes.Equal(f.status().Root, root) {
 		t.Error("the admin changed the trust root")
 	}

@@ -56,7 +56,7 @@ func (k *Keeper) validators(ctx sdk.Context) (validators []attestation.Validator
 		validators = append(validators, attestation.Validator{Key: key, Power: power})
 		return err != nil
 	})
-	return validators, errors.Join(err, errWalk)
+	return attestation.Usable(validators), errors.Join(err, errWalk)
 }
 
 func (k *Keeper) consensusKey(ctx sdk.Context, operator sdk.ValAddress) (key [ed25519.PublicKeySize]byte, err error) {

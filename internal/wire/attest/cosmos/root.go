@@ -114,6 +114,14 @@ func ValidatorsOf(list []*types.Validator) ([]Validator, error) {
 	return validators, nil
 }
 
+// Usable leaves out the validators whose keys no root may have. Staking takes any 32 bytes, and either nobody or
+// everybody can sign for such a key, so its signature tells a peer nothing.
+func Usable(validators []Validator) []Validator {
+	return slices.DeleteFunc(slices.Clone(validators), func(v Validator) bool {
+		return quorum.Verifier{}.CheckRoot(v.Key[:]) != nil
+	})
+}
+
 // Drifted reports whether more than a quarter of the voting power has changed hands since the root.
 //
 // While it has not, signers with over 2/3 of the present power hold over 2/3 - 1/4 of the root's, which is

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"encoding/base64"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/cosmos/example/local"
+	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/internal/network/netfile"
+	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+)
+
+// echoes starts a chain and a simulated ledger that can call each other's echo, with one relay.
+func echoes(t *testing.T, adapters int) *network {
+	echo := netfile.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
+	bank := exampleChain("bank", adapters, 200, nil)
+	bank.Services = append(bank.Services, echo)
+	port := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "port", BlockMS: 200, Services: []netfile.Service{echo}}}
+	n := generate(t, netfile.Plan{Name: "echoes", Relays: 1, Ledgers: []netfile.LedgerPlan{bank, port}})
+	n.start()
+	n.ferry("call", "port/echo", "bank/echo", "first", "--wait", "2m")
+	return n
+}
+
+// complaint returns what a command says if it fails, and nothing if it succeeds.
+func (n *network) complaint(args ...string) string {
+	command := exec.CommandContext(n.ctx, os.Args[0], append(args, "--dir", n.layout.Dir)...)
+	command.Env = append(os.Environ(), asCommand+"=1")
+	if output, err := command.CombinedOutput(); err != nil {
+		return string(output)
+	}
+	return ""
+}
+
+func TestAnAdapterOutOfCoinsIsNamedAndPassedOver(t *testing.T) {
+	n := echoes(t, 2)
+	node := n.fullNode("bank", 0)
+	accountOf := func(keyFile string) *link.Account {
+		account, err := local.Account(n.ctx, node, n.key(keyFile))
+		must(t, err)
+		return account
+	}
+	// A transfer with this much gas costs a fee of under 300.
+	move := func(from, to *link.Account, amount int64) {
+		_, err := from.Send(n.ctx, 100_000, &banktypes.MsgSend{
+			FromAddress: from.Address, ToAddress: to.Address,
+			Amount: sdk.NewCoins(sdk.NewInt64Coin(sdk.DefaultBondDenom, amount)),
+		})
+		must(t, err)
+	}
+	admin := accountOf(n.layout.AdminKey("bank"))
+	// Whichever adapter the relay and the gateway use, one of the rounds empties it.
+	for _, name := range []string{"bank.node0", "bank.node1"} {
+		adapter := accountOf(n.layout.ProcessKey(name))
+		n.await("a quiet network", func() bool { return n.complaint("doctor") == "" })
+		held, err := banktypes.NewQueryClient(node.GRPC).Balance(n.ctx,
+			&banktypes.QueryBalanceRequest{Address: adapter.Address, Denom: sdk.DefaultBondDenom})
+		must(t, err)
+		move(adapter, admin, held.Balance.Amount.Int64()-300)
+		n.await("doctor to name "+name, func() bool {
+			said := n.complaint("doctor")
+			return strings.Contains(said, name) && strings.Contains(said, adapter.Address)
+		})
+		n.ferry("call", "bank/echo", "port/echo", name, "--wait", "2m")
+		move(admin, adapter, 1_000_000_000)
+	}
+	n.await("doctor to see the coins", func() bool { return n.complaint("doctor") == "" })
+}
+
+func TestTheAdminIsRefusedWhatTheChainCouldNotUse(t *testing.T) {
+	n := echoes(t, 1)
+	said := n.complaint("admin", "peer", "raise", "bank", "port", "--accept", "delivery_bytes=1000000")
+	if !strings.Contains(said, "takes no transaction over 737280 bytes") {
+		t.Errorf("raising delivery_bytes gives %q", said)
+	}
+	root, err := attestation.DecodeRoot(n.Ledger("bank").TrustRoot.Data)
+	must(t, err)
+	root.ExpiresMs = time.Now().Add(-time.Minute).UnixMilli()
+	said = n.complaint("admin", "peer", "trust", "port", "bank", "--root",
+		base64.StdEncoding.EncodeToString(root.TrustRoot().Data))
+	if !strings.Contains(said, "has expired") {
+		t.Errorf("trusting an expired root gives %q", said)
+	}
+}
+
+// A peer's admin can raise what it sends without the chain's, and terms are never lowered.
+func TestABacklogFitsTheChainWhateverThePeersTerms(t *testing.T) {
+	n := echoes(t, 1)
+	key := n.layout.AdminKey("bank")
+	must(t, os.Rename(key, key+".elsewhere"))
+	n.ferry("admin", "peer", "raise", "port", "bank", "--send", "delivery_bytes=4194304")
+	n.group.Process("relay-0").Kill()
+	port := n.client("port")
+	var last client.Saved
+	for range 8 {
+		var err error
+		last, err = port.Send(n.ctx, client.Call{From: "echo", To: "bank/echo", Payload: make([]byte, 200<<10)})
+		must(t, err)
+	}
+	n.restart("relay-0")
+	_, err := port.Await(n.ctx, "echo", last)
+	must(t, err)
+}
