@@ -11,7 +11,7 @@ import (
 )
 
 // heartbeatEvery is how often a stream is looked at. It is then silent for twice as long at most, which is a third
-// of the minute after which proxies commonly close a response. They do not count HTTP/2's pings.
+// of the minute after which proxies commonly close a response. Not all count HTTP/2's pings.
 const heartbeatEvery = 10 * time.Second
 
 // withHeartbeats makes each stream that has nothing to say repeat where it stands.
