@@ -13,12 +13,16 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
@@ -44,6 +48,12 @@ func (s standIn) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1
 
 func (s standIn) Validators(context.Context, *memberv1.ValidatorsRequest) (*memberv1.ValidatorsResponse, error) {
 	return s.keys, nil
+}
+
+// OpenPairs hides the true pairs, and names a false one twice.
+func (standIn) OpenPairs(context.Context, *memberv1.OpenPairsRequest) (*memberv1.OpenPairsResponse, error) {
+	invented := &ferryv1.PairStatus{Pair: &ferryv1.Pair{From: "nonsense"}, Outbound: 1}
+	return &memberv1.OpenPairsResponse{Pairs: []*ferryv1.PairStatus{invented, invented}}, nil
 }
 
 func (standIn) Submit(context.Context, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
@@ -150,5 +160,32 @@ func TestANodeCannotBorrowAProofOfAKey(t *testing.T) {
 	f.Check(err)
 	if height, err := client.Rotate(f.Ctx, current, append(f.port.Validators[:3:3], public)); err == nil {
 		t.Errorf("the key had a seat from block %d", height)
+	}
+}
+
+func TestOneNodeCannotHideAnOpenCall(t *testing.T) {
+	f := newFixture(t)
+	f.Check(f.Process("relay-0").Stop())
+	key, err := identity.LoadKey(f.Layout.ProcessKey("port.gateway0"))
+	f.Check(err)
+	gateway, err := ledger.Dial(ledger.Config{
+		Network: f.Network.Name, Name: "port", Nodes: ledger.NodesOf(&f.port), Key: key,
+	})
+	f.Check(err)
+	defer gateway.Close()
+	_, _, err = gateway.Transact(f.Ctx,
+		txn.Op{Kind: txn.Send, Service: "echo", Key: "lost", Peer: contract.Address{Ledger: "bank", Service: "echo"}})
+	f.Check(err)
+	honest := f.dial()
+	f.Until("the call is listed", func() bool {
+		calls, _ := honest.OpenCalls(f.Ctx, "bank")
+		return len(calls) == 1
+	})
+
+	f.impersonate(0, f.present())
+	for range 16 {
+		if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); len(calls) != 1 || calls[0].GetKey() != "lost" {
+			t.Fatalf("got %v, %v", calls, err)
+		}
 	}
 }

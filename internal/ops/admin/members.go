@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // lookupsAtOnce keeps an answer small.
@@ -41,24 +42,20 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 
 // OpenCalls lists this ledger's calls to a peer for which no verdict has come.
 func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.CallStatus, err error) {
-	link, err := directory.Dial(a.node(), a.config.Key)
+	pairs, err := a.openPairs(ctx, peer)
 	if err != nil {
 		return nil, err
 	}
-	defer link.Close()
 	var wanted []*ledgerv1.CallRef
-	for request := (&memberv1.OpenPairsRequest{Peer: peer}); ; {
-		response, err := link.OpenPairs(ctx, request)
+	for chunk := range slices.Chunk(pairs, lookupsAtOnce) {
+		response, err := a.Pairs(ctx, &ledgerv1.PairsRequest{Pairs: chunk})
 		if err != nil {
-			return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
+			return nil, err
 		}
 		for _, pair := range response.GetPairs() {
 			for index := pair.GetReceived() + 1; index <= pair.GetOutbound(); index++ {
 				wanted = append(wanted, &ledgerv1.CallRef{Pair: pair.GetPair(), Index: index})
 			}
-		}
-		if request.After = response.GetNext(); request.After == 0 {
-			break
 		}
 	}
 	for chunk := range slices.Chunk(wanted, lookupsAtOnce) {
@@ -71,4 +68,39 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 	return slices.DeleteFunc(calls, func(call *ferryv1.CallStatus) bool {
 		return call.GetStage() != ferryv1.Stage_STAGE_SAVED
 	}), nil
+}
+
+// openPairs lists the pairs that a sound node says have such calls. Faulty nodes can neither add one nor hide one.
+func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pair, _ error) {
+	lists, err := directory.AskEach(ctx, a.Ledger.Nodes, a.config.Key,
+		func(ctx context.Context, link *directory.Link) (*memberv1.OpenPairsResponse, error) {
+			all := new(memberv1.OpenPairsResponse)
+			for {
+				page, err := link.OpenPairs(ctx, &memberv1.OpenPairsRequest{Peer: peer, After: all.Next})
+				all.Pairs, all.Next = append(all.Pairs, page.GetPairs()...), page.GetNext()
+				if all.Next == 0 {
+					return all, err
+				}
+			}
+		})
+	faulty := (len(lists) - 1) / 3
+	lists = slices.DeleteFunc(lists, func(list *memberv1.OpenPairsResponse) bool { return list == nil })
+	if len(lists) <= 2*faulty {
+		return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
+	}
+	listers := map[route.Pair][]int{}
+	for node, list := range lists {
+		for _, status := range list.GetPairs() {
+			pair := status.GetPair()
+			name := route.Pair{From: pair.GetFrom(), To: pair.GetTo(), Lane: uint8(pair.GetLane())}
+			if slices.Contains(listers[name], node) {
+				continue
+			}
+			listers[name] = append(listers[name], node)
+			if len(listers[name]) == faulty+1 {
+				pairs = append(pairs, &ferryv1.Pair{From: name.From, To: name.To, Lane: uint32(name.Lane)})
+			}
+		}
+	}
+	return pairs, nil
 }

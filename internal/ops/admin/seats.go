@@ -166,8 +166,3 @@ func (s *Seats) signers(validators []identity.PublicKey) int {
 func seatOf(held, validators []identity.PublicKey) int {
 	return slices.IndexFunc(validators, func(key identity.PublicKey) bool { return slices.Contains(held, key) })
 }
-
-// node is the one that answered last.
-func (a *Admin) node() netfile.Node {
-	return netfile.Node{Name: a.Node().Name, Address: a.Node().Address, Key: a.Node().Key}
-}
