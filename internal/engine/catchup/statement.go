@@ -4,16 +4,12 @@ import (
 	"crypto/sha256"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-const (
-	reportDomain = "ferry/report/v1"
-	// A state statement's value is a salt, the digest of the writes, and that of the report.
-	stateValueBytes = route.SaltBytes + 2*sha256.Size
-)
+// A state statement's value is a salt, the digest of the writes, and that of the report.
+const stateValueBytes = route.SaltBytes + 2*sha256.Size
 
 // StateStatement is the last statement of every block. It ties the block to the commitment of the one before,
 // which is zero for the first, and covers its writes, its time and its events. The record needs its height,
@@ -31,19 +27,11 @@ func StateStatement(
 
 // stateDigests is how a block's state statement ends.
 func stateDigests(previous route.Hash, record *ledgerv1.Block, writes route.Hash) []byte {
-	report := reportDigest(previous, record)
+	report := event.Report(previous, record)
 	return append(writes[:], report[:]...)
 }
 
-// reportDigest binds a record's time and events to a commitment.
-func reportDigest(commitment route.Hash, record *ledgerv1.Block) route.Hash {
-	events := event.Block{
-		Results: record.GetResults(), Outcomes: record.GetOutcomes(), Verdicts: record.GetVerdicts(),
-		Offers: record.GetOffers(), Logs: record.GetLogs(), Notices: record.GetNotices(), Seed: record.GetSeed(),
-	}.Digest()
-	out := codec.AppendUints(append([]byte(reportDomain), commitment[:]...), uint64(record.GetTimeUnixMs()))
-	return sha256.Sum256(append(out, events[:]...))
-}
+var reportDigest = event.Report
 
 // chained reports whether a block ends with a state statement. Those made under rules version 1 have none,
 // or a shorter one that their logged writes cannot be checked against.

@@ -1,0 +1,22 @@
+package event
+
+import (
+	"crypto/sha256"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const reportDomain = "ferry/report/v1"
+
+// Report binds a record's time and events to a commitment. A replicated ledger's state statement ends with the
+// block's report under the commitment of the block before.
+func Report(commitment route.Hash, record *ledgerv1.Block) route.Hash {
+	events := Block{
+		Results: record.GetResults(), Outcomes: record.GetOutcomes(), Verdicts: record.GetVerdicts(),
+		Offers: record.GetOffers(), Logs: record.GetLogs(), Notices: record.GetNotices(), Seed: record.GetSeed(),
+	}.Digest()
+	out := codec.AppendUints(append([]byte(reportDomain), commitment[:]...), uint64(record.GetTimeUnixMs()))
+	return sha256.Sum256(append(out, events[:]...))
+}
