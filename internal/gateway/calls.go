@@ -45,7 +45,9 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 	if res.Duplicate {
 		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: service, Key: call.Key}, r.height)
-		if failure != nil {
+		if historyLost(failure) {
+			return nil, failKey(failure, call.Key)
+		} else if failure != nil {
 			return nil, unseen()
 		}
 		if status.Stage == ferryv1.Stage_STAGE_SETTLED {
@@ -64,6 +66,11 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	case <-ctx.Done():
 	}
 	return nil, unseen()
+}
+
+// historyLost reports that a call has settled in a block which is gone, so that asking again cannot help.
+func historyLost(failure *ferryv1.Failure) bool {
+	return failure.GetCause() == ferryv1.Cause_CAUSE_HISTORY_LOST
 }
 
 // CallBatch implements the API.
@@ -85,7 +92,9 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 		return nil, 0, failKey(r.failure, key)
 	}
 	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.op.Service, Key: key}, r.height)
-	if failure != nil {
+	if historyLost(failure) {
+		return nil, 0, failKey(failure, key)
+	} else if failure != nil {
 		return nil, 0, failKey(unanswered(failure.Message), key)
 	}
 	if status.Stage == ferryv1.Stage_STAGE_FORGOTTEN {

@@ -69,6 +69,7 @@ type plannedLedger struct {
 }
 
 func (l *plannedLedger) Move() {}
+func (l *plannedLedger) Shun() {}
 
 func (l *plannedLedger) SubmitWithin(
 	_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest,

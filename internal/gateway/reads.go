@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math"
+
+	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -120,8 +123,7 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	if len(input) > txn.MaxPayloadBytes {
 		return nil, fail(invalid("%d bytes is over the limit of %d for a query", len(input), txn.MaxPayloadBytes))
 	}
-	answer, failure := read(ctx, g, 0, g.ledger.Query,
-		&ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
+	answer, failure := read(ctx, g, 0, g.query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
 	if failure != nil {
 		return nil, fail(failure)
 	}
@@ -131,4 +133,19 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	res := &ferryv1.QueryResponse{Height: answer.Height}
 	res.Output, res.Text, res.Json = render(answer.Outputs[0], encodingOf(req.Text, req.Json))
 	return res, nil
+}
+
+// query blames the handler if a ledger that answers other reads leaves this one open, so that nobody runs it again.
+func (g *gateway) query(ctx context.Context, req *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+	running, cancel := context.WithTimeout(ctx, queryWait)
+	defer cancel()
+	res, err := g.ledger.Query(running, req)
+	if err == nil || !errors.Is(running.Err(), context.DeadlineExceeded) {
+		return res, err
+	}
+	if _, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{}); err != nil {
+		return nil, err
+	}
+	return nil, connect.Errorf(connect.CodeFailedPrecondition, "the Query handler of %s has not returned within %v",
+		req.Service, queryWait)
 }

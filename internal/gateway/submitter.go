@@ -21,6 +21,7 @@ import (
 type mempool interface {
 	SubmitWithin(context.Context, time.Duration, *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error)
 	Move()
+	Shun()
 }
 
 // idleSession is how long a session may rest, well within the time after which the ledger forgets it.
@@ -67,6 +68,8 @@ type submitter struct {
 	first uint64
 	// progress is when open last began or shrank.
 	progress time.Time
+	// missed counts the blocks since then.
+	missed int
 }
 
 func newSubmitter(
@@ -167,7 +170,7 @@ func (s *submitter) sign() bool {
 		s.window.add(offer{weigh(signed.tickets), len(signed.raw), now})
 		s.mu.Lock()
 		if len(s.open) == 0 {
-			s.progress = time.Now()
+			s.progress, s.missed = time.Now(), 0
 		}
 		s.open = append(s.open, signed)
 		s.mu.Unlock()
@@ -232,11 +235,7 @@ func (s *submitter) request() (req *ledgerv1.SubmitRequest, size int, end uint64
 	if len(s.open) == 0 {
 		return nil, 0, 0
 	}
-	if time.Since(s.progress) > stallWait {
-		// The node may be taking batches that it cannot pass on.
-		s.progress = time.Now()
-		s.ledger.Move()
-	}
+	s.leaveIfStalled()
 	req, end = &ledgerv1.SubmitRequest{Session: s.session.Append(nil)}, s.first+uint64(len(s.open))
 	for _, b := range s.open[min(max(s.next, s.first), end)-s.first:] {
 		if size+len(b.raw) > maxSubmitBytes || len(req.Transactions) == maxSubmitBatches {
@@ -245,6 +244,23 @@ func (s *submitter) request() (req *ledgerv1.SubmitRequest, size int, end uint64
 		req.Transactions, size = append(req.Transactions, b.raw), size+len(b.raw)
 	}
 	return req, size, end
+}
+
+// leaveIfStalled goes by what the blocks show, since a node may take batches that it cannot or will not pass on.
+func (s *submitter) leaveIfStalled() {
+	limits, waited := s.queue.limits, time.Since(s.progress)
+	// One block may be a faulty proposer's, unless the node admits that it has none of the batches.
+	passedOver := s.missed > 1 || s.missed == 1 && s.next <= s.first
+	noBlock := min(time.Second+limits.Finality+2*limits.Interval+4*time.Duration(s.busy.Load()), stallWait)
+	switch {
+	case passedOver && waited > limits.Finality+limits.Interval*3/4:
+		s.ledger.Shun()
+	case waited > max(noBlock, limits.Finality+limits.Interval):
+		s.ledger.Move()
+	default:
+		return
+	}
+	s.progress, s.missed = time.Now(), 0
 }
 
 // abandon ends a session that the ledger will not continue. Its batches may be in blocks already, so
@@ -309,9 +325,21 @@ func (s *submitter) settle(block *ledgerv1.Block, section []byte) error {
 		s.metrics.done.Add(float64(len(tickets) - refused))
 		s.metrics.refusedByLedger.Add(float64(refused))
 	}
+	s.countBlock(p.operations > 0)
 	p.oldest = s.oldest()
 	s.queue.finalized(p)
 	return nil
+}
+
+// countBlock notes a block, and has the node judged at once if it answered none of the open batches.
+func (s *submitter) countBlock(answered bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.missed++; answered || len(s.open) == 0 {
+		s.missed = 0
+	} else if s.missed > 1 {
+		s.prompt()
+	}
 }
 
 // oldest returns how long the first unanswered batch has waited, or the backlog has lasted if that is longer.

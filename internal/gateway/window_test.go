@@ -49,6 +49,7 @@ type arrival struct {
 }
 
 func (l *slotLedger) Move() {}
+func (l *slotLedger) Shun() {}
 
 func (l *slotLedger) SubmitWithin(
 	_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest,

@@ -104,5 +104,9 @@ func (c *Client) keepSubmitting(ctx context.Context, raw []byte) error {
 			return nil
 		case <-time.After(resubmitEvery):
 		}
+		// A liar may take the batch and drop it.
+		if c.witnesses > 1 {
+			c.Move()
+		}
 	}
 }

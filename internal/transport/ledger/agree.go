@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -47,7 +48,9 @@ type question[Answer any] struct {
 	alike func(a, b Answer) bool
 	// stale, if set, reports that an answer is too old to count.
 	stale func(Answer) bool
-	// patience is how long the first nodes have, before the others are asked too.
+	// prompt has the nodes to ask first, and is set to those that agreed. They have patience before the others
+	// are asked too.
+	prompt   *atomic.Pointer[[]int]
 	patience time.Duration
 }
 
@@ -87,7 +90,7 @@ func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]An
 			testimonies <- testimony[Answer]{node, answer, err}
 		})
 	}
-	for _, node := range *c.prompt.Load() {
+	for _, node := range *q.prompt.Load() {
 		ask(node)
 	}
 	began, round := time.Now(), 0
@@ -185,7 +188,7 @@ func (h *hearing[Answer]) bearOut(t testimony[Answer]) []Answer {
 	if len(nodes) < h.client.witnesses {
 		return nil
 	}
-	h.client.prompt.Store(&nodes)
+	h.prompt.Store(&nodes)
 	return answers
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -23,7 +22,7 @@ func call[Request, Response any](
 	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error),
 	request *Request,
 ) (*Response, error) {
-	return callWithin(ctx, c, cmp.Or(c.config.Patience, patience), method, request)
+	return callWithin(ctx, c, c.config.Patience, method, request)
 }
 
 func callWithin[Request, Response any](ctx context.Context, c *Client, patience time.Duration,
@@ -107,16 +106,4 @@ func (c *Client) ReadRoute(
 // Survey returns every head and cursor.
 func (c *Client) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 	return call(ctx, c, service.Survey, request)
-}
-
-// Submit offers one session's signed batches to the mempool. Acceptance is no promise of a block.
-func (c *Client) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
-	return call(ctx, c, service.Submit, request)
-}
-
-// SubmitWithin is Submit for a caller that knows how soon a sound node answers.
-func (c *Client) SubmitWithin(
-	ctx context.Context, patience time.Duration, request *ledgerv1.SubmitRequest,
-) (*ledgerv1.SubmitResponse, error) {
-	return callWithin(ctx, c, patience, service.Submit, request)
 }

@@ -3,7 +3,7 @@
 //
 // A client believes no single node of a ledger that tolerates a faulty one. It returns a read or a refusal
 // only once so many nodes have given it that a sound validator is among them, and never a read from before
-// a block that it has seen. Heads, cursors and a mempool's answers are hints, and come from one node.
+// a block that it has seen. A new block may instead prove itself by its attestation. Heads, cursors and a mempool's answers are hints, and come from one node.
 //
 // For those, a client uses one node at a time, so that what it submits meets one mempool in order, and
 // moves to another when that one fails, goes silent or falls behind. Every request is safe to repeat, which
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Node is one server of a ledger.
@@ -38,6 +41,9 @@ type Node struct {
 	Key     identity.PublicKey
 	// Validators is how many its ledger has. Zero means that every node is one.
 	Validators int
+	// Genesis is its ledger's first trust root, encoded. Without it, the attestation of a block from before the first
+	// rotation is one node's word.
+	Genesis string
 }
 
 // NodesOf returns the nodes that a network file lists for a ledger.
@@ -46,8 +52,9 @@ func NodesOf(l *netfile.Ledger) (nodes []Node) {
 	for _, rotation := range l.Rotations {
 		validators = rotation.Validators
 	}
+	genesis := string(new(netfile.Network).TrustRoot(l, l.Validators).Encode())
 	for _, node := range l.Nodes {
-		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators)})
+		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis})
 	}
 	return nodes
 }
@@ -82,7 +89,11 @@ type Client struct {
 	// prompt has the nodes that agreed first last time, which are the first to be asked.
 	prompt atomic.Pointer[[]int]
 	// seen is the greatest height that the ledger is known to have reached.
-	seen atomic.Uint64
+	seen      atomic.Uint64
+	verifiers *route.Verifiers
+	pulse     pulse
+	// shunned has the last nodes that the client caught at fault, no more than may be faulty.
+	shunned atomic.Pointer[[]int]
 
 	stay atomic.Pointer[stay]
 	// doubts has a value when Compare has been called.
@@ -102,6 +113,9 @@ type node struct {
 	left *atomic.Pointer[time.Time]
 }
 
+// faultShunnedFor bounds how often one faulty node can cost a client a block.
+const faultShunnedFor = 5 * time.Minute
+
 // A stay is one period of using one node. Its end breaks the streams that were opened during it.
 type stay struct {
 	index int
@@ -114,7 +128,7 @@ func Dial(config Config) (*Client, error) {
 	if len(config.Nodes) == 0 {
 		return nil, fmt.Errorf("ledger %s has no nodes", config.Name)
 	}
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Logger, config.Patience = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Patience, patience)
 	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
 	// Each client has an order of its own, so the clients of a failed node spread over all the others.
 	for _, at := range rand.Perm(len(config.Nodes)) {
@@ -130,6 +144,8 @@ func Dial(config Config) (*Client, error) {
 	}
 	c.witnesses, c.quorum = thresholds(config.Nodes)
 	c.prompt.Store(new(rand.Perm(c.witnesses)))
+	c.shunned.Store(new([]int))
+	c.verifiers, c.pulse.beats = attest.NewVerifiers(), make([]beat, len(c.nodes))
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))
 	if len(c.nodes) > 1 {
@@ -158,6 +174,12 @@ func (c *Client) Node() Node { return c.nodes[c.stay.Load().index].Node }
 // that sees no progress from a node that answers.
 func (c *Client) Move() { c.leave(c.stay.Load(), errors.New("no progress")) }
 
+// Shun is Move for a caller that sees the ledger make progress without it.
+func (c *Client) Shun() {
+	from := c.stay.Load()
+	c.shun(from, from.index+1, "the ledger goes on without what it was given")
+}
+
 func (c *Client) newStay(index int) *stay {
 	ctx, end := context.WithCancel(c.life)
 	return &stay{index, ctx, end}
@@ -165,8 +187,25 @@ func (c *Client) newStay(index int) *stay {
 
 func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%len(c.nodes), why) }
 
+// shun leaves a node that answers but does not do its work, and keeps away from it for a while, however quick or
+// near it seems.
+func (c *Client) shun(from *stay, to int, why string) {
+	shunned := slices.DeleteFunc(slices.Clone(*c.shunned.Load()), func(index int) bool { return index == from.index })
+	shunned = append(shunned, from.index)
+	c.shunned.Store(new(shunned[max(0, len(shunned)-c.witnesses+1):]))
+	c.moveTo(from, to%len(c.nodes), errors.New(why))
+}
+
+func (c *Client) shuns(index int) bool {
+	left := c.nodes[index].left.Load()
+	return slices.Contains(*c.shunned.Load(), index) && left != nil && time.Since(*left) < faultShunnedFor
+}
+
 // moveTo does nothing if the client has already moved on, so many calls that fail together move it once.
 func (c *Client) moveTo(from *stay, index int, why error) {
+	for index != from.index && c.shuns(index) {
+		index = (index + 1) % len(c.nodes)
+	}
 	if index == from.index || c.life.Err() != nil {
 		return
 	}

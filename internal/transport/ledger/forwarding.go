@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -50,7 +49,7 @@ func (f *Forwarding) Check(
 	if lacking < 0 || c.stay.Load() != from {
 		return false
 	}
-	c.moveTo(from, lacking, errors.New("it does not pass batches on"))
+	c.shun(from, lacking, "it does not pass batches on")
 	f.patience.exceeded(wait)
 	return true
 }

@@ -58,6 +58,8 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 	if len(c.nodes) == 1 {
 		return
 	}
+	c.pulse.listening.Store(true)
+	defer c.pulse.listening.Store(false)
 	// With no patience every node is asked at once, and the client stays with the nearest.
 	_, _ = callWithin(ctx, c, 0, service.Info, &ledgerv1.InfoRequest{})
 	news := make(chan published)
@@ -82,14 +84,15 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 		case p := <-news:
 			count++
 			heights[p.node], reported[p.node] = p.height, count
+			c.pulse.reach(c.believed(heights))
 		case <-overdue:
 			best := -1
 			for index, height := range heights {
-				if height >= c.believed(heights) && (best < 0 || reported[index] < reported[best]) {
+				if height >= c.believed(heights) && !c.shuns(index) && (best < 0 || reported[index] < reported[best]) {
 					best = index
 				}
 			}
-			if c.stay.Load() == stay {
+			if best >= 0 && c.stay.Load() == stay {
 				c.moveTo(stay, best, fmt.Errorf("heights of the nodes are %v", heights))
 				patience.exceeded(patience.of(lagTolerance))
 				moved()
@@ -109,6 +112,7 @@ func (c *Client) listen(ctx context.Context, index int, news chan<- published) {
 	for ctx.Err() == nil {
 		if stream, err := c.nodes[index].service.Follow(ctx, &ledgerv1.FollowRequest{}); err == nil {
 			for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+				c.pulse.hear(index, response)
 				select {
 				case news <- published{index, signed(response.GetBlock().GetHeight())}:
 				case <-ctx.Done():

@@ -58,7 +58,7 @@ func (c *Client) approach() {
 		heights := c.probe(c.life, len(c.nodes))
 		sound := func(index int) bool {
 			left := c.nodes[index].left.Load()
-			return heights[index] >= max(0, c.believed(heights)-maxLagBlocks) &&
+			return heights[index] >= max(0, c.believed(heights)-maxLagBlocks) && !c.shuns(index) &&
 				(left == nil || time.Since(*left) > shunnedFor)
 		}
 		c.moveTo(from, nearest(from.index, distances, sound), fmt.Errorf("round trips to the nodes are %v", distances))

@@ -34,7 +34,7 @@ type reading[Request any, Response stated] struct {
 
 // all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
 func (r reading[Request, Response]) all(ctx context.Context, c *Client, request Request) ([]Response, error) {
-	wait := cmp.Or(r.patience, c.config.Patience, patience)
+	wait := cmp.Or(r.patience, c.config.Patience)
 	if c.witnesses == 1 {
 		response, err := callWithin(ctx, c, wait, r.method, request)
 		return []Response{response}, err
@@ -54,8 +54,8 @@ func (r reading[Request, Response]) all(ctx context.Context, c *Client, request 
 			}
 			return (r.anyHeight || a.GetHeight() == b.GetHeight()) && r.alike(a, b)
 		},
-		stale:    func(response Response) bool { return response.GetHeight() < seen },
-		patience: wait,
+		stale:  func(response Response) bool { return response.GetHeight() < seen },
+		prompt: &c.prompt, patience: wait,
 	})
 	if err == nil && !r.anyHeight {
 		c.see(agreed[0].GetHeight())
@@ -181,8 +181,8 @@ func (c *Client) Evidence(ctx context.Context, request *ledgerv1.EvidenceRequest
 		ask: func(ctx context.Context, node int) (*ledgerv1.EvidenceResponse, error) {
 			return c.nodes[node].service.Evidence(ctx, request)
 		},
-		alike:    func(a, b *ledgerv1.EvidenceResponse) bool { return proto.Equal(a, b) },
-		patience: patience,
+		alike:  func(a, b *ledgerv1.EvidenceResponse) bool { return proto.Equal(a, b) },
+		prompt: &c.prompt, patience: c.config.Patience,
 	})
 	if err != nil {
 		return nil, err

@@ -3,8 +3,6 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -51,7 +49,12 @@ func (l *lease) service() service { return l.client.nodes[l.stay.index].service 
 // failed leaves the node if err is its fault, and returns the error for the caller.
 func (l *lease) failed(err error) error {
 	switch {
-	case l.caller.Err() != nil, Refusal(err):
+	case l.caller.Err() != nil:
+	case Refusal(err):
+		// It may be a liar's.
+		if l.client.witnesses > 1 {
+			l.client.leave(l.stay, err)
+		}
 	case l.stay.ctx.Err() != nil:
 		err = connect.NewError(connect.CodeUnavailable, "the client has left this node")
 	case l.ctx.Err() == nil:
@@ -98,77 +101,10 @@ func (s *Carry) Close() {
 	_ = s.stream.Close()
 }
 
-// Follow passes finalized blocks to handle, each once and in order of height, through any number of
-// broken streams and moves. It returns nil after the block at request.To, and otherwise only handle's
-// error, a Refusal, or the end of ctx or of the client.
-func (c *Client) Follow(
-	ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
-) error {
-	rest := &ledgerv1.FollowRequest{
-		From: request.GetFrom(), To: request.GetTo(), Sections: request.GetSections(),
-		PreviousTimeUnixMs: request.GetPreviousTimeUnixMs(),
-	}
-	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
-		before := rest.From
-		over, err := c.follow(ctx, rest, handle)
-		if over || Refusal(err) {
-			return err
-		}
-		if rest.From != before {
-			wait = firstRetry
-		}
-		select {
-		case <-ctx.Done():
-			return c.wrap(ctx.Err())
-		case <-c.life.Done():
-			return c.wrap(connect.NewError(connect.CodeCanceled, "the client is closed"))
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		}
-	}
-}
-
-// follow runs one stream, advancing rest.From, and reports whether the whole job is over.
-func (c *Client) follow(
-	ctx context.Context, rest *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
-) (over bool, err error) {
-	if rest.From == 0 {
-		// Fixing the height first means that a stream which breaks before its first block loses none.
-		info, err := c.Info(ctx, &ledgerv1.InfoRequest{})
-		if err != nil {
-			return false, err
-		}
-		rest.From = info.GetHeight() + 1
-	}
-	if rest.To != 0 && rest.From > rest.To {
-		return true, nil
-	}
-	lease := c.lease(ctx)
-	defer lease.release()
-	stream, err := lease.service().Follow(lease.ctx, rest)
-	if err != nil {
-		return false, lease.failed(err)
-	}
-	defer stream.Close()
-	for {
-		response, err := c.receiveBlock(stream)
-		if err != nil {
-			return false, lease.failed(err)
-		}
-		height := response.GetBlock().GetHeight()
-		if height != rest.From {
-			return false, lease.failed(fmt.Errorf("got block %d in place of %d", height, rest.From))
-		}
-		if err := handle(response); err != nil || height == rest.To {
-			return true, err
-		}
-		rest.From, rest.PreviousTimeUnixMs = height+1, response.GetBlock().GetTimeUnixMs()
-	}
-}
+type blockStream = ledgerv1connect.LedgerServiceFollowClientStream
 
 // receiveBlock joins the pieces of one block.
-func (c *Client) receiveBlock(
-	stream ledgerv1connect.LedgerServiceFollowClientStream,
-) (*ledgerv1.FollowResponse, error) {
+func (c *Client) receiveBlock(stream blockStream) (*ledgerv1.FollowResponse, error) {
 	var pieces [sectionCount][][]byte
 	for size := int64(0); size < maxBlockBytes; {
 		response, err := stream.Receive()

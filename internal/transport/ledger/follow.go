@@ -1,0 +1,292 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Follow passes finalized blocks to handle, each once and in order of height, through any number of
+// broken streams and moves. It returns nil after the block at request.To, and otherwise only handle's
+// error, a Refusal, or the end of ctx or of the client.
+//
+// A block's height, time, events and statements are a sound validator's. The broker's sentences in the
+// events, and the block's other figures, are one node's word.
+func (c *Client) Follow(
+	ctx context.Context, request *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
+) error {
+	f := c.newFollower(request)
+	defer f.closeTaps(0)
+	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		before := f.from
+		over, err := f.run(ctx, handle)
+		if over || Refusal(err) {
+			return err
+		}
+		if f.from != before {
+			wait = firstRetry
+		}
+		select {
+		case <-ctx.Done():
+			return c.wrap(ctx.Err())
+		case <-c.life.Done():
+			return c.wrap(connect.NewError(connect.CodeCanceled, "the client is closed"))
+		case <-time.After(wait/2 + rand.N(wait/2)):
+		}
+	}
+}
+
+// A follower has two ways to a block. Enough nodes may agree on it, which works for every engine and age. Or
+// the node in use alone may prove it, if it has a state statement and the block before is known. That is
+// for the newest blocks while KeepUp runs, which notices when that node withholds one.
+type follower struct {
+	client *Client
+	wanted []ledgerv1.Section
+	// from is the next height, and previousMs the time of the block before, if that is known.
+	from, to   uint64
+	previousMs int64
+
+	// taps are by node, and prompt is as the client's.
+	taps   []*tap
+	prompt atomic.Pointer[[]int]
+	// lease is set while the tap on the node in use is the only one.
+	lease *lease
+
+	// root attests the next block. It is nil until it is needed.
+	root *route.TrustRoot
+	// previous is the commitment of the block before, if that has a state statement.
+	previous *route.Hash
+}
+
+func (c *Client) newFollower(request *ledgerv1.FollowRequest) *follower {
+	f := &follower{
+		client: c, wanted: request.GetSections(), from: request.GetFrom(), to: request.GetTo(),
+		previousMs: request.GetPreviousTimeUnixMs(), taps: make([]*tap, len(c.nodes)),
+	}
+	f.prompt.Store(c.prompt.Load())
+	return f
+}
+
+// run passes blocks on until something fails, and reports whether the whole job is over.
+func (f *follower) run(ctx context.Context, handle func(*ledgerv1.FollowResponse) error) (over bool, err error) {
+	if f.from == 0 {
+		// Fixing the height first means that a stream which breaks before its first block loses none.
+		info, err := f.client.Info(ctx, &ledgerv1.InfoRequest{})
+		if err != nil {
+			return false, err
+		}
+		f.from = info.GetHeight() + 1
+	}
+	for f.to == 0 || f.from <= f.to {
+		response, err := f.next(ctx)
+		if err != nil {
+			return false, err
+		}
+		f.from, f.previousMs = f.from+1, response.Block.TimeUnixMs
+		if err := handle(response); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+var everySection = []ledgerv1.Section{
+	ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
+	ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_LOGS, ledgerv1.Section_SECTION_NOTICES,
+	ledgerv1.Section_SECTION_PROOF,
+}
+
+func (f *follower) next(ctx context.Context) (response *ledgerv1.FollowResponse, err error) {
+	c := f.client
+	live := f.to == 0 && c.pulse.listening.Load()
+	switch {
+	case c.witnesses == 1:
+		return f.fromNodeInUse(ctx, f.wanted)
+	case !live:
+		response, err = f.agreed(ctx, f.wanted)
+	case f.previous == nil:
+		response, err = f.agreed(ctx, everySection)
+	default:
+		response, err = f.proved(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	block := response.Block
+	c.see(block.Height)
+	if root, rotates := rotationIn(block); rotates {
+		f.root = &root
+	}
+	if f.previous = nil; live && stateOf(block) != nil {
+		f.previous = new(route.Commit(block.Statements).Root())
+	}
+	if live {
+		c.temper(block)
+		f.strip(block)
+	}
+	return response, nil
+}
+
+// proved takes the block from the node in use, and turns to the others if that node does not prove it.
+func (f *follower) proved(ctx context.Context) (*ledgerv1.FollowResponse, error) {
+	c := f.client
+	if err := f.learnRoot(ctx); err != nil {
+		return nil, err
+	}
+	from := c.stay.Load()
+	arrived := c.pulse.await(f.from, func() { c.shun(from, from.index+1, "it withholds a block") })
+	response, err := f.fromNodeInUse(ctx, everySection)
+	arrived()
+	if err != nil && !Refusal(err) {
+		return nil, err
+	}
+	if err == nil && c.proves(*f.root, *f.previous, response.Block) {
+		return response, nil
+	}
+	agreed, err := f.agreed(ctx, everySection)
+	if err == nil && c.proves(*f.root, *f.previous, agreed.Block) {
+		c.config.Logger.Warn("a node did not give a block as its validators attested it", "ledger", c.config.Name,
+			"node", c.nodes[from.index].Name, "height", f.from)
+		c.shun(from, from.index+1, "it gave a false block")
+	}
+	return agreed, err
+}
+
+func (f *follower) fromNodeInUse(ctx context.Context, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+	if f.lease == nil {
+		f.closeTaps(0)
+		f.lease = f.client.lease(ctx)
+	}
+	response, err := f.read(f.lease.ctx, f.lease.stay.index, sections)
+	if err != nil {
+		defer f.closeTaps(0)
+		return nil, f.lease.failed(err)
+	}
+	return response, nil
+}
+
+// agreed returns the next block as enough nodes give it. Their attestations may differ, so if one is wanted it
+// looks for one that holds.
+func (f *follower) agreed(ctx context.Context, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+	answers, err := f.witnessed(ctx, sections)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(sections, ledgerv1.Section_SECTION_PROOF) {
+		return answers[0], nil
+	}
+	f.client.see(f.from)
+	if err := f.learnRoot(ctx); err != nil {
+		return nil, err
+	}
+	attested := func(r *ledgerv1.FollowResponse) bool { return f.client.attests(*f.root, r.Block) }
+	return answers[max(0, slices.IndexFunc(answers, attested))], nil
+}
+
+func (f *follower) witnessed(ctx context.Context, sections []ledgerv1.Section) ([]*ledgerv1.FollowResponse, error) {
+	if f.lease != nil {
+		f.closeTaps(0)
+	}
+	defer f.closeTaps(f.from + 1)
+	return agree(ctx, f.client, question[*ledgerv1.FollowResponse]{
+		ask: func(ctx context.Context, node int) (*ledgerv1.FollowResponse, error) {
+			return f.read(ctx, node, sections)
+		},
+		alike: func(a, b *ledgerv1.FollowResponse) bool {
+			return slices.EqualFunc(a.Block.Statements, b.Block.Statements, slices.Equal) &&
+				event.Report(route.Hash{}, a.Block) == event.Report(route.Hash{}, b.Block)
+		},
+		prompt: &f.prompt, patience: f.client.config.Patience,
+	})
+}
+
+// strip drops what was read only to check the block.
+func (f *follower) strip(block *ledgerv1.Block) {
+	for i, section := range Sections(block) {
+		if !slices.Contains(f.wanted, everySection[i]) {
+			*section = nil
+		}
+	}
+	if !slices.Contains(f.wanted, ledgerv1.Section_SECTION_PROOF) {
+		block.Statements, block.Attestation = nil, nil
+	}
+}
+
+// A tap is an open stream of one node's blocks.
+type tap struct {
+	stream   *blockStream
+	cancel   context.CancelFunc
+	sections []ledgerv1.Section
+	// next is the height that it will give, or zero if it has failed.
+	next uint64
+}
+
+// read returns one node's word on the next block. It may be called for several nodes at once.
+func (f *follower) read(ctx context.Context, node int, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+	t := f.taps[node]
+	if t == nil || t.next != f.from || !slices.Equal(t.sections, sections) {
+		t.close()
+		t = &tap{sections: sections}
+		f.taps[node] = t
+	}
+	// The stream outlives this read, unless the read is given up.
+	life := f.client.life
+	if t.stream == nil {
+		life, t.cancel = context.WithCancel(life)
+	}
+	untie := context.AfterFunc(ctx, t.cancel)
+	response, err := f.receive(life, node, t)
+	if t.next = 0; untie() && err == nil {
+		t.next = f.from + 1
+	}
+	return response, err
+}
+
+func (f *follower) receive(life context.Context, node int, t *tap) (*ledgerv1.FollowResponse, error) {
+	if t.stream == nil {
+		stream, err := f.client.nodes[node].service.Follow(life, &ledgerv1.FollowRequest{
+			From: f.from, To: f.to, Sections: t.sections, PreviousTimeUnixMs: f.previousMs,
+		})
+		if err != nil {
+			return nil, err
+		}
+		t.stream = &stream
+	}
+	response, err := f.client.receiveBlock(*t.stream)
+	if height := response.GetBlock().GetHeight(); err == nil && height != f.from {
+		return nil, fmt.Errorf("got block %d in place of %d", height, f.from)
+	}
+	return response, err
+}
+
+func (t *tap) close() {
+	if t != nil {
+		t.cancel()
+	}
+	if t != nil && t.stream != nil {
+		_ = t.stream.Close()
+	}
+}
+
+// closeTaps keeps only those that will give a height, and none for zero.
+func (f *follower) closeTaps(keep uint64) {
+	for node, t := range f.taps {
+		if t != nil && (keep == 0 || t.next != keep) {
+			t.close()
+			f.taps[node] = nil
+		}
+	}
+	if f.lease != nil {
+		f.lease.release()
+		f.lease = nil
+	}
+}
