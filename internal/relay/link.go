@@ -43,6 +43,9 @@ type link struct {
 	mayDoubtAt atomic.Int64
 	// sweptHeight is the height of its node at this relay's last sweep.
 	sweptHeight atomic.Uint64
+	auditing    atomic.Bool
+	// mayAuditAt is for suspectForEver alone.
+	mayAuditAt time.Duration
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {

@@ -27,6 +27,7 @@ func (t *track) head(notice *ledgerv1.Head) {
 		if len(notice.GetAttestation()) > 0 && t.findPreview(head.Segment) != nil {
 			head.Delivery, head.Previewed = notice.GetAttestation(), true
 		}
+		t.told.head = head.Segment
 		t.core.Head(now, head)
 	})
 }
@@ -46,6 +47,10 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		}
 		if notice.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
 			t.complain(now, "the destination calls a verified delivery invalid", notice.GetDetail())
+		}
+		t.told.cursor, t.told.blocked = cursor.Pending, cursor.Blocked
+		if cursor.Answer != decide.NoAnswer {
+			t.told.offeredAt = 0
 		}
 		t.core.Cursor(now, cursor)
 	})

@@ -135,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	r.workers.Go(func() { r.sweepForEver(ctx) })
+	r.workers.Go(func() { r.suspectForEver(ctx) })
 	if config.Ready != nil {
 		r.awaitLinks(ctx)
 		config.Ready()

@@ -76,7 +76,9 @@ type stream struct {
 	cuts               cuts
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
-	clock    roundTripClock
+	// asked is the last echo sent, and echoed the last that came back.
+	asked, echoed time.Duration
+	clock         roundTripClock
 }
 
 func newStream(
@@ -153,12 +155,20 @@ func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
 	defer s.mu.Unlock()
 	s.giveUpAt = 0
 	if echo > 0 && echo <= now {
+		s.echoed = echo
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
 		s.cuts.learn(echo, now, cutsInMicros)
 	} else if s.clock.due(now) {
 		s.probing = true
 		s.queued(0)
 	}
+}
+
+// settled reports that the ledger has dealt with every offer, by its own word.
+func (s *stream) settled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.offers) == 0 && s.echoed >= s.asked
 }
 
 func (s *stream) shortestTrip() time.Duration {
@@ -197,9 +207,9 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.offers)+len(s.forecasts) == 0 {
 		return nil
 	}
-	s.probing = false
+	s.probing, s.asked = false, s.now()
 	request := &ledgerv1.CarryRequest{
-		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.now()),
+		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.asked),
 	}
 	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
 		return request // In a large request they would arrive late, and so tell a later time.

@@ -120,6 +120,10 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 		rechecks.Go(func() { r.recheck(ctx, v, l, queue) })
 	}
 	for name, l := range v.links {
+		// In a large fleet, some relay that uses sound nodes soon sweeps. In a small one there may be none.
+		if sweep.Period(v.roster.Len()) <= maxDoubtRest {
+			l.audit()
+		}
 		surveys.Go(func() {
 			survey, height, ok := l.survey()
 			if !ok {

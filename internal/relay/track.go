@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -25,12 +26,16 @@ type track struct {
 	relay *relay
 	ends
 	unit rank.Unit
+	// changes counts the nodes left for this route's sake. It and mayChangeAt are for suspectForEver alone.
+	changes     int
+	mayChangeAt time.Duration
 
 	mu     sync.Mutex
 	closed bool
 	core   *decide.Route
 	// from and to are the streams that core was last told of.
 	from, to *stream
+	told     told
 	// root is the destination's trust root for the source.
 	root route.TrustRoot
 	// announced is the destination's announcement that was last offered on from.
@@ -83,11 +88,11 @@ func (t *track) advance(event func(now time.Duration)) {
 		return
 	}
 	if s := t.source.stream.Load(); s != t.from {
-		t.from, t.previews, t.announced = s, nil, nil
+		t.from, t.previews, t.announced, t.told.head = s, nil, nil, 0
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
-		t.to, t.previews = s, nil
+		t.to, t.previews, t.told = s, nil, told{head: t.told.head}
 		t.core.DestinationConnected(s != nil)
 	}
 	t.announce()
@@ -98,6 +103,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	if event != nil {
 		event(now)
 	}
+	t.told.note(now)
 	for !t.perform(now, t.core.Next(now)) {
 		now = t.relay.now()
 	}
@@ -165,6 +171,7 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
 		t.relay.metrics.unqueued.Inc()
 		return false
 	}
+	t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
 	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
 	return true
 }
@@ -224,6 +231,9 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 	response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
 		Peer: t.destination.name, After: after, Announcement: t.destination.stream.Load().announcement(),
 	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.source.client.Move()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,10 @@ type Status struct {
 	Head, Pending uint64
 	// HeldBytes is the memory that waiting parcels take.
 	HeldBytes int
+	// Dozing says that the cursor is not watched.
+	Dozing bool
+	// Failures counts the attempts that have failed since the cursor last rose.
+	Failures int
 }
 
 // Status returns the route's present state.
@@ -75,6 +79,7 @@ func (r *Route) Status() Status {
 	return Status{
 		Rank: r.role.rank, Carrying: r.role.carrying,
 		Head: r.head.Segment, Pending: r.cursor.Pending, HeldBytes: r.pipe.heldBytes,
+		Dozing: r.doze.asleep, Failures: r.failures,
 	}
 }
 

@@ -3,7 +3,8 @@
 //
 // A client believes no single node of a ledger that tolerates a faulty one. It returns a read or a refusal
 // only once so many nodes have given it that a sound validator is among them, and never a read from before
-// a block that it has seen. A new block may instead prove itself by its attestation. Heads, cursors and a mempool's answers are hints, and come from one node.
+// a block that it has seen. A new block may instead prove itself by its attestation. Heads, cursors
+// and a mempool's answers are hints, and come from one node.
 //
 // For those, a client uses one node at a time, so that what it submits meets one mempool in order, and
 // moves to another when that one fails, goes silent or falls behind. Every request is safe to repeat, which
@@ -167,6 +168,9 @@ func (c *Client) Close() {
 // Name is the ledger's name.
 func (c *Client) Name() string { return c.config.Name }
 
+// Witnesses is how many of the nodes are sure to include a sound one. It is 1 if the ledger tolerates no liar.
+func (c *Client) Witnesses() int { return c.witnesses }
+
 // Node is the node now in use.
 func (c *Client) Node() Node { return c.nodes[c.stay.Load().index].Node }
 
@@ -174,10 +178,10 @@ func (c *Client) Node() Node { return c.nodes[c.stay.Load().index].Node }
 // that sees no progress from a node that answers.
 func (c *Client) Move() { c.leave(c.stay.Load(), errors.New("no progress")) }
 
-// Shun is Move for a caller that sees the ledger make progress without it.
+// Shun is Move for a caller that has found the node at fault. The client keeps away from it for a while.
 func (c *Client) Shun() {
 	from := c.stay.Load()
-	c.shun(from, from.index+1, "the ledger goes on without what it was given")
+	c.shun(from, from.index+1, "the caller found it at fault")
 }
 
 func (c *Client) newStay(index int) *stay {

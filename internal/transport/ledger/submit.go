@@ -15,14 +15,6 @@ type invalid struct{ response *ledgerv1.SubmitResponse }
 
 func (i invalid) Error() string { return i.response.GetDetail() }
 
-func submit(node service, ctx context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
-	response, err := node.Submit(ctx, request)
-	if response.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, response.GetDetail()).WithCause(invalid{response})
-	}
-	return response, err
-}
-
 // Submit offers one session's signed batches to the mempool. Acceptance is no promise of a block.
 func (c *Client) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
 	return c.SubmitWithin(ctx, c.config.Patience, request)
@@ -32,6 +24,13 @@ func (c *Client) Submit(ctx context.Context, request *ledgerv1.SubmitRequest) (*
 func (c *Client) SubmitWithin(
 	ctx context.Context, patience time.Duration, request *ledgerv1.SubmitRequest,
 ) (*ledgerv1.SubmitResponse, error) {
+	submit := func(node service, ctx context.Context, r *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+		response, err := node.Submit(ctx, r)
+		if response.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, response.Detail).WithCause(invalid{response})
+		}
+		return response, err
+	}
 	sent := time.Now()
 	response, err := callWithin(ctx, c, patience, submit, request)
 	if agreed, ok := errors.AsType[invalid](err); ok {

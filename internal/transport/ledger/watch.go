@@ -53,28 +53,47 @@ func (c *Client) watch() {
 	}
 }
 
-// probe returns each node's height, or -1 for one that does not answer in time. Once enough have answered, the
-// rest have only as long again.
-func (c *Client) probe(ctx context.Context, enough int) []int64 {
+// probe returns each node's height, or -1 for one that does not answer in time.
+func (c *Client) probe(ctx context.Context, enough int) (heights []int64) {
+	for _, info := range poll(ctx, c, enough, service.Info, &ledgerv1.InfoRequest{}) {
+		if info == nil {
+			heights = append(heights, -1)
+		} else {
+			heights = append(heights, signed(info.Height))
+		}
+	}
+	return heights
+}
+
+// SurveyAll returns the brief survey of each node that answers in time. What Witnesses of them say, a sound one says.
+func (c *Client) SurveyAll(ctx context.Context) []*ledgerv1.SurveyResponse {
+	surveys := poll(ctx, c, c.quorum, service.Survey, &ledgerv1.SurveyRequest{Brief: true})
+	return slices.DeleteFunc(surveys, func(survey *ledgerv1.SurveyResponse) bool { return survey == nil })
+}
+
+// poll returns each node's answer, or nil. Once enough have answered, the rest have only as long again.
+func poll[Request, Response any](ctx context.Context, c *Client, enough int,
+	method func(service, context.Context, Request) (*Response, error), request Request,
+) []*Response {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	heights := make([]int64, len(c.nodes))
-	began := time.Now()
+	responses, began := make([]*Response, len(c.nodes)), time.Now()
 	var answered atomic.Int64
-	var probes sync.WaitGroup
+	var asking sync.WaitGroup
 	for i, n := range c.nodes {
-		probes.Go(func() {
-			heights[i] = -1
-			if info, err := n.service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
-				heights[i] = signed(info.GetHeight())
-				if answered.Add(1) == int64(enough) {
-					time.AfterFunc(time.Since(began)+straggle, cancel)
-				}
+		asking.Go(func() {
+			response, err := method(n.service, ctx, request)
+			if err != nil {
+				return
+			}
+			responses[i] = response
+			if answered.Add(1) == int64(enough) && enough < len(c.nodes) {
+				time.AfterFunc(time.Since(began)+straggle, cancel)
 			}
 		})
 	}
-	probes.Wait()
-	return heights
+	asking.Wait()
+	return responses
 }
 
 func signed(height uint64) int64 { return int64(min(height, 1<<62)) }

@@ -1,0 +1,195 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/sweep"
+)
+
+// A node that lies can change no route, but can stop the relays that use it: it keeps heads to itself, or claims
+// deliveries that it drops. An audit compares what it has told the relay with all the ledger's nodes.
+const (
+	// suspectEvery is how often the relay looks for a reason.
+	suspectEvery = 250 * time.Millisecond
+	// auditRest spaces the audits of a link on which a route is stuck for some other cause.
+	auditRest = time.Second
+	// nodeSkew is how far apart sound nodes of a quiet machine may see one event.
+	nodeSkew = 100 * time.Millisecond
+	// A relay changes nodes for a route that has failed so often in a row, once in changeRest at most.
+	failuresToChange = 3
+	changeRest       = 3 * time.Second
+)
+
+// told is what the nodes in use have said of a route, whatever else the relay has learned.
+type told struct {
+	head, cursor uint64
+	blocked      bool
+	// unevenAt is since when the route has been blocked or its ends have differed, and offeredAt since when a
+	// delivery has awaited its answer. Each is zero otherwise.
+	unevenAt, offeredAt time.Duration
+}
+
+func (t *told) note(now time.Duration) {
+	if t.head == t.cursor && !t.blocked {
+		t.unevenAt = 0
+	} else if t.unevenAt == 0 {
+		t.unevenAt = now
+	}
+}
+
+// An account is a track's state at one moment.
+type account struct {
+	told
+	decide.Status
+	from, to         *stream
+	fetching, closed bool
+	// ignored says that the destination has echoed a delivery's request, and not answered the delivery.
+	ignored bool
+}
+
+func (t *track) account() account {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return account{
+		told: t.told, Status: t.core.Status(), from: t.from, to: t.to, fetching: t.fetching != nil, closed: t.closed,
+		ignored: t.told.offeredAt != 0 && t.to != nil && t.to.settled(),
+	}
+}
+
+// suspectForEver audits both ends of each route that does not come level.
+func (r *relay) suspectForEver(ctx context.Context) {
+	for wake.Sleep(ctx, suspectEvery) {
+		for _, t := range r.allTracks() {
+			if t.source.client.Witnesses() > 1 || t.destination.client.Witnesses() > 1 {
+				t.suspect()
+			}
+		}
+	}
+}
+
+func (t *track) suspect() {
+	a, now := t.account(), t.relay.now()
+	if a.from == nil || a.to == nil {
+		return
+	}
+	if !a.Dozing && a.unevenAt != 0 && now-a.unevenAt > max(t.source.skew(), t.destination.skew()) {
+		t.source.auditIfRested(now)
+		t.destination.auditIfRested(now)
+	}
+	// A false delivery and a false trust root look alike, so the ends take turns.
+	if a.Failures >= failuresToChange && !a.fetching && now >= t.mayChangeAt {
+		t.changes, t.mayChangeAt = t.changes+1, now+changeRest+sweepStrains*t.relay.strained(now)
+		if end := [...]*link{t.destination, t.source}[t.changes%2]; end.client.Witnesses() > 1 {
+			end.client.Move()
+		}
+	}
+}
+
+// skew is how long the node in use may differ from the others.
+func (l *link) skew() time.Duration {
+	now := l.relay.now()
+	return nodeSkew + l.roundTrip() + l.relay.allowance(now) + decide.WaitStrains*l.relay.strained(now)
+}
+
+func (l *link) auditIfRested(now time.Duration) {
+	if now >= l.mayAuditAt && l.audit() {
+		l.mayAuditAt = now + auditRest + sweepStrains*l.relay.strained(now)
+	}
+}
+
+// audit reports whether it has begun one. It does not block.
+func (l *link) audit() bool {
+	s := l.stream.Load()
+	if s == nil || l.client.Witnesses() == 1 || !l.auditing.CompareAndSwap(false, true) {
+		return false
+	}
+	l.relay.workers.Go(func() {
+		defer l.auditing.Store(false)
+		if fault := l.findFault(s); fault != "" && l.stream.Load() == s {
+			l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
+				"node", l.client.Node().Name, "fault", fault)
+			l.client.Shun()
+		}
+	})
+	return true
+}
+
+// findFault surveys the nodes between two accounts of each route. What the node in use said before, others must
+// have by then, and what others have then, it must have said after.
+func (l *link) findFault(s *stream) string {
+	before := map[*track]account{}
+	for _, t := range l.relay.allTracks() {
+		if t.source == l || t.destination == l {
+			before[t] = t.account()
+		}
+	}
+	if len(before) == 0 || !wake.Sleep(s.ctx, l.skew()) {
+		return ""
+	}
+	asked := time.Now()
+	panel := panel{witnesses: l.client.Witnesses()}
+	for _, response := range l.client.SurveyAll(s.ctx) {
+		if survey, err := readBrief(response.GetBrief()); err == nil {
+			panel.surveys = append(panel.surveys, survey)
+		}
+	}
+	if len(panel.surveys) <= panel.witnesses || !wake.Sleep(s.ctx, l.skew()+time.Since(asked)) {
+		return ""
+	}
+	for t, first := range before {
+		fault := ""
+		if last := t.account(); first.from == s && last.from == s && !last.closed {
+			fault = panel.ofSource(t.destination.name, first, last)
+		} else if first.to == s && last.to == s && !last.closed {
+			fault = panel.ofDestination(t.source.name, first, last)
+		}
+		if fault != "" {
+			return fault
+		}
+	}
+	return ""
+}
+
+// A panel is the surveys of a ledger's nodes, of which so many include a sound one.
+type panel struct {
+	surveys   []sweep.Survey
+	witnesses int
+}
+
+func (p panel) bearsOut(peer string, holds func(sweep.Ends) bool) bool {
+	count := 0
+	for _, survey := range p.surveys {
+		if holds(survey[peer]) {
+			count++
+		}
+	}
+	return count >= p.witnesses
+}
+
+func (p panel) ofSource(peer string, first, last account) string {
+	switch {
+	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Head >= first.head }):
+		return "it told of a segment for " + peer + " that they lack"
+	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Head > last.head }):
+		return "it has not told of a segment for " + peer
+	}
+	return ""
+}
+
+func (p panel) ofDestination(peer string, first, last account) string {
+	switch {
+	case first.Dozing || last.Dozing:
+	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor >= min(first.cursor, last.cursor) }):
+		return "it claims a delivery from " + peer + " that they lack"
+	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor > last.cursor }):
+		return "it has not told of a delivery from " + peer
+	case first.blocked && last.blocked && !p.bearsOut(peer, func(e sweep.Ends) bool { return !e.Open }):
+		return "it takes nothing from " + peer + ", and they do"
+	case first.ignored && last.offeredAt == first.offeredAt:
+		return "it ignores a delivery from " + peer
+	}
+	return ""
+}
