@@ -117,7 +117,8 @@ func (a *Account) Affords(ctx context.Context, gas uint64, size int) error {
 			return err
 		}
 		if held.Balance.IsLT(coin) {
-			return fmt.Errorf("the account %s has %s, and a fee can be %s: send it coins", a.Address, held.Balance, coin)
+			return fmt.Errorf("the account %s has %s, and a fee can be %s: send it coins", a.Address,
+				held.Balance, coin)
 		}
 	}
 	return nil
