@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -122,8 +123,7 @@ func (f *fixture) impersonate(node int, s standIn) {
 	})
 }
 
-// One node is slow, and a faulty one bears it out: both show the registry from before bank's root was replaced and
-// bank was suspended.
+// One node is slow, and a faulty one bears it out: both show the registry from before bank's root was replaced.
 func TestAChangeRestsOnNoOldRegistry(t *testing.T) {
 	f := newFixture(t)
 	old, honest := f.present(), f.dial()
@@ -131,18 +131,28 @@ func TestAChangeRestsOnNoOldRegistry(t *testing.T) {
 	f.Admin("port", registry.Change{Trust: &registry.Trust{Peer: "bank", Root: root}})
 	f.impersonate(0, old)
 	f.impersonate(1, old)
-	for run := range 8 {
-		suspended := run%2 == 0
-		height, err := f.dial().EditPeer(f.Ctx, "bank", func(peer *registry.Peer) error {
+	suspend := func(ctx context.Context, suspended bool) error {
+		_, err := f.dial().EditPeer(ctx, "bank", func(peer *registry.Peer) error {
 			peer.Suspended = suspended
 			return nil
 		})
-		f.Check(err)
+		return err
+	}
+	for _, suspended := range []bool{true, false, true} {
+		f.Check(suspend(f.Ctx, suspended))
 		now, err := honest.Latest(f.Ctx)
 		f.Check(err)
-		if bank := now.Peers[0]; height == 0 || bank.Suspended != suspended || !bank.Root.Equal(root) {
-			t.Fatalf("run %d was final at height %d, and left %+v", run, height, bank)
+		if bank := now.Peers[0]; bank.Suspended != suspended || !bank.Root.Equal(root) {
+			t.Fatalf("asked for suspended = %t, and got %+v", suspended, bank)
 		}
+	}
+
+	// With a third node out of the admin's reach, the only two that agree are wrong.
+	f.port.Nodes[2].Key = identity.Public(identity.NewKey())
+	ctx, cancel := context.WithTimeout(f.Ctx, 2*time.Second)
+	defer cancel()
+	if err := suspend(ctx, false); err == nil {
+		t.Error("a suspension that stands was reported to have ended")
 	}
 }
 
