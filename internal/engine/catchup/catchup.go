@@ -2,10 +2,11 @@
 // Nothing is executed again. A node that is a little behind takes the writes of the blocks that it lacks.
 // One that is far behind or empty copies the state, and then the older history while it already votes.
 //
-// Of a ledger's n pinned nodes, f = (n-1)/3 may lie, and retired validator keys may be in anyone's hands.
+// Up to f of a ledger's pinned nodes may lie, and retired validator keys may be in anyone's hands.
 //
 // Invariants:
-//   - A block's writes and events are taken only if they match its state statement.
+//   - A block's writes and events are taken only if they match its state statement. A block of rules version 1
+//     has none, so f+1 peers must agree on them, or all that have the block.
 //   - An attestation is enough for a block only while no peer reports another trust root. Anything
 //     else, which includes all state and older history, needs f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
@@ -24,6 +25,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -46,8 +48,10 @@ type Config struct {
 	Store           *store.Store
 	Key             ed25519.PrivateKey
 	// Peers are the nodes that are pinned now, less this one.
-	Peers     []Peer
-	Verifiers *route.Verifiers
+	Peers []Peer
+	// Validators is the size of the largest validator set that this node knows of. If zero, every node is one.
+	Validators int
+	Verifiers  *route.Verifiers
 	// GenesisRoot attests the first block.
 	GenesisRoot route.TrustRoot
 	// RegistryOf reads the registry in the state after a block.
@@ -84,5 +88,13 @@ func New(config Config) (*Node, error) {
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
 func (n *Node) Close() { n.pins.close() }
 
-// witnesses is how many peers must agree for one of them to be honest.
-func (n *Node) witnesses() int { return len(n.config.Peers)/3 + 1 }
+// witnesses is how many peers must agree for one of them to be honest: over a third of the nodes. Spares may never
+// have run, so as many as make a quorum of the validators are enough too. That is twice what the known set calls
+// for, and at least three, since the set may have grown without this node's knowledge.
+func (n *Node) witnesses() int {
+	overAThird := len(n.config.Peers)/3 + 1
+	if n.config.Validators == 0 {
+		return overAThird
+	}
+	return min(overAThird, max(3, quorum.Threshold(n.config.Validators)))
+}

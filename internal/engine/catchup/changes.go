@@ -118,7 +118,13 @@ func (s *session) take(
 			return err
 		}
 	}
+	copies := copies{}
 	for i, change := range changes {
+		if !chained(change.GetRecord()) {
+			if err := s.confirmUnchained(ctx, source, found, copies, change); err != nil {
+				return fmt.Errorf("block %d: %w", first+uint64(i), err)
+			}
+		}
 		if err := s.commit(previous, change, i < attested); err != nil {
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}

@@ -228,3 +228,20 @@ func TestRootOfAForgottenRotationComesFromTheKeptBlock(t *testing.T) {
 		t.Fatalf("got %v, %v", root, err)
 	}
 }
+
+func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
+	nodes := newLedger(t, newChain(), 10)
+	for _, spare := range nodes[3:] {
+		spare.stop()
+	}
+	nodes[0].config.Validators = 4
+	nodes[0].restart()
+	advance(150, nodes[1:3]...)
+	if err := nodes[0].attempt(150); err == nil {
+		t.Fatal("two of ten nodes were believed")
+	}
+	nodes[3].restart()
+	advance(150, nodes[3])
+	nodes[0].catchUp(150)
+	nodes[0].check(150)
+}

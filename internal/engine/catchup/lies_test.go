@@ -136,3 +136,33 @@ func TestOnlyTheLedgersNodesAreAnswered(t *testing.T) {
 	refused(stranger.Pin(ctx, &catchupv1.PinRequest{Height: 3}))
 	refused(stranger.ReadState(ctx, &catchupv1.ReadStateRequest{Height: 3}))
 }
+
+// The faulty node is the first that node 0 asks.
+func TestOneFaultyPeerChangesNoBlockOfTheFirstRelease(t *testing.T) {
+	for name, fault := range map[string]faulty{
+		"a write": {record: func(*ledgerv1.Block) {}, writes: func([]byte) []byte { return nil }},
+		"a log": {
+			record: func(r *ledgerv1.Block) { r.Logs = []byte("other") }, writes: func(w []byte) []byte { return w },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain()
+			c.unchained = 42
+			nodes := newLedger(t, c, 4)
+			nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+				fault.service = honest
+				return fault
+			}
+			nodes[1].restart()
+			advance(40, nodes...)
+			advance(42, nodes[1], nodes[2])
+			if err := nodes[0].attempt(0); err == nil {
+				t.Fatal("one of a block's two holders was believed against the other")
+			}
+			nodes[0].check(40)
+			advance(42, nodes[3])
+			nodes[0].catchUp(0)
+			nodes[0].check(42)
+		})
+	}
+}

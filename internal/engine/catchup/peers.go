@@ -111,7 +111,11 @@ type claim struct {
 
 // confirm succeeds once enough peers, with the source, make the same claim.
 func (s *session) confirm(ctx context.Context, source *link, claimed claim) error {
-	missing := s.witnesses() - 1
+	return s.confirmBy(ctx, s.witnesses()-1, source, claimed)
+}
+
+// confirmBy succeeds once so many peers beside the source make the same claim.
+func (s *session) confirmBy(ctx context.Context, missing int, source *link, claimed claim) error {
 	var failures []error
 	for _, peer := range slices.Clone(s.links) {
 		if peer == source || missing == 0 {
