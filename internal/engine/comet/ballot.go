@@ -35,6 +35,9 @@ type ballot struct {
 	repeated bool
 	// skipped has the proposers that were not waited for.
 	skipped map[address]bool
+	// leaving is when it was first seen that the validators are leaving that round.
+	leaving      time.Time
+	leavingRound int32
 
 	decision *decision
 	// decidedBy is the peer that sent the decision, or -1. heardDecided is when a peer first said that there is one.

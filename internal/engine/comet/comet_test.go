@@ -127,18 +127,12 @@ func TestThreeOfFourResumeWithoutTheFourth(t *testing.T) {
 	c.start(2)
 	c.audit(2, c.save(2))
 
-	// With its last signature lost too, only the fourth can say what it signed.
+	// With its last signature lost too, it goes on in a round that it cannot have reached.
 	c.stop(2)
 	c.awaitStuckVote(0)
-	halted := c.firstAnswer(0)
 	c.wipe(2)
 	c.start(2)
-	c.firstAnswer(2)
-	c.awaitStuckVote(0)
-	c.awaitStuckVote(1)
-	if height := c.firstAnswer(0); height != halted {
-		t.Fatalf("a validator that cannot know what it signed took the ledger from block %d to %d", halted, height)
-	}
+	c.audit(2, c.save(2))
 	c.start(3)
 	c.audit(2, c.save(2))
 }

@@ -39,6 +39,7 @@ type machine struct {
 	inputs  chan func(*consensus.State)
 	// outlook is set by the driver, and read before each of CometBFT's steps.
 	outlook atomic.Pointer[outlook]
+	ticker  consensus.TimeoutTicker
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -98,6 +99,8 @@ func startMachine(
 	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{machine: m}), proxy.NopMetrics())
 	executor := state.NewBlockExecutor(stateStore{epoch: e}, log, app, &mempool.NopMempool{}, evidence, blocks)
 	m.state = consensus.NewState(m.settings, before, executor, blocks, m, evidence)
+	m.ticker = consensus.NewTimeoutTicker()
+	m.state.SetTimeoutTicker(m.ticker)
 	m.state.SetLogger(log)
 	m.state.SetPrivValidator(loggedVoter{voter{key, m}, writer})
 	writer.install(m.state)

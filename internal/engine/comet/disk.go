@@ -21,6 +21,8 @@ type disk struct {
 	log        consensusLog
 	watermark  *watermark.File
 	lastSigned *lastSigned
+	// lastPassed has the number of the last round that this node passed.
+	lastPassed *watermark.File
 	closers    []func() error
 }
 
@@ -61,6 +63,12 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
 	}
 	d.closers = append(d.closers, d.lastSigned.file.Close)
+	d.lastPassed, err = watermark.Open(cfg.Disk, filepath.Join(filepath.Dir(cfg.Watermark), "last-passed"), true)
+	if err != nil {
+		return nil, fmt.Errorf("%w; if so, delete that file", err)
+	}
+	d.closers = append(d.closers, d.lastPassed.Close)
+	d.lastSigned.pass(d.lastPassed.Mark().Height)
 	return d, nil
 }
 

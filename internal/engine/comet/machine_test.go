@@ -185,7 +185,7 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 			t.Errorf("with its disk, it signed another block at %s: %v", name, err)
 		}
 	}
-	if again := kept.lastVotes(10)[0]; !kept.last.recorded || again.String() != earlier.String() ||
+	if again := kept.lastVotes(10)[0]; again.String() != earlier.String() ||
 		c.checkVote(again) != nil {
 		t.Errorf("with its disk, it cast %v, not the earlier vote that no peer has", again)
 	}
@@ -200,7 +200,7 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 
 	emptied := c.signer(t, t.TempDir(), self)
 	emptied.last.recall(prevote)
-	if _, err := sign(emptied, prevote, "two"); !errors.Is(err, errWithheld) || emptied.last.recorded {
+	if _, err := sign(emptied, prevote, "two"); !errors.Is(err, errWithheld) {
 		t.Errorf("it contradicted a vote that a peer showed it: %v", err)
 	}
 	if _, err := sign(emptied, step{10, 1, cmtproto.PrevoteType}, "two"); err != nil {

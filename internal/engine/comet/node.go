@@ -96,6 +96,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer func() { err = errors.Join(err, n.disk.close()) }()
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	n.standing = newStanding(int64(n.disk.watermark.Mark().Height), max(2, int64(time.Second/cfg.Interval)))
+	n.standing.unsure, n.standing.early = n.disk.lastSigned.file.Unsure(), true
 
 	if err := n.openHost(); err != nil {
 		return err
@@ -116,6 +117,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
+	n.workers.Go(n.awaitPeers)
 	group.Go(n.serveClients)
 	group.Go(n.servePeers)
 	group.Go(n.drive)

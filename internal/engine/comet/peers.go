@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -35,6 +36,8 @@ const (
 	maxEarlyBytes = 2 << 20
 	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks.
 	reportEvery = 2 * time.Second
+	// connectWithin is enough for a peer on another continent to dial again, shake hands and report.
+	connectWithin = 1500 * time.Millisecond
 )
 
 type message struct {
@@ -66,6 +69,16 @@ func (n *node) broadcast(kind byte, height int64, body []byte) {
 	for _, p := range n.peers {
 		p.send(kind, height, body)
 	}
+}
+
+// awaitPeers ends the moment after a start, in which a quorum's word is not enough.
+func (n *node) awaitPeers() {
+	wake.Sleep(n.ctx, connectWithin)
+	n.post(n.ctx, func() error {
+		n.standing.early = false
+		n.standing.judge()
+		return nil
+	})
 }
 
 // servePeer passes all that happens on a link to the driver.
@@ -191,6 +204,7 @@ func (n *node) report() {
 	now := n.reported
 	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
 	now.Proofs = n.keys.prove(n.cfg.Key)
+	now.OneShort, now.Passed, now.Skips = n.standing.oneShort(), n.passed().number(), true
 	if height := n.standing.height; height != now.Height || n.reportedAt.IsZero() {
 		now.Height, now.Oldest = height, n.disk.recent.oldest(height)
 	}
@@ -201,7 +215,7 @@ func (n *node) report() {
 		return
 	}
 	n.reported, n.reportedAt = now, time.Now()
-	now.ClockUs = n.clock.own().UnixMicro()
+	now.Signed, now.ClockUs = n.disk.lastSigned.number(), n.clock.own().UnixMicro()
 	encoded, _ := json.Marshal(now) // every field has a type that marshals
 	n.broadcast(reportMessage, now.Height, encoded)
 }

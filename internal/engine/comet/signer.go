@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
@@ -24,8 +25,11 @@ type step struct {
 	kind   cmtproto.SignedMsgType
 }
 
+// passKind is no signature. It stands for a round in which the validator signs nothing more.
+const passKind = cmtproto.UnknownType
+
 // stepKinds are in the order in which a round signs them.
-var stepKinds = [4]cmtproto.SignedMsgType{cmtproto.ProposalType, cmtproto.PrevoteType, cmtproto.PrecommitType}
+var stepKinds = [4]cmtproto.SignedMsgType{cmtproto.ProposalType, cmtproto.PrevoteType, cmtproto.PrecommitType, passKind}
 
 // A step's number has the height above 22 bits of round and two of kind, so numbers rise as consensus goes on.
 const roundBits = 22
@@ -43,14 +47,17 @@ func stepNumbered(number uint64) step {
 }
 
 // lastSigned guards a node's validator keys against contradicting themselves. It has two memories: a file
-// beside the keys with the last signature, and the signatures of its own that peers have shown it.
+// beside the keys with the last signature, and the signatures of its own that peers have shown it. Either may
+// fall short after a start, which standing allows for.
 type lastSigned struct {
-	// recorded says that the file had a signature when this process started.
-	recorded bool
+	// lazy lets the signatures of round 0 leave before they are synced. That saves two or three syncs a block,
+	// and a start after a crash then skips that round.
+	lazy atomic.Bool
 
 	mu       sync.Mutex
 	file     *watermark.File
 	recalled map[step]bool
+	passed   uint64
 }
 
 func openLastSigned(disk vfs.FS, path string) (*lastSigned, error) {
@@ -58,7 +65,21 @@ func openLastSigned(disk vfs.FS, path string) (*lastSigned, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &lastSigned{recorded: file.Mark().Height > 0, file: file, recalled: map[step]bool{}}, nil
+	return &lastSigned{file: file, recalled: map[step]bool{}}, nil
+}
+
+// number is that of the last step that was signed or passed.
+func (l *lastSigned) number() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.file.Mark().Height, l.passed)
+}
+
+// pass withholds every signature up to a step's number.
+func (l *lastSigned) pass(number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.passed = number
 }
 
 // recall notes a signature that this node made, and forgets those of earlier heights.
@@ -73,7 +94,8 @@ func (l *lastSigned) recall(signed step) {
 	l.recalled[signed] = true
 }
 
-// record returns once the signature that is about to be made is on the disk. It allows the last one again.
+// record returns once the signature that is about to be made is on the disk, or in round 0 on its way there.
+// It allows the last one again.
 func (l *lastSigned) record(at step, digest, detail []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -81,8 +103,11 @@ func (l *lastSigned) record(at step, digest, detail []byte) error {
 	copy(mark.Digest[:], digest)
 	copy(mark.Detail[:], detail)
 	if last := l.file.Mark(); mark != last &&
-		(l.recalled[at] || mark.Height <= last.Height || at.round >= 1<<roundBits) {
+		(l.recalled[at] || mark.Height <= max(last.Height, l.passed) || at.round >= 1<<roundBits) {
 		return errWithheld
+	}
+	if at.round == 0 && l.lazy.Load() {
+		return l.file.Note(mark)
 	}
 	return l.file.Advance(mark)
 }

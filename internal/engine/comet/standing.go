@@ -1,6 +1,10 @@
 package comet
 
-import "slices"
+import (
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
 
 // report is what a node tells its peers when it connects, and whenever it changes.
 type report struct {
@@ -9,11 +13,18 @@ type report struct {
 	Oldest int64 `json:"oldest"`
 	// Witness is false while the node knows that it may lack blocks that were shown to someone.
 	Witness bool `json:"witness"`
+	// OneShort says that the only such block is the next, which it has signed.
+	OneShort bool `json:"one_short"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
 	Keys   [][]byte `json:"keys"`
 	Proofs [][]byte `json:"proofs"`
+	// Signed is the number of the last step that it has signed or passed, and Passed of the last that it has passed.
+	Signed uint64 `json:"signed"`
+	Passed uint64 `json:"passed"`
+	// Skips is false for a node of an earlier release, which leaves no round that another has passed.
+	Skips bool `json:"skips"`
 	// ClockUs is its machine's clock.
 	ClockUs int64 `json:"clock_us"`
 }
@@ -23,8 +34,8 @@ type heard struct {
 	report
 	connected bool
 	first     int64
-	// witnessed is the height in its first report as a witness, or -1.
-	witnessed int64
+	// testimony is its first report as a witness, or else its first as one block short, or nil.
+	testimony *report
 }
 
 // standing decides from peers' reports whether this node may sign and answer. It has no clock or lock.
@@ -32,7 +43,8 @@ type heard struct {
 // A node cannot tell an intact disk from an old copy, so every start is treated as a loss of memory.
 // Whatever it signed before was signed at a height h whose parent a quorum had precommitted, and
 // that quorum had h-2 attested. Peers that make a quorum with this node include one of them. So once
-// it has every block that they had, all its forgotten signatures lie in the next two heights.
+// it has every block that they had, all its forgotten signatures lie in the next two heights. Likewise it entered
+// no round there until a quorum had reached the one before, so the same peers bound its rounds.
 //
 // A peer that claims too much only fails to count, like a silent one, so no claim needs a proof.
 type standing struct {
@@ -43,6 +55,10 @@ type standing struct {
 	// awaited is how many peers must report while the last block is from rules version 1, and otherwise zero.
 	// Such a block was shown as soon as one node had it, so no quorum can vouch for the ledger's height.
 	awaited int
+	// unsure says that a crash may have taken signatures of round 0 from its own record. A faulty peer could hide those.
+	unsure bool
+	// early is set for the moment after a start in which a peer that runs may not yet have connected.
+	early bool
 
 	peers map[string]*heard
 	own   []address
@@ -75,11 +91,11 @@ func (s *standing) advance(height int64, validators, own []address) {
 func (s *standing) hear(peer string, r report) {
 	p := s.peers[peer]
 	if p == nil {
-		p = &heard{first: r.Height, witnessed: -1}
+		p = &heard{first: r.Height}
 		s.peers[peer] = p
 	}
-	if r.Witness && p.witnessed < 0 {
-		p.witnessed = r.Height
+	if r.OneShort && p.testimony == nil || r.Witness && (p.testimony == nil || !p.testimony.Witness) {
+		p.testimony = &r
 	}
 	p.connected, p.report = true, r
 	s.judge()
@@ -108,19 +124,63 @@ func (s *standing) judge() {
 	}
 	everyone := !s.forgetful() && level >= s.awaited &&
 		self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
-	witnesses := s.count(func(p *heard) bool { return p.witnessed >= 0 && p.witnessed <= s.height })
+	witnessed := s.quorumTestifies(func(r *report) bool { return r.Height <= s.height })
+	running := overAThird(s.count(isSigning), size)
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
 		lag = 1
 	}
-	if !s.cleared && (everyone || 3*(self+witnesses) > 2*size) {
+	if !s.cleared && (everyone || witnessed && (running || !s.early)) {
 		s.cleared, s.doubtful = true, s.height+2
 	}
-	s.informed = s.informed || everyone
+	s.informed = s.informed || everyone && !s.unsure
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
 	ahead := s.count(func(p *heard) bool { return p.connected && p.Height > s.height+lag })
-	s.lagging = 3*ahead > size || ahead > 0 && self+ahead == s.reached
+	s.lagging = overAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
+}
+
+func overAThird(part, whole int) bool { return 3*part > whole }
+
+func isSigning(p *heard) bool { return p.connected && p.Signing }
+
+// quorumTestifies reports whether witnesses that make a quorum with this node all pass a test.
+//
+// A peer that is one block short bounds this node's past as well as one that has that block unattested. Such
+// peers count while no more validators have lost a block than may fail.
+func (s *standing) quorumTestifies(test func(*report) bool) bool {
+	size := len(s.validators)
+	passes := func(p *heard) bool { return p.testimony != nil && test(p.testimony) }
+	witnesses := s.count(func(p *heard) bool { return passes(p) && p.testimony.Witness })
+	if !s.forgetful() {
+		witnesses = min(s.count(passes), witnesses+(size-1)/3)
+	}
+	return 3*(s.self()+witnesses) > 2*size
+}
+
+// isFresh reports whether this node cannot have signed in a round before it started: a quorum had not reached the
+// round before. Round 0 may be signed with no record, so every node is taken to have reached that.
+func (s *standing) isFresh(height int64, round int32) bool {
+	if round < 2 {
+		return false
+	}
+	before := step{height, round - 1, cmtproto.ProposalType}.number()
+	return s.quorumTestifies(func(r *report) bool { return r.Signed < before })
+}
+
+// lacksSigners reports whether the other validators are too few to decide a block.
+func (s *standing) lacksSigners() bool {
+	return !s.early && 3*s.count(isSigning) <= 2*len(s.validators)
+}
+
+// allSkip reports whether every peer would follow this node out of a round that it passes.
+func (s *standing) allSkip() bool {
+	for _, p := range s.peers {
+		if !p.Skips {
+			return false
+		}
+	}
+	return true
 }
 
 // forgetful reports whether this node lacks a block that it once signed or published.
@@ -131,6 +191,9 @@ func (s *standing) witness() bool {
 	return !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0)
 }
 
+// oneShort reports whether the only block that it is known to have lost is the next.
+func (s *standing) oneShort() bool { return s.height+1 == s.marked && s.awaited == 0 }
+
 func (s *standing) self() int {
 	if slices.ContainsFunc(s.own, func(a address) bool { return s.validators[a] }) {
 		return 1
@@ -138,15 +201,22 @@ func (s *standing) self() int {
 	return 0
 }
 
-// others returns the other validators whose peers pass the test. A peer stands for one at most.
+// seatOf returns the other validator that a peer stands for. It stands for one at most.
+func (s *standing) seatOf(p *heard) (_ address, holds bool) {
+	for _, key := range p.Keys {
+		if s.validators[address(key)] && !slices.Contains(s.own, address(key)) {
+			return address(key), true
+		}
+	}
+	return "", false
+}
+
+// others returns the other validators whose peers pass the test.
 func (s *standing) others(test func(*heard) bool) map[address]bool {
 	passed := map[address]bool{}
 	for _, p := range s.peers {
-		at := slices.IndexFunc(p.Keys, func(key []byte) bool {
-			return s.validators[address(key)] && !slices.Contains(s.own, address(key))
-		})
-		if at >= 0 && test(p) {
-			passed[address(p.Keys[at])] = true
+		if validator, holds := s.seatOf(p); holds && test(p) {
+			passed[validator] = true
 		}
 	}
 	return passed
@@ -155,9 +225,9 @@ func (s *standing) others(test func(*heard) bool) map[address]bool {
 func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)) }
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
-// It sits out the doubtful heights unless it is informed or the ledger has stalled without it.
-func (s *standing) maySign(height int64, stalled bool) bool {
-	return s.cleared && !s.lagging && (height > s.doubtful || s.informed || stalled)
+// Unless it is informed, it signs at the doubtful heights only in a fresh round.
+func (s *standing) maySign(height int64, inFreshRound bool) bool {
+	return s.cleared && !s.lagging && (height > s.doubtful || s.informed || inFreshRound)
 }
 
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.
@@ -185,8 +255,9 @@ func (s *standing) tooFarBehind() bool {
 		}
 	}
 	size := len(s.validators)
-	return past > 0 &&
-		(3*s.count(s.isPast) > size || 3*past > max(size, len(s.peers)+1) || !offered && (!s.cleared || s.lagging))
+	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, len(s.peers)+1))
+	idle := !offered && (!s.cleared || s.lagging)
+	return past > 0 && (trulyLeft || idle)
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.

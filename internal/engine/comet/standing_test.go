@@ -172,3 +172,44 @@ func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// Node a has block 9. Its witnesses last signed at these steps, and b may be lying.
+func TestAFreshRoundIsTwoPastAQuorum(t *testing.T) {
+	at := func(height int64, round int32) step { return step{height, round, stepKinds[1]} }
+	for _, c := range []struct {
+		signed []step
+		fresh  int32
+	}{
+		{[]step{at(9, 7), at(9, 7)}, 2},
+		{[]step{at(10, 0), at(10, 0)}, 2},
+		{[]step{at(10, 3), at(10, 1)}, 5},
+		{[]step{at(10, 900), at(10, 1), at(10, 2)}, 4},
+	} {
+		s := newStanding(0, 2)
+		s.advance(9, fourValidators, []address{"a"})
+		for i, signed := range c.signed {
+			r := from(string(fourValidators[i+1]), 9, true)
+			r.Signed = signed.number()
+			s.hear(string(r.Keys[0]), r)
+		}
+		if s.isFresh(10, c.fresh-1) || !s.isFresh(10, c.fresh) {
+			t.Errorf("after %v the first fresh round is not %d", c.signed, c.fresh)
+		}
+	}
+}
+
+func TestOnlyOneOfFourMayBeABlockShortAndCountAsAWitness(t *testing.T) {
+	short := func(peer string) report { return report{Height: 9, OneShort: true, Keys: [][]byte{[]byte(peer)}} }
+	for _, c := range []struct {
+		marked int64
+		c      report
+		want   bool
+	}{{9, from("c", 9, true), true}, {9, short("c"), false}, {10, from("c", 9, true), false}} {
+		s := newStanding(c.marked, 2)
+		s.advance(9, fourValidators, []address{"a"})
+		s.hear("b", short("b"))
+		if s.hear("c", c.c); s.maySign(10, true) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -21,10 +21,10 @@ func (n *node) round() int32 {
 
 // steer does this node's part in deciding the open ballot. A node that may not sign runs no machine, and
 // takes each decision from a peer.
-func (n *node) steer() error {
+func (n *node) steer() (err error) {
 	b := n.ballot
 	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 ||
-		n.host.Backlogged()) {
+		n.host.Backlogged() || n.anyonePassed()) {
 		b.busy = time.Now()
 	}
 	// Repeating its last votes contradicts nothing, so even a node that may not sign does that.
@@ -34,10 +34,15 @@ func (n *node) steer() error {
 			n.cast(vote)
 		}
 	}
-	if n.signing = n.signer != nil && n.maySign() && !n.lacksParent(); !n.signing {
-		n.stopMachine()
-		return nil
+	n.signing = false
+	if n.signer != nil && !n.lacksParent() {
+		n.signing, err = n.maySign()
 	}
+	if !n.signing {
+		n.stopMachine()
+		return err
+	}
+	n.disk.lastSigned.lazy.Store(n.standing.allSkip())
 	view := n.outlook()
 	if n.machine == nil {
 		if err := n.startMachine(view); err != nil {
@@ -55,20 +60,12 @@ func (n *node) steer() error {
 		n.giveVotes()
 	}
 	n.giveProposal()
+	n.skipRounds()
 	if !b.begun && !b.busy.IsZero() && n.due(n.beginning(view)) {
 		b.begun = true
 		wake.Raise(n.at.begin)
 	}
 	return nil
-}
-
-// maySign lets a node help a ledger that has stalled without it. A node that started without its last
-// signature does not help even then: it might contradict a vote that only an absent validator saw.
-func (n *node) maySign() bool {
-	b := n.ballot
-	return n.standing.maySign(b.height, false) ||
-		n.standing.maySign(b.height, n.disk.lastSigned.recorded) &&
-			n.due(b.opened.Add(n.cfg.Interval+2*n.pacer.patience()))
 }
 
 func (n *node) startMachine(view *outlook) (err error) {

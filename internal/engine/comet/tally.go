@@ -20,6 +20,9 @@ type tally struct {
 	// cast has more than one vote in a place only if that validator is faulty.
 	cast   map[seat][]*types.Vote
 	counts map[int32]int
+	// highest is the last round in which each validator has voted, and top the last of those.
+	highest map[address]int32
+	top     int32
 }
 
 type seat struct {
@@ -28,7 +31,7 @@ type seat struct {
 }
 
 func newTally(e *epoch) *tally {
-	return &tally{epoch: e, cast: map[seat][]*types.Vote{}, counts: map[int32]int{}}
+	return &tally{epoch: e, cast: map[seat][]*types.Vote{}, counts: map[int32]int{}, highest: map[address]int32{}}
 }
 
 func seatOf(vote *types.Vote) seat {
@@ -48,6 +51,8 @@ func (t *tally) add(vote *types.Vote) []*types.Vote {
 	at := seatOf(vote)
 	t.cast[at] = append(t.cast[at], vote)
 	t.counts[vote.ValidatorIndex]++
+	validator := address(vote.ValidatorAddress)
+	t.highest[validator], t.top = max(t.highest[validator], vote.Round), max(t.top, vote.Round)
 	return t.cast[at]
 }
 

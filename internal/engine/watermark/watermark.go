@@ -42,7 +42,15 @@ type File struct {
 	slot int // the one that holds mark
 	// previous is in the other slot, or zero if that is torn.
 	previous Mark
+
+	disk vfs.FS
+	path string
+	// flagged says that the flag of Note is on the disk, and unsure that it was found there with no mark made since.
+	flagged, unsure bool
 }
+
+// FlagSuffix names a file beside a watermark, which is there while a loss of power could take marks from it.
+const FlagSuffix = ".unsynced"
 
 // Open reads the watermark at path on a disk, usually vfs.Default, and keeps every other opener out.
 // If there is none, keys that are unused get one at height 0; otherwise the error wraps fs.ErrNotExist.
@@ -51,7 +59,7 @@ func Open(disk vfs.FS, path string, unused bool) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the watermark %s (is another process signing with these keys?): %w", path, err)
 	}
-	f := &File{lock: lock, slot: -1}
+	f := &File{lock: lock, slot: -1, disk: disk, path: path}
 	if err := f.load(disk, path, unused); err != nil {
 		return nil, errors.Join(fmt.Errorf("watermark %s: %w", path, err), f.Close())
 	}
@@ -98,13 +106,26 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 	if mark, ok := decode(contents[(1-f.slot)*slotBytes:]); ok {
 		f.previous = mark
 	}
+	if _, err := disk.Stat(path + FlagSuffix); err == nil {
+		f.flagged, f.unsure = true, true
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	// A killed process may have left the file, or its last mark, in the page cache alone.
-	dir, err := disk.OpenDir(disk.PathDir(path))
+	return errors.Join(f.file.Sync(), f.syncDir())
+}
+
+func (f *File) syncDir() error {
+	dir, err := f.disk.OpenDir(f.disk.PathDir(f.path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.file.Sync(), dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// Unsure reports whether marks that were only noted may be lost: the file was not closed after them, and has had no
+// mark since.
+func (f *File) Unsure() bool { return f.unsure }
 
 // Mark returns the last mark.
 func (f *File) Mark() Mark { return f.mark }
@@ -114,7 +135,24 @@ func (f *File) Previous() Mark { return f.previous }
 
 // Advance records a block that is about to be signed, and has synced when it returns. It refuses a
 // lower height, and another block at the same height.
-func (f *File) Advance(mark Mark) error {
+func (f *File) Advance(mark Mark) error { return f.write(mark, true) }
+
+// Note is Advance without the sync. Until Close, a loss of power may take this mark, and the file is then Unsure.
+func (f *File) Note(mark Mark) error {
+	if !f.flagged {
+		flag, err := f.disk.Create(f.path+FlagSuffix, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(flag.Sync(), flag.Close(), f.syncDir()); err != nil {
+			return err
+		}
+		f.flagged = true
+	}
+	return f.write(mark, false)
+}
+
+func (f *File) write(mark Mark, sync bool) error {
 	if mark == f.mark {
 		return nil
 	}
@@ -123,22 +161,29 @@ func (f *File) Advance(mark Mark) error {
 			f.mark.Height)
 	}
 	slot := 1 - f.slot
-	if _, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes)); err != nil {
-		return err
+	_, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes))
+	if err == nil && sync {
+		err = f.file.SyncData()
 	}
-	if err := f.file.SyncData(); err != nil {
-		return err
+	// A sync that follows a failed one may succeed with nothing written, so the flag must then stay.
+	f.unsure = err != nil
+	if err == nil {
+		f.previous, f.mark, f.slot = f.mark, mark, slot
 	}
-	f.previous, f.mark, f.slot = f.mark, mark, slot
-	return nil
+	return err
 }
 
-// Close releases the file.
-func (f *File) Close() error {
+// Close syncs what was noted, and releases the file.
+func (f *File) Close() (err error) {
 	if f.file == nil {
 		return f.lock.Close()
 	}
-	return errors.Join(f.file.Close(), f.lock.Close())
+	if f.flagged && !f.unsure {
+		if err = f.file.SyncData(); err == nil {
+			err = f.disk.Remove(f.path + FlagSuffix)
+		}
+	}
+	return errors.Join(err, f.file.Close(), f.lock.Close())
 }
 
 func (m Mark) encode() []byte {

@@ -11,7 +11,8 @@ import (
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
-	"watermark", "last-signed", "last-signed.json", "network", "decryption", "decryption-shared-with",
+	"watermark", "last-signed", "last-signed.unsynced", "last-signed.json", "last-passed",
+	"network", "decryption", "decryption-shared-with",
 }
 
 // checkState refuses a state directory that is missing, or that hides what the node wrote beside its keys.

@@ -1,0 +1,14 @@
+package comet
+
+import "encoding/json"
+
+// Hurry makes a report say that its node has passed a far round of the next block.
+func (p *Packet) Hurry() {
+	var r report
+	must(0, json.Unmarshal(p.message().body, &r))
+	r.Passed = step{r.Height + 1, 1 << 20, passKind}.number()
+	p.setBody(must(json.Marshal(r)))
+}
+
+// Round is that of a vote.
+func (p *Packet) Round() int32 { return p.vote().Round }

@@ -1,0 +1,154 @@
+package comet_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/watermark"
+)
+
+// snapshot copies a stopped node's data and keys, and returns the function that puts both back.
+func (c *cluster) snapshot(node int) (revert func()) {
+	restore, keys := c.backUp(node), filepath.Dir(c.watermark(node))
+	backup := filepath.Join(c.t.TempDir(), "keys")
+	c.check(os.CopyFS(backup, os.DirFS(keys)))
+	return func() {
+		restore()
+		for _, name := range []string{"watermark", "last-signed", "last-passed"} {
+			c.check(os.Rename(filepath.Join(backup, name), filepath.Join(keys, name)))
+		}
+	}
+}
+
+// voteInPrivate returns once node 0 has prevoted for a block that only it and node 2 have seen.
+func (s *switchboard) voteInPrivate() {
+	var height int64
+	voted := false
+	s.drop(func(p *comet.Packet) bool {
+		if height == 0 && p.Kind() == "draft" && p.From == 2 {
+			height = p.Height()
+		}
+		if height == 0 || p.Lane != 0 || p.Kind() == "ping" || p.Height() != height {
+			return false
+		}
+		voted = voted || p.From == 0 && p.Kind() == "prevote" && !p.ForNothing()
+		return !between(p, 0, 2)
+	})
+	s.await("node 0 votes", func() bool { return voted })
+}
+
+// Node 2, which alone holds the vote, stays away. The switchboard fails the test on a second vote in that place.
+func TestAValidatorThatForgotItsVoteGoesOnInAFreshRound(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			s := newSwitchboard(t, 4, nil)
+			s.settle()
+			s.stop(0)
+			revert := s.snapshot(0)
+			s.start(0)
+			s.awaitBlocks(0, 4)
+			s.voteInPrivate()
+			s.stop(s.all()...)
+			if revert(); disk == "empty" {
+				s.wipe(0)
+			}
+			s.heal()
+			s.start(0, 1, 3)
+			s.save(0)
+			s.start(2)
+			s.audit(2, s.save(2))
+		})
+	}
+}
+
+// Node 0 has decided a block, and is away. Node 1 has lost its lock on that block, so node 2 alone has one.
+func TestSkippedRoundsKeepTheLockOnADecidedBlock(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	s.decideAlone(0, 3)
+	s.stop(s.all()...)
+	s.wipe(1)
+	s.heal()
+	s.start(1, 2, 3)
+	s.save(1)
+	s.start(0)
+	s.audit(0, s.save(0)) // it would have stopped on another block
+}
+
+// decideAlone returns once one node has signed a block that no other has seen decided. The silent node takes no part.
+func (s *switchboard) decideAlone(decider, silent int) {
+	var height int64
+	signed := false
+	s.drop(func(p *comet.Packet) bool {
+		if height == 0 && p.Kind() == "draft" {
+			height = p.Height()
+		}
+		if height == 0 || p.Lane != 0 || p.Kind() == "ping" || p.Height() != height {
+			return p.From == silent
+		}
+		signed = signed || p.From == decider && p.Kind() == "signature"
+		final := p.Kind() == "precommit" && !p.ForNothing() || p.Kind() == "decision" || p.Kind() == "signature"
+		return p.From == silent || final && p.To != decider
+	})
+	s.await("the block is signed", func() bool { return signed })
+}
+
+func TestThreeRestartAndTheOneThatDecidedHasLostItsData(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	s.stop(3)
+	s.decideAlone(0, 3)
+	s.stop(0, 1, 2)
+	s.check(os.RemoveAll(s.data(0)))
+	s.heal()
+	s.start(0, 1, 2)
+	s.audit(0, s.save(0))
+}
+
+// Nodes 0 and 2 lose all that was not synced, so everyone reports and nobody shows the vote.
+func TestAPowerCutThatTakesAVoteFromItsRecordLeadsToNoOther(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	synced, err := os.ReadFile(s.lastSigned(0))
+	s.check(err)
+	s.voteInPrivate()
+	flag := s.lastSigned(0) + watermark.FlagSuffix
+	_, err = os.Stat(flag)
+	s.check(err)
+	s.stop(s.all()...)
+	s.check(os.WriteFile(s.lastSigned(0), synced, 0o600))
+	s.check(os.WriteFile(flag, nil, 0o600))
+	for _, node := range []int{0, 2} {
+		s.check(os.Remove(filepath.Join(s.data(node), "consensus", "log")))
+	}
+	s.heal()
+	s.start(s.all()...)
+	s.audit(0, s.save(0))
+}
+
+func TestAValidatorThatPassesEveryRoundStopsNoBlock(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	var highest int32
+	s.drop(func(p *comet.Packet) bool {
+		switch kind := p.Kind(); {
+		case p.From == 3 && kind == "report":
+			p.Hurry()
+		case p.From == 3:
+			return kind != "ping"
+		case kind == "prevote":
+			highest = max(highest, p.Round())
+		}
+		return false
+	})
+	s.awaitBlocks(0, 12)
+	s.audit(0, s.save(0))
+	s.locked(func() {
+		if highest > 64 {
+			t.Errorf("it led the others to round %d", highest)
+		}
+	})
+}

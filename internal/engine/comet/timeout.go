@@ -1,0 +1,26 @@
+package comet
+
+import (
+	"fmt"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
+)
+
+// endRound fires the timeout that ends a round. CometBFT logs it like any other, precommits if it has not yet,
+// and enters the next round. It ignores the timeout of a round that it has left.
+func (m *machine) endRound(height int64, round int32) {
+	timeout, err := consensus.WALFromProto(&cmtconsensus.WALMessage{Sum: &cmtconsensus.WALMessage_TimeoutInfo{
+		TimeoutInfo: &cmtconsensus.TimeoutInfo{
+			Height: height, Round: round, Step: uint32(cstypes.RoundStepPrecommitWait),
+		},
+	}})
+	if err != nil {
+		panic(fmt.Sprint("comet: a timeout does not decode: ", err))
+	}
+	m.give(func(*consensus.State) { schedule(m.ticker.ScheduleTimeout, timeout) })
+}
+
+// schedule names the type of a timeout, which CometBFT does not export.
+func schedule[Timeout any](on func(Timeout), timeout consensus.WALMessage) { on(timeout.(Timeout)) }
