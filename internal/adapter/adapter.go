@@ -23,6 +23,7 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
@@ -46,10 +47,11 @@ type Config struct {
 	MaxBatchBytes int
 
 	// Key is the server's TLS key. Run closes Listener.
-	Key      ed25519.PrivateKey
-	Listener net.Listener
-	Keyring  keyring.Config
-	History  history.Config
+	Key       ed25519.PrivateKey
+	Listener  net.Listener
+	Keyring   keyring.Config
+	Sightings sighting.Config
+	History   history.Config
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -79,7 +81,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	a.host, err = host.New(host.Config{
 		Network: a.Network, Ledger: a.Ledger, Engine: a.Engine, Broker: a.broker, Verifiers: a.Verifiers,
 		BlockSteps: a.BlockSteps, BlockBytes: a.BlockBytes, Blocks: blocks{ctx, a.Chain}, History: a.History,
-		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Logger: a.Logger, Metrics: a.Metrics,
+		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Sightings: a.Sightings,
+		Logger: a.Logger, Metrics: a.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("ledger %s cannot start: %w", a.Ledger, err)

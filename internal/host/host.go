@@ -33,6 +33,7 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/recall"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
@@ -75,6 +76,8 @@ type Config struct {
 	Validators func() ([][]byte, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
+	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.
+	Sightings sighting.Config
 	// Reads is nil unless some reads are to come from other blocks than the latest.
 	Reads Reads
 	// Stuck, if set, gets the name of a handler's run that has not returned, and "" if it does after all.
@@ -115,7 +118,8 @@ type Host struct {
 	announcer announcer
 	ring      *keyring.Ring
 	recalled  *recall.Calls
-	// readers are the goroutines that receive from Carry streams, and the one that fetches keys.
+	sightings *sighting.Book
+	// readers are the goroutines that receive from Carry streams, fetch keys and write the sightings.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc
 }
@@ -168,14 +172,17 @@ func New(config Config) (*Host, error) {
 	h.recalled = recall.New(config.Ledger, h.history.Since)
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
+	h.sightings = sighting.Open(config.Sightings, config.Logger)
+	h.readers.Go(func() { h.sightings.Run(ctx) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
 	return h, nil
 }
 
-// Register adds the LedgerService, the KeyringService and the MemberService to a server,
+// Register adds the LedgerService and the other services of every node to a server,
 // whose handlers must learn the caller's key by rpcserver.Caller.
 func (h *Host) Register(server *connect.Server) {
 	h.ring.Register(server)
+	h.sightings.Register(server)
 	memberv1connect.RegisterMemberServiceHandler(server, memberService{h})
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})

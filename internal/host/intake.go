@@ -186,6 +186,9 @@ func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Ca
 	if c.Admission == mempool.Accepted {
 		wake.Raise(in.arrived)
 	}
+	if root, delivery := c.Attested(); delivery != nil {
+		h.sightings.Note(root, delivery)
+	}
 	return c
 }
 

@@ -108,6 +108,10 @@ func (h *Host) permit(key registry.Key, allowed Role) error {
 }
 
 func (h *Host) unavailable() error {
+	if reason := h.streams.reason.Load(); reason != nil && *reason != "" {
+		return connect.Errorf(connect.CodeUnavailable, "this node of ledger %s does not answer: %s", h.config.Ledger,
+			*reason)
+	}
 	return connect.Errorf(connect.CodeUnavailable, "this node of ledger %s is starting, catching up or stopping",
 		h.config.Ledger)
 }
@@ -115,6 +119,7 @@ func (h *Host) unavailable() error {
 // streams is the open streams, which must stay authorized.
 type streams struct {
 	paused atomic.Bool
+	reason atomic.Pointer[string]
 
 	mu     sync.Mutex
 	open   map[*stream]struct{}

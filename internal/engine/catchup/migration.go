@@ -29,7 +29,7 @@ func (c copies) of(ctx context.Context, peer *link, height uint64) (*catchupv1.C
 
 // confirmUnchained checks the store's next block, which is from rules version 1, against other peers' copies.
 // Its attestation covers neither its writes nor its events. Such a block was shown as soon as one node had it,
-// so fewer peers than usual may have it, and then all of those must agree.
+// so fewer peers than usual may have it, and then all of those must agree. Every peer has answered the survey.
 func (s *session) confirmUnchained(
 	ctx context.Context, source *link, found *survey, fetched copies, change *catchupv1.Change,
 ) error {

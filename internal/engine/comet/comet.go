@@ -10,6 +10,7 @@
 //   - CometBFT sees no block whose transactions are not on this node's disk.
 //   - No node takes part in a height until the block before it is attested.
 //   - A node that has just started votes for and answers nothing until it has caught up with its peers.
+//   - Nor does a node that has been shown an attestation of a later block than it has.
 //   - The consensus port keeps no connection but with the ledger's own nodes.
 //
 // Start with driver.go, which has the one loop that owns the node's state. docs/cometbft.md is the operator's view.
@@ -31,7 +32,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/history"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
@@ -81,9 +84,14 @@ type Config struct {
 	Watermark string
 	DataDir   string
 	// Disk holds those files, and is the machine's own unless set.
-	Disk    vfs.FS
-	Keyring keyring.Config
-	History history.Config
+	Disk      vfs.FS
+	Keyring   keyring.Config
+	History   history.Config
+	Sightings sighting.Config
+	// Sources are asked for later blocks at the start.
+	Sources []hindsight.Source
+	// MostValidators is the size of the largest set that the ledger is known to have had. Zero counts every node.
+	MostValidators int
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.
 	Listener, ConsensusListener net.Listener
 	Logger                      *slog.Logger
@@ -94,6 +102,8 @@ type Config struct {
 	Listening func()
 	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
 	Answering func(bool)
+	// Waiting, if set, is told why it does not answer, and "" when it does.
+	Waiting func(reason string)
 	// Stuck is as in host.Config.
 	Stuck func(run string)
 

@@ -72,6 +72,7 @@ func (n *node) due(at time.Time) bool {
 
 func (n *node) advance() error {
 	defer n.report()
+	defer n.explain()
 	if n.ballot == nil {
 		if n.standing.canFollow() {
 			n.stopCopying()
@@ -169,7 +170,8 @@ func (n *node) resume() error {
 
 // setAnswering opens or closes the ledger interface, as the node's standing allows.
 func (n *node) setAnswering() {
-	level := n.chain.started && n.standing.mayAnswer()
+	n.reviewProof()
+	level := n.chain.started && n.standing.mayAnswer() && !n.isOvertaken()
 	n.forwarder.setOpen(level)
 	n.showValidators()
 	if n.answering == (level && n.whole) {

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -68,6 +69,11 @@ type node struct {
 	shown         *ledgerv1.Validators
 	doubleSigners []string
 
+	// proof is of a later block than the store has, or nil. reason is why the node does not answer.
+	proof                 *hindsight.Proof
+	reason                string
+	provenAt, reasonSince time.Time
+
 	// whole says that the history has no gap.
 	whole, answering, tidied  bool
 	stopCopying, stopBackfill func()
@@ -96,7 +102,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer func() { err = errors.Join(err, n.disk.close()) }()
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	n.standing = newStanding(int64(n.disk.watermark.Mark().Height), max(2, int64(time.Second/cfg.Interval)))
-	n.standing.unsure, n.standing.early = n.disk.lastSigned.file.Unsure(), true
+	n.standing.unsure = n.disk.lastSigned.file.Unsure()
 
 	if err := n.openHost(); err != nil {
 		return err
@@ -117,7 +123,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
-	n.workers.Go(n.awaitPeers)
+	n.lookAround()
 	group.Go(n.serveClients)
 	group.Go(n.servePeers)
 	group.Go(n.drive)
@@ -152,6 +158,7 @@ func (n *node) openHost() (err error) {
 		Validators: func() ([][]byte, error) { return heldValidators(cfg) },
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 		Reads:      reads,
+		Sightings:  cfg.Sightings,
 	})
 	if err != nil {
 		return err
@@ -166,9 +173,9 @@ func (n *node) openCatchup() (err error) {
 	cfg := n.cfg
 	config := catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers,
-		GenesisRoot: cfg.Genesis.Root,
-		RegistryOf:  func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
-		Kept:        n.host.Kept, Logger: cfg.Logger,
+		GenesisRoot: cfg.Genesis.Root, Validators: cfg.MostValidators,
+		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
+		Kept:       n.host.Kept, Logger: cfg.Logger,
 	}
 	for _, other := range cfg.others() {
 		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})

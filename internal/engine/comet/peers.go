@@ -9,7 +9,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -36,8 +35,6 @@ const (
 	maxEarlyBytes = 2 << 20
 	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks.
 	reportEvery = 2 * time.Second
-	// connectWithin is enough for a peer on another continent to dial again, shake hands and report.
-	connectWithin = 1500 * time.Millisecond
 )
 
 type message struct {
@@ -69,16 +66,6 @@ func (n *node) broadcast(kind byte, height int64, body []byte) {
 	for _, p := range n.peers {
 		p.send(kind, height, body)
 	}
-}
-
-// awaitPeers ends the moment after a start, in which a quorum's word is not enough.
-func (n *node) awaitPeers() {
-	wake.Sleep(n.ctx, connectWithin)
-	n.post(n.ctx, func() error {
-		n.standing.early = false
-		n.standing.judge()
-		return nil
-	})
 }
 
 // servePeer passes all that happens on a link to the driver.
@@ -113,6 +100,9 @@ func (n *node) meet(p *peer, link *mesh.Link) {
 		n.answer(p, n.chain.height())
 		n.answer(p, n.ballot.height)
 	}
+	if n.proof != nil {
+		p.send(attestationMessage, n.standing.proven, n.proof.Attestation)
+	}
 	for _, other := range n.peers {
 		for _, m := range other.early {
 			if m.kind == voteMessage {
@@ -137,6 +127,11 @@ func (n *node) receive(m message) error {
 		if n.ballot != nil {
 			n.answer(p, m.height)
 		}
+	case attestationMessage:
+		if m.height > max(n.chain.height(), n.standing.proven) {
+			n.takeProof("node "+p.name, m.body)
+		}
+		return n.take(m)
 	case signatureMessage:
 		p.decided = max(p.decided, m.height)
 		fallthrough
@@ -200,7 +195,11 @@ func (n *node) takeEarly() error {
 }
 
 // report tells the peers how this node stands, if that has changed or they have not heard for a while.
+// It is silent while it searches for later blocks, so that no peer takes its word before hearing what it finds.
 func (n *node) report() {
+	if n.standing.isSearching() {
+		return
+	}
 	now := n.reported
 	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
 	now.Proofs = n.keys.prove(n.cfg.Key)

@@ -59,6 +59,10 @@ type standing struct {
 	unsure bool
 	// early is set for the moment after a start in which a peer that runs may not yet have connected.
 	early bool
+	// searching is set while the sources outside the ledger are asked for later blocks.
+	searching bool
+	// proven is the height of a block that is attested and that this node lacks, or zero.
+	proven int64
 
 	peers map[string]*heard
 	own   []address
@@ -113,7 +117,7 @@ func (s *standing) judge() {
 	s.reached = self + s.count(func(p *heard) bool { return p.connected })
 	// A block that it signed and lost may be one that no running peer saw decided. It helps witnesses to decide
 	// that height again: one of them is locked on the block, and the watermark bars it from signing any other.
-	if size == 0 || s.height+1 < s.marked {
+	if size == 0 || s.height+1 < s.marked || s.isSearching() {
 		return
 	}
 	level := 0
@@ -125,12 +129,12 @@ func (s *standing) judge() {
 	everyone := !s.forgetful() && level >= s.awaited &&
 		self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
 	witnessed := s.quorumTestifies(func(r *report) bool { return r.Height <= s.height })
-	running := overAThird(s.count(isSigning), size)
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
 		lag = 1
 	}
-	if !s.cleared && (everyone || witnessed && (running || !s.early)) {
+	vouchedFor := everyone || witnessed && (!s.early || s.isRunning())
+	if !s.cleared && vouchedFor && s.proven <= s.height {
 		s.cleared, s.doubtful = true, s.height+2
 	}
 	s.informed = s.informed || everyone && !s.unsure
@@ -139,6 +143,12 @@ func (s *standing) judge() {
 	ahead := s.count(func(p *heard) bool { return p.connected && p.Height > s.height+lag })
 	s.lagging = overAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
 }
+
+// isRunning reports whether an honest validator is signing, and so has been through a start of its own.
+func (s *standing) isRunning() bool { return overAThird(s.count(isSigning), len(s.validators)) }
+
+// isSearching reports whether the node still waits for the sources outside the ledger.
+func (s *standing) isSearching() bool { return s.searching && !s.cleared && !s.isRunning() }
 
 func overAThird(part, whole int) bool { return 3*part > whole }
 
@@ -188,11 +198,13 @@ func (s *standing) forgetful() bool { return s.height < s.marked }
 
 // witness reports whether others may rely on this node's height.
 func (s *standing) witness() bool {
-	return !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0)
+	return !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0 && s.proven <= s.height)
 }
 
 // oneShort reports whether the only block that it is known to have lost is the next.
-func (s *standing) oneShort() bool { return s.height+1 == s.marked && s.awaited == 0 }
+func (s *standing) oneShort() bool {
+	return s.height+1 == s.marked && s.awaited == 0 && s.proven <= s.marked
+}
 
 func (s *standing) self() int {
 	if slices.ContainsFunc(s.own, func(a address) bool { return s.validators[a] }) {
@@ -227,7 +239,7 @@ func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 // Unless it is informed, it signs at the doubtful heights only in a fresh round.
 func (s *standing) maySign(height int64, inFreshRound bool) bool {
-	return s.cleared && !s.lagging && (height > s.doubtful || s.informed || inFreshRound)
+	return s.cleared && !s.lagging && height > s.proven && (height > s.doubtful || s.informed || inFreshRound)
 }
 
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.

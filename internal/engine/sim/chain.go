@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/storage/store"
@@ -25,6 +27,8 @@ type chain struct {
 	host    *host.Host
 	metrics metrics
 	faults  fault.Injector
+	// started says that the ledger has recovered.
+	started bool
 
 	// making is held to cut or discard blocks, and guards what they change.
 	making sync.Mutex
@@ -63,7 +67,7 @@ func newChain(config Config) *chain {
 	}
 }
 
-// open brings the ledger to its last durable block, signed and served.
+// open brings the ledger to its last durable block, signed.
 func (c *chain) open() (err error) {
 	if c.store, err = store.Open(c.DataDir, store.Options{Logger: c.Logger, FS: c.Disk}); err != nil {
 		return err
@@ -84,10 +88,16 @@ func (c *chain) open() (err error) {
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger,
-		Keyring: keyring.Config{Dir: c.DecryptionKeys},
-		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
+		Keyring:   keyring.Config{Dir: c.DecryptionKeys},
+		Sightings: c.Sightings,
+		History:   c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
-	if err != nil {
+	return err
+}
+
+// start serves the last block, unless anyone has seen a later one or the context ends first.
+func (c *chain) start(ctx context.Context) error {
+	if err := c.checkNoneSawLater(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	if c.store.Height() == 0 {
@@ -105,14 +115,34 @@ func (c *chain) open() (err error) {
 		return err
 	}
 	c.host.Start(host.Final{Block: last, State: c.store.Final()}, c.store.Tip())
+	c.started = true
 	c.Logger.Info("recovered", "height", last.GetHeight())
+	return nil
+}
+
+const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its " +
+	"latest data directory"
+
+// checkNoneSawLater refuses data that the archive or a peer has seen past. The watermark may have gone back with it.
+func (c *chain) checkNoneSawLater(ctx context.Context) error {
+	tip := hindsight.Tip{Height: c.store.Height(), TimeMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root}
+	if tip.Height > 0 {
+		last, err := c.store.Block(tip.Height)
+		if err != nil {
+			return err
+		}
+		state := c.store.Final()
+		defer state.Release()
+		tip.TimeMs, tip.Root = max(tip.TimeMs, last.GetTimeUnixMs()), c.broker.View(state).Registry().Root
+	}
+	if proof, _ := tip.Search(ctx, c.Verifiers, c.Sources); proof != nil {
+		return fmt.Errorf("its data in %s is old: %s: %s", c.DataDir, proof.Explain(tip.Height), advice)
+	}
 	return nil
 }
 
 // checkWatermark refuses data that lacks the last block that the validators signed.
 func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {
-	const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its " +
-		"latest data directory"
 	mark, height := c.signer.watermark.Mark(), c.store.Height()
 	switch {
 	case mark.Height == 0:

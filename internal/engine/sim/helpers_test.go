@@ -100,7 +100,11 @@ func (f *fixture) open() (*chain, error) {
 	config := f.Config
 	config.Metrics = prometheus.NewRegistry()
 	c := newChain(config)
-	if err := c.open(); err != nil {
+	err := c.open()
+	if err == nil {
+		err = c.start(context.Background())
+	}
+	if err != nil {
 		_ = c.close()
 		return nil, err
 	}
@@ -187,8 +191,13 @@ func (f *fixture) serve() *server {
 	config := f.Config
 	config.Listener = listener
 	ctx, cancel := context.WithCancel(f.t.Context())
-	ended := make(chan error, 1)
-	go func() { ended <- Run(ctx, config) }()
+	ended, started := make(chan error, 1), make(chan struct{})
+	config.Ready = sync.OnceFunc(func() { close(started) })
+	go func() {
+		ended <- Run(ctx, config)
+		config.Ready()
+	}()
+	<-started
 	s := &server{wait: sync.OnceValue(func() error { return <-ended })}
 	s.Client, err = ledger.Dial(ledger.Config{
 		Network: f.Network, Name: f.Ledger, Key: f.gateway, Logger: f.Logger,

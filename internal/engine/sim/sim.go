@@ -25,7 +25,9 @@ import (
 
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -70,6 +72,11 @@ type Config struct {
 	History  history.Config
 	Listener net.Listener
 
+	Sightings sighting.Config
+	// Sources are asked for later blocks at the start. One from before GenesisTime is another ledger's.
+	Sources     []hindsight.Source
+	GenesisTime time.Time
+
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// Ready, if set, is called once the ledger has recovered and is about to serve.
@@ -108,9 +115,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	c := newChain(config)
 	err := catchFailure(c.open)
-	if err != nil {
+	if err == nil {
+		err = c.run(ctx)
+	}
+	if err != nil && !c.started {
 		err = fmt.Errorf("ledger %s cannot start: %w", config.Ledger, err)
-	} else if err = c.run(ctx); err != nil {
+	} else if err != nil {
 		err = fmt.Errorf("ledger %s stopped, and will resume from its last finalized block: %w", config.Ledger, err)
 	}
 	return errors.Join(err, c.close())
@@ -121,16 +131,21 @@ func (c *chain) run(ctx context.Context) error {
 	c.host.Register(services)
 	simv1connect.RegisterControlServiceHandler(services, &control{chain: c})
 
-	if c.Ready != nil {
-		c.Ready()
-	}
-
+	// It serves from the first, since a peer that starts at the same time asks it what it has seen.
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return rpcserver.Serve(ctx, c.Listener, services, rpcserver.ServerConfig{Key: c.Key, Logger: c.Logger})
 	})
-	group.Go(func() error { return catchFailure(func() error { return c.cutBlocks(ctx) }) })
-	group.Go(func() error { return catchFailure(func() error { return c.finalizeBlocks(ctx) }) })
+	group.Go(func() error {
+		if err := catchFailure(func() error { return c.start(ctx) }); err != nil || !c.started {
+			return err
+		}
+		if c.Ready != nil {
+			c.Ready()
+		}
+		group.Go(func() error { return catchFailure(func() error { return c.finalizeBlocks(ctx) }) })
+		return catchFailure(func() error { return c.cutBlocks(ctx) })
+	})
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

@@ -107,6 +107,7 @@ func (a *app) root() *cobra.Command {
 		a.verifyCommand(),
 		a.adminCommand(),
 		a.memberCommand(),
+		a.restoreCommand(),
 		a.validateCommand(),
 		a.versionCommand(),
 	)

@@ -40,7 +40,7 @@ func runAdapter(ctx context.Context, p *process, past history.Config, engine cha
 	p.Ready(false)
 	return adapter.Run(ctx, adapter.Config{
 		Spec: config.Spec, Engine: engine.Name, Chain: opened, MaxBatchBytes: engine.MaxBatchBytes,
-		Key: p.PrivateKey, Listener: p.Listener, Keyring: keyringOf(p), History: past,
+		Key: p.PrivateKey, Listener: p.Listener, Keyring: keyringOf(p), History: past, Sightings: sightingsOf(p),
 		Logger: p.Logger, Metrics: p.Metrics, Answering: p.Ready,
 	})
 }

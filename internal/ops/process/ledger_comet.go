@@ -35,6 +35,10 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	if l.PhaseMS != nil {
 		phase = time.Duration(*l.PhaseMS) * time.Millisecond
 	}
+	mostValidators := len(l.Validators)
+	for _, rotation := range l.Rotations {
+		mostValidators = max(mostValidators, len(rotation.Validators))
+	}
 	return comet.Run(ctx, comet.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
 		GenesisTime: time.UnixMilli(l.GenesisUnixMS),
@@ -43,7 +47,8 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes:       nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: p.Disk,
-		Keyring: keyringOf(p), History: past,
+		Keyring: keyringOf(p), History: past, Sightings: sightingsOf(p), Sources: sourcesOf(p, past),
+		MostValidators: mostValidators, Waiting: p.Waiting,
 		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger,
 		Metrics: p.Metrics,
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.

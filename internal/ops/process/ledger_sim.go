@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
@@ -22,6 +23,9 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		Finality: l.Finality(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
 		Assist:         l.Assists(),
 		History:        past,
+		Sightings:      sightingsOf(p),
+		Sources:        sourcesOf(p, past),
+		GenesisTime:    time.UnixMilli(l.GenesisUnixMS),
 		DataDir:        p.Layout.NodeData(p.Name),
 		Disk:           p.Disk,
 		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),

@@ -78,6 +78,8 @@ type process struct {
 	// Ready must be called with true once the process serves: the launcher waits for that. Later calls
 	// change the answer of /readyz.
 	Ready func(ready bool)
+	// Waiting has /readyz say why the process is not ready.
+	Waiting func(reason string)
 	// Stuck makes /readyz fail and name a handler that has not returned, until it is given "".
 	Stuck func(run string)
 }
@@ -113,6 +115,7 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 
 	var first sync.Once
 	p.Metrics, p.Stuck = server.Registry, server.SetStuck
+	p.Waiting = server.SetReason
 	p.Ready = func(ready bool) {
 		server.SetReady(ready)
 		if ready {

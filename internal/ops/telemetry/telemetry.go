@@ -25,6 +25,7 @@ type Server struct {
 	Registry *prometheus.Registry
 
 	ready    atomic.Bool
+	reason   atomic.Pointer[string]
 	stuck    atomic.Pointer[string]
 	listener net.Listener
 	server   *http.Server
@@ -51,7 +52,11 @@ func Start(address string) (*Server, error) {
 			return
 		}
 		if !s.ready.Load() {
-			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			text := "not ready"
+			if reason := s.reason.Load(); reason != nil && *reason != "" {
+				text += ": " + *reason
+			}
+			http.Error(w, text, http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
@@ -71,6 +76,9 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 
 // SetReady sets the answer of /readyz.
 func (s *Server) SetReady(ready bool) { s.ready.Store(ready) }
+
+// SetReason adds to the answer of /readyz while the process is not ready.
+func (s *Server) SetReason(reason string) { s.reason.Store(&reason) }
 
 // SetStuck makes /readyz fail and name a run of a handler, unless that is empty.
 func (s *Server) SetStuck(run string) { s.stuck.Store(&run) }

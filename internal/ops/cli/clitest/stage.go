@@ -37,7 +37,8 @@ func (o *Operator) Freeze(key string) {
 	o.Start()
 	o.Expect("call port/echo customs/echo before", 0, "executed")
 
-	o.Stop("relay-0", "port.gateway0", "port.node0")
+	// With customs running, port would learn from it that its data is old, and refuse to start.
+	o.Stop("relay-0", "port.gateway0", "port.node0", "customs.node0")
 	for _, dir := range state {
 		o.Must(os.RemoveAll(dir))
 		o.Must(os.Rename(dir+".backup", dir))

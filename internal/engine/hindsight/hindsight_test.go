@@ -1,0 +1,68 @@
+package hindsight
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+func rootOf(key ed25519.PrivateKey) route.TrustRoot {
+	return quorum.Root([]ed25519.PublicKey{key.Public().(ed25519.PublicKey)})
+}
+
+func attestation(t *testing.T, key ed25519.PrivateKey, height uint64, timeMs int64) []byte {
+	signed, err := quorum.Attest(rootOf(key), []ed25519.PrivateKey{key}, quorum.Header{Height: height, TimeMs: timeMs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return signed
+}
+
+func TestOnlyALaterBlockOfTheTipsValidatorsIsProof(t *testing.T) {
+	key := identity.NewKey()
+	tip := Tip{Height: 8, TimeMs: 800, Root: rootOf(key)}
+	for name, c := range map[string]struct {
+		shown []byte
+		want  bool
+	}{
+		"the next block":            {attestation(t, key, 9, 900), true},
+		"its own block":             {attestation(t, key, 8, 800), false},
+		"other validators":          {attestation(t, identity.NewKey(), 9, 900), false},
+		"an earlier ledger's block": {attestation(t, key, 500, 799), false},
+		"nothing":                   {nil, false},
+	} {
+		if proof := tip.Check(attest.NewVerifiers(), "peer", c.shown); (proof != nil) != c.want {
+			t.Errorf("%s: %+v", name, proof)
+		}
+	}
+}
+
+func TestSearchKeepsTheHighestAndOutwaitsNoSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key := identity.NewKey()
+		showing := func(name string, height uint64) Source {
+			return Source{name, func(context.Context, uint64) ([][]byte, error) {
+				return [][]byte{[]byte("noise"), attestation(t, key, height, 900)}, nil
+			}}
+		}
+		hung := Source{"hung", func(ctx context.Context, _ uint64) ([][]byte, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		proof, silent := Tip{Height: 8, Root: rootOf(key)}.Search(t.Context(), attest.NewVerifiers(),
+			[]Source{showing("near", 9), hung, showing("far", 51)})
+		if got := proof.Explain(8); got != "far holds an attestation of block 51, and this data ends at block 8" {
+			t.Error(got)
+		}
+		if len(silent) != 1 || !errors.Is(silent["hung"], context.DeadlineExceeded) {
+			t.Error(silent)
+		}
+	})
+}

@@ -1,0 +1,119 @@
+// Package sighting keeps the latest attestations that a node has seen of its ledger's peers, and shows each
+// peer its own. A peer whose disks went back in time learns that from them, before it signs a second history.
+//
+// The book is a help and no promise. It is written every few seconds and never synced, and may be deleted.
+package sighting
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// keptRoots is how many of a peer's trust roots have an entry. An old disk can check only the root of its time.
+	keptRoots  = 8
+	writeEvery = 5 * time.Second
+)
+
+// Config may be left zero, for a book that lives in memory and answers nobody.
+type Config struct {
+	File string
+	// LedgerOf names the ledger that has a node with this key, or returns "".
+	LedgerOf func(identity.PublicKey) string
+}
+
+// Book is safe for concurrent use.
+type Book struct {
+	config Config
+	logger *slog.Logger
+
+	mu sync.Mutex
+	// byPeer has each peer's entries, oldest first.
+	byPeer  map[string][]entry
+	changed bool
+}
+
+// entry is the attestation of the last segment that was seen under one trust root.
+type entry struct {
+	Root        []byte `json:"root"`
+	Segment     uint64 `json:"segment"`
+	Attestation []byte `json:"attestation"`
+}
+
+// Open reads the file. One that a crash has torn gives an empty book.
+func Open(config Config, logger *slog.Logger) *Book {
+	b := &Book{config: config, logger: logger}
+	stored, err := os.ReadFile(config.File)
+	if err == nil {
+		err = json.Unmarshal(stored, &b.byPeer)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("cannot read what was last seen of other ledgers", "file", config.File, "error", err)
+	}
+	if err != nil || b.byPeer == nil {
+		b.byPeer = map[string][]entry{}
+	}
+	return b
+}
+
+// Note takes a delivery that a root has been found to attest. It keeps none of the delivery's memory.
+func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	peer, segment := delivery.Seal.Source, delivery.Seal.Head.Segment
+	entries := b.byPeer[peer]
+	at := slices.IndexFunc(entries, func(e entry) bool { return bytes.Equal(e.Root, root.Data) })
+	if at < 0 {
+		entries = append(entries[max(0, len(entries)+1-keptRoots):], entry{Root: bytes.Clone(root.Data)})
+		b.byPeer[peer], at = entries, len(entries)-1
+	}
+	if e := &entries[at]; segment > e.Segment {
+		e.Segment, e.Attestation, b.changed = segment, bytes.Clone(delivery.Proof.Attestation), true
+	}
+}
+
+func (b *Book) attestationsOf(peer string) (attestations [][]byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.byPeer[peer] {
+		attestations = append(attestations, e.Attestation)
+	}
+	return attestations
+}
+
+// Run keeps the file up to date until ctx ends, and once more then.
+func (b *Book) Run(ctx context.Context) {
+	for b.config.File != "" && ctx.Err() == nil {
+		wake.Sleep(ctx, writeEvery)
+		if err := b.write(); err != nil {
+			b.logger.Warn("cannot record what was last seen of other ledgers", "error", err)
+		}
+	}
+}
+
+func (b *Book) write() error {
+	b.mu.Lock()
+	if !b.changed {
+		b.mu.Unlock()
+		return nil
+	}
+	encoded, _ := json.Marshal(b.byPeer) // every field has a type that marshals
+	b.changed = false
+	b.mu.Unlock()
+	if err := os.WriteFile(b.config.File+".new", encoded, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(b.config.File+".new", b.config.File)
+}

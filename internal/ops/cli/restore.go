@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+)
+
+func (a *app) restoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore LEDGER DIR",
+		Short: "Bring a CometBFT ledger back from the data directory of one node",
+		Long: "Give the data in DIR, which may be a spare's, to each node of the ledger whose key is on this machine. " +
+			"Stop those\nnodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a " +
+			"later block.",
+		GroupID: GroupAdmin,
+		Args:    Arguments(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network, err := a.network()
+			if err != nil {
+				return err
+			}
+			ledger := network.Ledger(args[0])
+			if ledger == nil {
+				return hint.Next(fmt.Errorf("the network file has no ledger %q", args[0]), "`ferry validate` lists them")
+			}
+			config := process.Config{Layout: a.layout(), Verifiers: a.verifiers()}
+			done, err := process.Restore(cmd.Context(), config, network, ledger, args[1])
+			if err != nil {
+				return err
+			}
+			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger.Name, done) })
+		},
+	}
+}
+
+func printRestored(w io.Writer, ledger string, done *process.Restored) {
+	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger, done.Height, strings.Join(done.Nodes, ", "))
+	for _, dir := range done.Replaced {
+		fmt.Fprintf(w, "The earlier data is kept in %s.\n", dir)
+	}
+	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
+		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
+	}
+	if 3*len(done.Nodes) <= len(done.Nodes)+len(done.Elsewhere) {
+		fmt.Fprintf(w, "Over a third of the nodes need this data. Until they have it, run this on the machines of %s.\n",
+			strings.Join(done.Elsewhere, ", "))
+	}
+	fmt.Fprintln(w, "Then start every node.")
+}

@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+)
+
+func copyDir(o *clitest.Operator, from, to string) {
+	o.Helper()
+	o.Must(os.RemoveAll(to))
+	o.Must(exec.CommandContext(o.Context(), "cp", "-Rp", from, to).Run())
+}
+
+// Promises 1 and 6: every machine of port is lost but for one disk, and the keys come back from a backup.
+func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
+	o := clitest.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	nodes, kept := []string{"port.node0", "port.node1", "port.node2", "port.node3"}, t.TempDir()
+	old, latest := filepath.Join(kept, "old"), filepath.Join(kept, "latest")
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	o.Expect("restore port "+o.Layout.NodeData(nodes[0]), 1, "another process")
+	o.Stop(nodes[0])
+	copyDir(o, o.Layout.NodeData(nodes[0]), old)
+	o.Expect("restore customs "+old, 1, "holds ledger port")
+	o.Expect("restore port "+kept, 1, "holds no block")
+	o.Start()
+	o.Expect("call port/echo customs/echo pay --key invoice", 0, "executed", "index 2")
+
+	// The last node to stop has every block that another has attested.
+	o.Stop(nodes...)
+	o.Expect("restore port "+old, 1, "port.node0 has block", "restore from")
+	copyDir(o, o.Layout.NodeData(nodes[3]), latest)
+	for _, node := range nodes {
+		o.Must(os.RemoveAll(o.Layout.NodeData(node)))
+	}
+	o.Expect("restore port "+old, 1, "the watermark of port.node0")
+	for _, node := range nodes {
+		for _, name := range []string{"watermark", "last-signed", "last-passed"} {
+			o.Must(os.Remove(filepath.Join(o.Layout.ProcessKeys(node), name)))
+		}
+	}
+	o.Expect("restore port "+old, 1, "node customs.node", "holds an attestation of block")
+
+	o.Start(nodes...)
+	o.Eventually("doctor", "holds an attestation of block", "this data is empty", "ferry restore")
+	o.Expect("restore port "+latest, 1, "stop port.node0")
+	o.Stop(nodes...)
+	o.Expect("restore port "+latest, 0, "Restored port", strings.Join(nodes, ", "))
+	o.Start()
+	o.Eventually("call port/echo customs/echo pay --key invoice", "already saved", "index 2")
+	o.Expect("call port/echo customs/echo next", 0, "executed", "index 3")
+}
+
+// The peer has restarted since it saw the later block, and the watermark went back with the data.
+func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) {
+	o := clitest.Running(t)
+	dirs := []string{o.Layout.NodeData("port.node0"), o.Layout.ProcessKeys("port.node0")}
+	o.Stop("port.node0")
+	for _, dir := range dirs {
+		copyDir(o, dir, dir+".backup")
+	}
+	o.Start()
+	o.Expect("call port/echo customs/echo hello", 0, "executed")
+	o.Stop("port.node0", "customs.node0")
+	for _, dir := range dirs {
+		copyDir(o, dir+".backup", dir)
+	}
+	o.Start("customs.node0")
+	o.Expect("ledger port.node0", 1, "node customs.node0 holds an attestation of block", "put back its latest data")
+}
