@@ -25,7 +25,9 @@ const (
 )
 
 func obeyMarkers(op errorfs.Op) error {
-	if op.Kind != errorfs.OpFileSyncData {
+	// The last signature is written at every vote, but synced only after round 0.
+	signature := op.Kind == errorfs.OpFileWriteAt && filepath.Base(op.Path) == "last-signed"
+	if op.Kind != errorfs.OpFileSyncData && !signature {
 		return nil
 	}
 	marked := func(marker string) bool {

@@ -17,6 +17,8 @@ import (
 type amnesiac struct {
 	*ledger
 	running []*exec.Cmd
+	// deaf keeps its node from asking other ledgers what they have seen, which would stop it from going back.
+	deaf bool
 }
 
 // A part is a directory of the amnesiac's that can be backed up and restored.
@@ -33,6 +35,12 @@ func (a *amnesiac) start(ctx context.Context, hidden bool) error {
 	file := a.network.File()
 	if hidden {
 		file = a.network.Own().File()
+	}
+	if a.deaf {
+		var err error
+		if file, err = a.network.Deafen(file); err != nil {
+			return err
+		}
 	}
 	for _, role := range []string{"ledger", "gateway"} {
 		log, err := os.OpenFile(a.path(part(role+".log"), ""), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)

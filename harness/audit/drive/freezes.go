@@ -74,10 +74,10 @@ func (f *freeze) run(ctx context.Context) error {
 		func() error { f.probeRefusal(ctx, "is empty"); return f.copy(ctx, "old", "", data) },
 		func() error { f.probeRefusal(ctx, "is old"); return f.copy(ctx, "old", "", keys) },
 		// In the open it might freeze its peers first, for acks of segments that it has forgotten.
-		func() error { return up(true, f.fork) },
+		func() error { f.deaf = true; return up(true, f.fork) },
 		func() error { return up(false, f.awaitFreeze) },
 
-		func() error { return f.copy(ctx, "true", "", data, keys) },
+		func() error { f.deaf = false; return f.copy(ctx, "true", "", data, keys) },
 		func() error { return up(false, f.thaw) },
 	} {
 		if err := step(); err != nil {

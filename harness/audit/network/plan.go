@@ -135,6 +135,27 @@ func (n *Network) addOwn(ctx context.Context, file table, plan Plan) error {
 	return n.Own().write(file)
 }
 
+// Deafen copies a network file for the amnesiac, and returns the copy's path. In it the other ledgers' nodes
+// have each other's keys, so no link to them comes up.
+func (n *Network) Deafen(path string) (string, error) {
+	var file table
+	data, err := os.ReadFile(path)
+	if err := errors.Join(err, toml.Unmarshal(data, &file)); err != nil {
+		return "", err
+	}
+	var nodes []table
+	for _, ledger := range tables(file["ledgers"]) {
+		if ledger["name"] != Amnesiac {
+			nodes = append(nodes, tables(ledger["nodes"])...)
+		}
+	}
+	for _, node := range nodes {
+		nodes[0]["key"], node["key"] = node["key"], nodes[0]["key"]
+	}
+	deaf := &Network{Dir: filepath.Join(n.Own().Dir, "deaf")}
+	return deaf.File(), errors.Join(os.MkdirAll(deaf.Dir, 0o700), deaf.write(file))
+}
+
 func (n *Network) write(file table) error {
 	data, err := toml.Marshal(file)
 	if err != nil {

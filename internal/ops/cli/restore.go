@@ -17,9 +17,8 @@ func (a *app) restoreCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "restore LEDGER DIR",
 		Short: "Bring a CometBFT ledger back from the data directory of one node",
-		Long: "Give the data in DIR, which may be a spare's, to each node of the ledger whose key is on this machine. " +
-			"Stop those\nnodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a " +
-			"later block.",
+		Long: `Give the data in DIR, which may be a spare's, to each node of the ledger whose key is on this machine.
+Stop those nodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a later block.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -29,7 +28,8 @@ func (a *app) restoreCommand() *cobra.Command {
 			}
 			ledger := network.Ledger(args[0])
 			if ledger == nil {
-				return hint.Next(fmt.Errorf("the network file has no ledger %q", args[0]), "`ferry validate` lists them")
+				return hint.Next(fmt.Errorf("the network file has no ledger %q", args[0]),
+					"`ferry validate` lists them")
 			}
 			config := process.Config{Layout: a.layout(), Verifiers: a.verifiers()}
 			done, err := process.Restore(cmd.Context(), config, network, ledger, args[1])

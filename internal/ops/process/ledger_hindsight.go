@@ -59,11 +59,12 @@ func peerSources(
 }
 
 func archiveSource(past history.Config) hindsight.Source {
-	return hindsight.Source{Name: "the archive", Ask: func(ctx context.Context, next uint64) (untrusted [][]byte, _ error) {
+	ask := func(ctx context.Context, next uint64) (untrusted [][]byte, _ error) {
 		blocks, err := past.Archived(ctx, next)
 		for _, block := range blocks {
 			untrusted = append(untrusted, block.GetAttestation())
 		}
 		return untrusted, err
-	}}
+	}
+	return hindsight.Source{Name: "the archive", Ask: ask}
 }

@@ -79,7 +79,8 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	for _, p := range local {
 		replaced, err := replaceData(p.Layout.NodeData(p.Name), from)
 		if err != nil {
-			return nil, hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err), "remove the cause, and run this again")
+			return nil, hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err),
+				"remove the cause, and run this again")
 		}
 		if done.Nodes = append(done.Nodes, p.Name); replaced != "" {
 			done.Replaced = append(done.Replaced, replaced)
@@ -88,7 +89,8 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	return done, nil
 }
 
-func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, done *Restored) (local []*process, _ error) {
+func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, done *Restored) ([]*process, error) {
+	var local []*process
 	for _, place := range network.Processes() {
 		if place.Role != netfile.RoleLedger || place.Ledger.Name != l.Name {
 			continue
@@ -130,7 +132,7 @@ func checkNotPast(p *process, signed uint64, tip hindsight.Tip) error {
 	return nil
 }
 
-const findLater = "restore from data that has that block: going on from here could undo calls that were saved or executed"
+const findLater = "restore from data that has that block: going on from here could undo saved or executed calls"
 
 func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, done *Restored) error {
 	past, err := historyOf(p)
