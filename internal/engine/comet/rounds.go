@@ -16,7 +16,7 @@ import (
 
 // progress is how far the validators have come in the open ballot.
 type progress struct {
-	// reached is the last round that a quorum has come to, and left the last that anyone is done with. Either may be -1.
+	// reached is the last round that a quorum has come to, and left the last that anyone is done with, or -1.
 	reached, left int32
 	// hopeless says that too few remain in reach, and in the round reached, to decide it.
 	hopeless bool

@@ -55,7 +55,7 @@ type standing struct {
 	// awaited is how many peers must report while the last block is from rules version 1, and otherwise zero.
 	// Such a block was shown as soon as one node had it, so no quorum can vouch for the ledger's height.
 	awaited int
-	// unsure says that a crash may have taken signatures of round 0 from its own record. A faulty peer could hide those.
+	// unsure says that a crash may have taken signatures of round 0 from its own record, which a liar could hide.
 	unsure bool
 	// early is set for the moment after a start in which a peer that runs may not yet have connected.
 	early bool

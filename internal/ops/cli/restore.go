@@ -50,7 +50,7 @@ func printRestored(w io.Writer, ledger string, done *process.Restored) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
 	if 3*len(done.Nodes) <= len(done.Nodes)+len(done.Elsewhere) {
-		fmt.Fprintf(w, "Over a third of the nodes need this data. Until they have it, run this on the machines of %s.\n",
+		fmt.Fprintf(w, "Over a third of the nodes need this data. Until then, run this on the machines of %s.\n",
 			strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")
