@@ -9,18 +9,17 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 )
 
-// forgeBlock changes one thing about a block, and leaves it its true proof. One at a time shows a reader
-// that checks only some.
+// forgeBlock changes one thing about a block. The rest stays true, which shows a reader that checks only some.
 func forgeBlock(block *ledgerv1.Block) {
 	lies := []func(){
 		func() { block.TimeUnixMs += 100 * farOff.Milliseconds() },
-		func() {
-			block.Notices = (&event.Notice{Kind: event.Changed}).AppendTo(block.Notices)
-		},
+		func() { block.Notices = (&event.Notice{Kind: event.Changed}).AppendTo(block.Notices) },
+		func() { block.Statements = block.Statements[:len(block.Statements)/2] },
 	}
 	for section, forged := range map[*[]byte]func([]byte) []byte{
 		&block.Results: forgeResults, &block.Outcomes: forgeOutcomes, &block.Verdicts: forgeVerdicts,
 		&block.Offers: forgeOffers, &block.Logs: flipped, &block.Notices: flipped,
+		&block.Seed: flipped, &block.Attestation: flipped,
 	} {
 		if len(*section) > 0 {
 			alter := func() { *section = forged(*section) }

@@ -13,6 +13,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -30,7 +31,8 @@ const (
 
 var errNotOwn = errors.New("the node only passes it on")
 
-// tamper tells half of the peers another story than the rest. Which half changes with the height.
+// tamper tells half of the peers another story than the rest. Which half changes with the height. At every
+// other turn to propose it tells them all, so that its empty block is decided.
 func (l *Liar) tamper(peer int, message []byte) []byte {
 	r := codec.NewReader(message)
 	kind, height, body := r.Byte(), r.Uint(), r.Rest()
@@ -40,7 +42,9 @@ func (l *Liar) tamper(peer int, message []byte) []byte {
 	if kind == proposalMessage {
 		l.learnChain(body)
 	}
-	if !l.lying() || (height/4+uint64(peer))%2 == 0 {
+	coins := rand.NewPCG(l.config.Seed, height).Uint64()
+	inOtherHalf, censors := (coins+uint64(peer))%2 == 0, kind == proposalMessage && coins&2 == 0
+	if !l.lying() || !inOtherHalf && !censors {
 		return message
 	}
 	var way Way
@@ -90,7 +94,7 @@ func (l *Liar) signerOf(signed, signature []byte) (cmted25519.PrivKey, error) {
 	return nil, errNotOwn
 }
 
-// secondProposal is as valid as the first: the same block, cut a microsecond later.
+// secondProposal is as valid as the first: a block with no transactions, cut a microsecond later.
 func (l *Liar) secondProposal(body []byte) ([]byte, error) {
 	signed, encoded, manifest, err := readProposal(body)
 	if err != nil {
@@ -102,7 +106,8 @@ func (l *Liar) secondProposal(body []byte) ([]byte, error) {
 	}
 	r := codec.NewReader(manifest)
 	height, stampUs := r.Uint(), r.Uint()
-	manifest = append(codec.AppendUints(nil, height, stampUs+1), r.Rest()...)
+	choices := broker.ReadProposal(&r)
+	manifest = codec.AppendBytes(choices.Append(codec.AppendUints(nil, height, stampUs+1)), r.Bytes())
 	id := sha256.Sum256(manifest)
 	encoded.Data.Txs, encoded.Header.DataHash = [][]byte{id[:]}, types.Txs{id[:]}.Hash()
 	block, err := types.BlockFromProto(&encoded)

@@ -120,7 +120,7 @@ func (l *Liar) count(way Way) {
 // turn is how the liar deals with a caller for a while. The zero value is honest.
 type turn struct {
 	way Way
-	// lag is how late its blocks are, if it delays them.
+	// lag is how late its blocks are, if it delays them. The smaller lags may never be noticed.
 	lag time.Duration
 	// drops says that it loses what the caller brings. That soon shows, so at times it only lies about the rest.
 	drops bool
@@ -136,6 +136,6 @@ func (l *Liar) turnWith(caller identity.PublicKey) turn {
 	way := l.config.Ways[random.IntN(len(l.config.Ways))]
 	return turn{
 		way: way, drops: way != Delay && random.IntN(2) == 0,
-		lag: l.config.Interval/2 + time.Duration(random.Int64N(int64(2*l.config.Interval))),
+		lag: 5 * l.config.Interval / 2 >> random.IntN(6),
 	}
 }

@@ -80,7 +80,7 @@ func (c *call) mislead(answer proto.Message) {
 		answer.Heads = nil
 		clear(answer.GetBrief().GetHeads())
 	case *ledgerv1.FindResponse:
-		answer.Heights = nil
+		answer.Heights, answer.Through = nil, answer.Through>>rand.N(2)
 	case *ledgerv1.HeldResponse:
 		answer.Pairs, answer.Total = nil, 0
 	case *ledgerv1.RoutesResponse:
