@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -247,7 +248,28 @@ func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
 	case a.queue.Has([]byte(proposalKey)) || msg.Replaces != a.view.OwnKey().Number:
 		return ErrDuplicate
 	}
+	if err := a.takeTurn(msg.Sender); err != nil {
+		return err
+	}
 	a.queue.save([]byte(proposalKey), msg)
+	return nil
+}
+
+// replaceKeyEvery is how often one of several adapters may call the ledger's key lost.
+const replaceKeyEvery = time.Minute
+
+// takeTurn lets the other adapters have the last word on one that proposes keys and never shares them (R19).
+func (a *admission) takeTurn(adapter string) error {
+	key := a.view.OwnKey()
+	calledLost := !key.Public.IsZero() && !key.Retired
+	if !calledLost || len(a.params.Adapters) == 1 || a.view.Registry().InForce().Rules < 3 {
+		return nil
+	}
+	place, nowMs := []byte(replacedPrefix+adapter), uint64(a.ctx.BlockTime().UnixMilli())
+	if nowMs < sdk.BigEndianToUint64(a.state.Get(place))+uint64(replaceKeyEvery.Milliseconds()) {
+		return ErrDuplicate.Wrap("this adapter has replaced the key within the last minute")
+	}
+	a.state.Set(place, sdk.Uint64ToBigEndian(nowMs))
 	return nil
 }
 

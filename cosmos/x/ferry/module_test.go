@@ -14,6 +14,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/api/paymentv1"
@@ -162,6 +163,29 @@ func TestOnlyAdaptersProposeKeysAndOnlyTheAuthorityChangesParams(t *testing.T) {
 	f.admin = link.AddressOf(f.world.Genesis.Admin[:])
 	f.initChain()
 	f.want(f.block(update(func(*modulev1.Params) {})), sdkerrors.ErrUnauthorized)
+}
+
+// R19: an adapter that keeps its keys to itself is outlasted by another.
+func TestAnAdapterReplacesAWorkingKeyOnceAMinute(t *testing.T) {
+	f := newFixture(t)
+	params := f.status().Params
+	params.Adapters = append(params.Adapters, f.admin.String())
+	f.want(f.block(f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})), nil)
+	propose := func(key byte) []byte {
+		view := broker.New(broker.Config{Ledger: f.world.Ledger}).View(f)
+		return f.sign(ampleGas, &modulev1.MsgProposeKey{
+			Sender: f.admin.String(), Key: bytes.Repeat([]byte{key}, 32), Seed: make([]byte, 32),
+			Replaces: view.OwnKey().Number,
+		})
+	}
+	f.want(f.block(propose(1)), nil)
+	f.want(f.block(propose(2)), nil)
+	f.want(f.block(propose(3)), ferry.ErrDuplicate)
+	f.want(f.block(f.change(registry.Change{RetireKey: true})), nil)
+	f.want(f.block(propose(3)), nil)
+	f.want(f.block(propose(4)), ferry.ErrDuplicate)
+	f.now, f.nonce = time.Now().Add(time.Minute), time.Minute
+	f.want(f.block(propose(4)), nil)
 }
 
 // A chain that restarts from an export, at height 1, has the same ledger: its history, its cursor and its open call.

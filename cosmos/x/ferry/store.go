@@ -19,6 +19,7 @@ const (
 	blockPrefix    = "r/" // height: a modulev1.Block
 	hashPrefix     = "t/" // index: a node of the log's tree
 	handoverPrefix = "v/" // height: a modulev1.Handover
+	replacedPrefix = "k/" // adapter: when it last called the encryption key lost
 	paramsKey      = "params"
 	formatKey      = "format"
 	seedKey        = "seed"
