@@ -22,7 +22,7 @@ func (l *Liar) Spoil(ctx context.Context, a *archive.Archive) {
 	own, squats := map[uint64][]byte{}, map[uint64]bool{}
 	for sleep(ctx, spoilEvery) {
 		for first := uint64(1); l.lying(); first += history.SpanBlocks {
-			found, err := a.Manifest(ctx, first)
+			found, err := firstManifest(ctx, a, first)
 			missing := errors.Is(err, archive.ErrMissing)
 			if !bytes.Equal(found.Encode(), own[first]) && (err == nil || missing) {
 				if written, err := writeFalseSpan(ctx, a, first, found, missing); err == nil {
@@ -56,5 +56,13 @@ func writeFalseSpan(
 	if err := writer.Finish(ctx, found.Note); err != nil {
 		return found, err
 	}
-	return a.Manifest(ctx, first)
+	return writer.Manifest(), a.Put(ctx, writer.Manifest(), 0)
+}
+
+// firstManifest returns the one that every node tries first.
+func firstManifest(ctx context.Context, a *archive.Archive, first uint64) (archive.Manifest, error) {
+	for manifest, err := range a.Manifests(ctx, first, first+history.SpanBlocks-1) {
+		return manifest, err
+	}
+	return archive.Manifest{}, archive.ErrMissing
 }

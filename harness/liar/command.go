@@ -55,11 +55,13 @@ func Command() *cobra.Command {
 }
 
 func openArchive(layout netfile.Layout, network string, node netfile.Process) (*archive.Archive, error) {
-	secret, err := identity.LoadToken(layout.ArchiveKey(node.Name))
+	key, err := identity.LoadKey(layout.ProcessKey(node.Name))
 	if err != nil {
 		return nil, err
 	}
-	return archive.Open(archive.Config{
-		Dir: layout.ArchiveDir(node.Ledger), Network: network, Ledger: node.Ledger.Name, Secret: secret,
-	})
+	config := archive.Config{Dir: layout.ArchiveDir(node.Ledger), Network: network, Ledger: node.Ledger.Name, Key: key}
+	for _, other := range node.Ledger.Nodes {
+		config.Nodes = append(config.Nodes, other.Key)
+	}
+	return archive.Open(config)
 }

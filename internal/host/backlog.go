@@ -87,7 +87,10 @@ func (h *Host) rebuild(
 	if segments = uint64(len(bodies)); segments == 0 {
 		return nil, 0, nil
 	}
-	block, err := h.record(ctx, p.Publication, end.Height)
+	block, err := h.history.Keep(end.Height)
+	if err != nil {
+		block, err = h.record(ctx, p.Publication, end.Height)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

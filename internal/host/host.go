@@ -166,7 +166,7 @@ func New(config Config) (*Host, error) {
 			return nil, err
 		}
 	}
-	if h.history, err = history.Open(config.History, config.Blocks, config.Logger, config.Metrics); err != nil {
+	if h.history, err = history.Open(h.historyConfig(), config.Blocks, config.Logger, config.Metrics); err != nil {
 		return nil, err
 	}
 	h.recalled = recall.New(config.Ledger, h.history.Since)
@@ -184,6 +184,7 @@ func (h *Host) Register(server *connect.Server) {
 	h.ring.Register(server)
 	h.sightings.Register(server)
 	memberv1connect.RegisterMemberServiceHandler(server, memberService{h})
+	h.history.Register(server)
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.

@@ -130,10 +130,6 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 		}
 		l.Nodes = append(l.Nodes, node)
 	}
-	archiveKey := identity.NewToken()
-	for _, node := range l.Nodes {
-		s.tokens[s.layout.ArchiveKey(node.Name)] = archiveKey
-	}
 	for i, key := range validators {
 		s.keys[keyFile(s.layout.SigningKeys(&l, i%nodes), identity.Public(key))] = key
 	}

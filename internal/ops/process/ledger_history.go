@@ -1,9 +1,12 @@
 package process
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -12,24 +15,26 @@ import (
 
 // historyOf says where a node keeps its index, and opens its ledger's archive if there is one.
 func historyOf(p *process) (history.Config, error) {
-	config := history.Config{IndexDir: filepath.Join(p.Layout.NodeData(p.Name), "index"), Rank: p.Index}
+	config := history.Config{
+		IndexDir: filepath.Join(p.Layout.NodeData(p.Name), "index"), Rank: p.Index,
+		Siblings: keyringOf(p).Siblings, Key: p.PrivateKey, Follows: catchup.Follows,
+	}
 	if p.Ledger.Archive == "" {
 		return config, nil
 	}
-	keyFile := p.Layout.ArchiveKey(p.Name)
-	secret, err := identity.LoadToken(keyFile)
-	if err != nil {
-		return config,
-			hint.Next(fmt.Errorf("ledger %s has an archive, and this node lacks its key: %w", p.Ledger.Name, err),
-				"copy it from another node of the ledger; only if none ever had one, make it with `(umask "+
-					"077; openssl "+
-					"rand -hex 32 > %s)`", hint.Quote(keyFile))
+	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
+	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
+	for _, node := range p.Ledger.Nodes {
+		place.Nodes = append(place.Nodes, node.Key)
 	}
-	bucket, _ := p.Ledger.ArchiveURL() // The file was checked when it was loaded.
-	config.Archive, err = archive.Open(archive.Config{
-		Bucket: bucket, Dir: p.Layout.ArchiveDir(p.Ledger), Network: p.Network.Name, Ledger: p.Ledger.Name,
-		Secret: secret,
-	})
+	var err error
+	if place.Dir, err = filepath.Abs(p.Layout.ArchiveDir(p.Ledger)); err != nil {
+		return config, err
+	}
+	place.Secret, err = identity.LoadToken(p.Layout.ArchiveKey(p.Name))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		config.Archive, err = archive.Open(place)
+	}
 	if err != nil {
 		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err), "see docs/history.md")
 	}

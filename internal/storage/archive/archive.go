@@ -1,29 +1,28 @@
 // Package archive keeps a ledger's old blocks, encrypted, in a directory or an S3-compatible bucket.
 //
 // Blocks go in parts, which are named by their digests and so never overwritten. A manifest lists the
-// parts of a run of blocks, and is written last. Two nodes may write the same run at once: the last
-// manifest stays, and the other remains true for whoever has kept it. Nothing is ever deleted.
+// parts of a run of blocks, and is written last. A run has a place for one manifest that all nodes try
+// first, and one for each node, so that a false manifest keeps no true one out. Nothing is ever deleted.
 package archive
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
 const (
-	// formatLine starts every object.
-	formatLine = "ferry archive 1\n"
 	// partBytes bounds a part of several blocks, all of which is fetched to read one.
 	partBytes = 1 << 20
 	// mostObjectBytes is far above the record of the largest block.
@@ -31,17 +30,18 @@ const (
 	// folderBlocks is how many blocks share a folder.
 	folderBlocks = 10_000
 	cachedParts  = 8
-	// leastSecretBytes refuses a key file that was cut short.
-	leastSecretBytes = 26
 )
 
-// Config names an archive.
+// Config names an archive, and the node that uses it.
 type Config struct {
 	// Bucket is a URL such as https://s3.example.com/bucket/prefix. If it is nil, the archive is in Dir.
 	Bucket          *url.URL
 	Dir             string
 	Network, Ledger string
-	// Secret is random text that the ledger's nodes share.
+	// Key is the node's identity, and Nodes are those of all the ledger's present nodes, this one included.
+	Key   ed25519.PrivateKey
+	Nodes []identity.PublicKey
+	// Secret, if the node has it, is random text that all nodes shared under rules 2.
 	Secret string
 }
 
@@ -49,7 +49,11 @@ type Config struct {
 type Archive struct {
 	bucket bucket
 	ledger string
-	cipher cipher.AEAD
+	// Location is the bucket's URL, or else the directory.
+	Location string
+	keys
+	// ownSlot is this node's place for a manifest, and lastSlot the last node's. Slot 0 is anyone's.
+	ownSlot, lastSlot int
 	// cache holds some small parts that were read lately, each in the slot that its digest picks.
 	cache [cachedParts]atomic.Pointer[opened]
 }
@@ -57,32 +61,21 @@ type Archive struct {
 // opened is a part's blocks, still encoded.
 type opened struct {
 	part
+	key    string
 	blocks [][]byte
 }
 
 // Open does no I/O, so a node starts while its archive is down.
-func Open(config Config) (*Archive, error) {
-	if len(config.Secret) < leastSecretBytes {
-		return nil, fmt.Errorf("the archive's key has %d characters, and needs at least %d", len(config.Secret),
-			leastSecretBytes)
+func Open(config Config) (_ *Archive, err error) {
+	a := &Archive{ledger: config.Ledger, Location: config.Dir, ownSlot: 1, lastSlot: max(len(config.Nodes), 1)}
+	if config.Bucket != nil {
+		a.Location = config.Bucket.String()
 	}
-	purpose := codec.AppendBytes(codec.AppendBytes([]byte(formatLine), config.Network), config.Ledger)
-	key, err := hkdf.Key(sha256.New, []byte(config.Secret), nil, string(purpose), 32)
-	if err != nil {
-		return nil, err
+	if config.Key != nil {
+		a.ownSlot += slices.Index(config.Nodes, identity.Public(config.Key))
 	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	a := &Archive{ledger: config.Ledger}
-	if a.cipher, err = cipher.NewGCMWithRandomNonce(block); err != nil {
-		return nil, err
-	}
-	if a.bucket = directory(config.Dir); config.Bucket != nil {
-		a.bucket, err = openS3(config.Bucket)
-	}
-	return a, err
+	a.bucket, err = openBucket(a.Location)
+	return a, errors.Join(err, a.derive(config))
 }
 
 // place starts the names of the objects that begin with a block.
@@ -90,56 +83,26 @@ func (a *Archive) place(first uint64) string {
 	return fmt.Sprintf("%s/%08d/%012d", a.ledger, first/folderBlocks, first)
 }
 
-func (a *Archive) manifestName(first uint64) string { return a.place(first) + ".manifest" }
-
 func (a *Archive) partName(first uint64, p part) string {
 	return fmt.Sprintf("%s-%x.blocks", a.place(first), p.digest[:16])
 }
 
-// seal binds content to a label, so that one object cannot pass for another.
-func (a *Archive) seal(label string, content []byte) []byte {
-	return a.cipher.Seal([]byte(formatLine), nil, content, []byte(label))
-}
-
-func (a *Archive) unseal(label string, object []byte) ([]byte, error) {
-	r := codec.NewReader(object)
-	r.Expect(formatLine)
-	sealed := r.Rest()
-	content, err := a.cipher.Open(sealed[:0], nil, sealed, []byte(label))
-	if err != nil {
-		return nil, ErrDamaged
-	}
-	return content, nil
-}
-
-// Manifest reads the manifest of the run that starts at a height.
-func (a *Archive) Manifest(ctx context.Context, first uint64) (Manifest, error) {
-	name := a.manifestName(first)
-	content, err := a.get(ctx, name)
-	if err == nil {
-		content, err = a.unseal(name, content)
-	}
-	if err != nil {
-		return Manifest{}, objectError(name, err)
-	}
-	return DecodeManifest(content)
-}
+func (a *Archive) cached(p part) *atomic.Pointer[opened] { return &a.cache[p.digest[0]%cachedParts] }
 
 // Block reads one of a manifest's blocks, and checks it against the manifest.
 func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledgerv1.Block, error) {
 	p, first, found := m.partOf(height)
 	if !found {
-		return nil, objectError(a.manifestName(m.First), ErrDamaged)
+		return nil, objectError(a.manifestName(m.First, 0), ErrDamaged)
 	}
-	slot := &a.cache[p.digest[0]%cachedParts]
-	read := slot.Load()
-	if read == nil || read.part != p {
+	read := a.cached(p).Load()
+	if read == nil || read.part != p || read.key != string(m.key) {
 		var err error
-		if read, err = a.openPart(ctx, first, p); err != nil {
+		if read, err = a.openPart(ctx, m, first, p); err != nil {
 			return nil, objectError(a.partName(first, p), err)
 		}
 		if p.blocks > 1 {
-			slot.Store(read)
+			a.cached(p).Store(read)
 		}
 	}
 	block := new(ledgerv1.Block)
@@ -149,19 +112,44 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 	return block, nil
 }
 
-func (a *Archive) openPart(ctx context.Context, first uint64, p part) (*opened, error) {
-	object, err := a.get(ctx, a.partName(first, p))
-	if err != nil {
-		return nil, err
+// Lost returns the heights in a manifest whose parts are missing or damaged now, whatever was read before.
+func (a *Archive) Lost(ctx context.Context, m Manifest) (heights []uint64, err error) {
+	for first, p := range m.placed {
+		_, err := a.getPart(ctx, first, p)
+		if IsLoss(err) {
+			a.cached(p).Store(nil)
+			for i := range p.blocks {
+				heights = append(heights, first+i)
+			}
+		} else if err != nil {
+			return nil, objectError(a.partName(first, p), err)
+		}
 	}
-	if sha256.Sum256(object) != p.digest {
+	return heights, nil
+}
+
+func (a *Archive) getPart(ctx context.Context, first uint64, p part) ([]byte, error) {
+	object, err := get(ctx, a.bucket, a.partName(first, p))
+	if err == nil && sha256.Sum256(object) != p.digest {
 		return nil, ErrDamaged
 	}
-	content, err := a.unseal(a.place(first), object)
+	return object, err
+}
+
+func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part) (*opened, error) {
+	key := a.WithKey(m).key
+	if len(key) == 0 {
+		return nil, errNoSecret
+	}
+	object, err := a.getPart(ctx, first, p)
 	if err != nil {
 		return nil, err
 	}
-	read, r := &opened{part: p}, codec.NewReader(content)
+	content, err := unseal(key, a.place(first), object)
+	if err != nil {
+		return nil, err
+	}
+	read, r := &opened{part: p, key: string(m.key)}, codec.NewReader(content)
 	for r.Len() > 0 {
 		read.blocks = append(read.blocks, r.Bytes())
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"os"
@@ -86,6 +87,14 @@ func write(t *testing.T, a *Archive) (blocks []*ledgerv1.Block) {
 	return blocks
 }
 
+// firstManifest returns the first that the archive offers for what write wrote.
+func firstManifest(t *testing.T, a *Archive) (Manifest, error) {
+	for manifest, err := range a.Manifests(t.Context(), 65, 71) {
+		return manifest, err
+	}
+	return Manifest{}, ErrMissing
+}
+
 func TestBothKindsOfBucket(t *testing.T) {
 	for name, start := range map[string]func(*testing.T) (Config, func()){
 		"s3": startS3,
@@ -97,13 +106,13 @@ func TestBothKindsOfBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config, stop := start(t)
 			a, ctx := open(t, config), t.Context()
-			if _, err := a.Manifest(ctx, 65); !errors.Is(err, ErrMissing) {
+			if _, err := firstManifest(t, a); !errors.Is(err, ErrMissing) {
 				t.Fatalf("an empty archive gave %v", err)
 			}
 			blocks := write(t, a)
-			manifest, err := a.Manifest(ctx, 65)
+			manifest, err := firstManifest(t, a)
 			must(t, err)
-			// A second writer replaces the manifest, and leaves the first one true.
+			// A second writer leaves the first manifest true.
 			write(t, a)
 			for _, want := range blocks {
 				if got, err := a.Block(ctx, manifest, want.Height); err != nil || !proto.Equal(got, want) ||
@@ -113,11 +122,11 @@ func TestBothKindsOfBucket(t *testing.T) {
 			}
 
 			config.Secret = "another " + secret
-			if _, err := open(t, config).Manifest(ctx, 65); !errors.Is(err, ErrDamaged) {
+			if _, err := firstManifest(t, open(t, config)); !errors.Is(err, ErrDamaged) {
 				t.Errorf("another key gave %v", err)
 			}
 			stop()
-			if _, err := a.Manifest(ctx, 65); err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) {
+			if _, err := firstManifest(t, a); err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) {
 				t.Errorf("an archive that is down gave %v", err)
 			}
 			if a.Begin(129).Finish(ctx, nil) == nil {
@@ -132,7 +141,7 @@ func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
 	blocks := write(t, open(t, config))
 	readAll := func() error {
 		a := open(t, config)
-		manifest, err := a.Manifest(t.Context(), 65)
+		manifest, err := firstManifest(t, a)
 		for i := 0; err == nil && i < len(blocks); i++ {
 			_, err = a.Block(t.Context(), manifest, blocks[i].Height)
 		}
@@ -159,7 +168,9 @@ func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
 			}
 		}
 		must(t, os.Remove(path))
-		if err := readAll(); !errors.Is(err, ErrMissing) || !strings.Contains(err.Error(), filepath.Base(path)) {
+		err = readAll()
+		named := strings.HasSuffix(path, ".manifest") || strings.Contains(fmt.Sprint(err), filepath.Base(path))
+		if !errors.Is(err, ErrMissing) || !named {
 			t.Errorf("the loss of %s gave %v", path, err)
 		}
 		must(t, os.WriteFile(path, object, 0o600))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/url"
+	"strings"
 )
 
 var (
@@ -11,7 +13,12 @@ var (
 	ErrMissing = errors.New("it is missing")
 	// ErrDamaged means that an object is not what was written, or was written with another key.
 	ErrDamaged = errors.New("it is damaged, or was written with another key")
+
+	errNoSecret = errors.New("it needs the ledger's archive.key, which this node lacks")
 )
+
+// IsLoss tells an archive that lacks something from one that does not answer.
+func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
 // bucket keeps objects under names with slashes.
 type bucket interface {
@@ -21,8 +28,19 @@ type bucket interface {
 	open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
-func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
-	object, err := a.bucket.open(ctx, name)
+func openBucket(location string) (bucket, error) {
+	if !strings.Contains(location, "://") {
+		return directory(location), nil
+	}
+	address, err := url.Parse(location)
+	if err != nil {
+		return nil, err
+	}
+	return openS3(address)
+}
+
+func get(ctx context.Context, from bucket, name string) ([]byte, error) {
+	object, err := from.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,8 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// Writer writes one run of consecutive blocks. Nobody finds them until Finish has returned.
+// Writer writes one run of consecutive blocks. Nobody finds them until Finish has returned. A call that
+// fails may be made again, and repeats no upload that succeeded.
 type Writer struct {
 	archive  *Archive
 	manifest Manifest
@@ -21,8 +22,14 @@ type Writer struct {
 
 // Begin starts a run at a height.
 func (a *Archive) Begin(first uint64) *Writer {
-	return &Writer{archive: a, manifest: Manifest{First: first}, first: first, next: first}
+	return &Writer{archive: a, manifest: Manifest{First: first, key: a.newKey()}, first: first, next: first}
 }
+
+// Next is the height of the block that the writer wants.
+func (w *Writer) Next() uint64 { return w.next }
+
+// Manifest is whole once Finish has returned.
+func (w *Writer) Manifest() Manifest { return w.manifest }
 
 // Add takes the next block.
 func (w *Writer) Add(ctx context.Context, block *ledgerv1.Block) (err error) {
@@ -41,7 +48,7 @@ func (w *Writer) writePart(ctx context.Context) error {
 	if w.next == w.first {
 		return nil
 	}
-	object := w.archive.seal(w.archive.place(w.first), w.pending)
+	object := seal(w.archive.WithKey(w.manifest).key, w.archive.place(w.first), w.pending)
 	p := part{w.next - w.first, sha256.Sum256(object)}
 	name := w.archive.partName(w.first, p)
 	if err := w.archive.bucket.put(ctx, name, object); err != nil {
@@ -58,9 +65,5 @@ func (w *Writer) Finish(ctx context.Context, note []byte) error {
 		return err
 	}
 	w.manifest.Note = note
-	name := w.archive.manifestName(w.manifest.First)
-	if err := w.archive.bucket.put(ctx, name, w.archive.seal(name, w.manifest.Encode())); err != nil {
-		return objectError(name, err)
-	}
-	return nil
+	return w.archive.Publish(ctx, w.manifest)
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -16,15 +15,25 @@ func (c Config) Archived(ctx context.Context, height uint64) (untrusted []*ledge
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	var block *ledgerv1.Block
-	manifest, err := c.Archive.Manifest(ctx, firstOf(spanOf(height)))
-	if err == nil {
-		block, err = c.Archive.Block(ctx, manifest, height)
+	manifests, err := offered(ctx, c.Archive, spanOf(height))
+	for _, manifest := range manifests {
+		if block, err := c.Archive.Block(ctx, manifest, height); err == nil {
+			untrusted = append(untrusted, block)
+		} else if !archive.IsLoss(err) {
+			return untrusted, err
+		}
 	}
-	if errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	return untrusted, err
+}
+
+// offered returns those of the archive's manifests for a span that this node can open.
+func offered(ctx context.Context, from *archive.Archive, span uint64) (untrusted []archive.Manifest, err error) {
+	for manifest, err := range from.Manifests(ctx, firstOf(span), lastOf(span)) {
+		if err == nil {
+			untrusted = append(untrusted, manifest)
+		} else if !archive.IsLoss(err) {
+			return nil, err
+		}
 	}
-	return []*ledgerv1.Block{block}, nil
+	return untrusted, nil
 }

@@ -2,143 +2,240 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
+	"iter"
 	"time"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
-	// keptBlocks stay on the node though they are archived, for the readers that are only a little behind.
-	keptBlocks = 160
-	// forgetEvery spaces the requests to free the disk, in blocks.
-	forgetEvery = 8
-	// spanPatience bounds the writing or the checking of one span.
-	spanPatience = 10 * time.Minute
 	// A node's turn to write a span lasts a quarter of the span's own time, within these bounds.
 	shortestTurn = time.Second
 	longestTurn  = time.Minute
+	// ownKeysRules is the first version of the rules under which every node can open a span that has its own key.
+	ownKeysRules = 3
+)
+
+var (
+	// errWait means that the span is another node's to write, for now.
+	errWait = errors.New("no node has archived them yet")
+	// errFalse means that the archive has something else than the ledger's blocks.
+	errFalse = errors.New("the archive has another")
 )
 
 // archiver moves whole spans to the archive. One node writes each, and every node reads it back and
-// compares it with its own blocks before it lets them go.
+// compares it with its own blocks before it pins the manifest.
 type archiver struct {
 	*History
-	// rank is how many nodes have their turn to write before this one.
-	rank   int
-	verify func(*ledgerv1.Block) error
-	// due is when this node's turn for the next span comes, once it has found that span absent.
-	due time.Time
+	// attempts are for the next span, and for one that the archive has lost.
+	attempts map[uint64]*attempt
 	// wrote is set if this node wrote the last span. It then works off a backlog without waiting for others.
-	wrote     bool
+	wrote bool
+	// gathered says that the node has sought the proofs in the blocks which it never had.
+	gathered  bool
 	forgotten uint64
+	// again wakes the archiver while it waits for others, since there may be no further block to do so.
+	again *time.Timer
+}
+
+// attempt is how far the node has come with one span.
+type attempt struct {
+	// due is when this node's turn comes.
+	due time.Time
+	// rejected has the digests of false manifests, so that each is read once.
+	rejected map[[sha256.Size]byte]bool
+	writer   *archive.Writer
+	summary  *summary
+}
+
+func newArchiver(h *History) *archiver {
+	again := time.AfterFunc(time.Hour, func() { wake.Raise(h.indexedMore) })
+	again.Stop()
+	return &archiver{History: h, attempts: map[uint64]*attempt{}, again: again}
 }
 
 // run archives every span that is ready, and frees the disk behind them.
 func (a *archiver) run(ctx context.Context) error {
-	for span := a.archived.Load(); span < a.indexedSpans(); span++ {
-		if done, err := a.secure(ctx, span); err != nil {
-			return fmt.Errorf("blocks %d to %d: %w", firstOf(span), firstOf(span+1)-1, err)
-		} else if !done {
+	var failure error
+	for lastOf(a.archived.Load()) <= a.latest.Load().GetHeight() {
+		span := a.archived.Load()
+		if err := a.secure(ctx, span); err != nil {
+			failure = spanError(span, err)
 			break
 		}
-		if err := a.forget(); err != nil {
-			return err
+		a.archived.Store(span + 1)
+		if a.gathered && a.lostFrom.Load() == 0 {
+			_ = a.free(ctx) // A backlog leaves the disk as it goes. A failure shows below.
 		}
 	}
-	return a.forget()
+	wake.Raise(a.pinnedMore)
+	return errors.Join(a.unlessWaiting(failure), a.unlessWaiting(a.free(ctx)))
 }
 
-func (a *archiver) forget() error {
-	old := max(a.latest.Load().GetHeight(), keptBlocks) - keptBlocks
-	height := min(a.archived.Load()*SpanBlocks, old-old%forgetEvery)
-	if height <= a.forgotten {
-		return nil
-	}
-	if err := a.local.Forget(height); err != nil {
+func (a *archiver) unlessWaiting(err error) error {
+	if !errors.Is(err, errWait) {
 		return err
 	}
-	a.forgotten = height
+	a.again.Reset(shortestTurn / 4)
 	return nil
 }
 
-// secure makes certain that the archive has a span. It reports false while another node may still write it.
-func (a *archiver) secure(ctx context.Context, span uint64) (done bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, spanPatience)
-	defer cancel()
-	manifest, err := a.archive.Manifest(ctx, firstOf(span))
+func spanError(span uint64, err error) error {
+	return fmt.Errorf("blocks %d to %d: %w", firstOf(span), lastOf(span), err)
+}
+
+// secure pins a true manifest of a span. The other nodes' word does if this one lacks the blocks, or cannot reach
+// the archive, so that a node which returns waits for no archive.
+func (a *archiver) secure(ctx context.Context, span uint64) error {
+	var unreachable error
+	if a.holdsWhole(span) {
+		if unreachable = a.store(ctx, span); unreachable == nil || errors.Is(unreachable, errWait) {
+			return unreachable
+		}
+	}
+	manifest, err := a.vouched(ctx, span, unreachable == nil)
+	if err != nil {
+		return cmp.Or(unreachable, err)
+	}
+	a.gathered = a.gathered && unreachable != nil
+	delete(a.attempts, span)
+	defer wake.Raise(a.published)
+	return a.index.pin(span, manifest)
+}
+
+// store finds a span in the archive, or writes it there, and pins it. The node must have its blocks.
+func (a *archiver) store(ctx context.Context, span uint64) error {
+	if a.attempts[span] == nil {
+		a.attempts[span] = &attempt{rejected: map[[sha256.Size]byte]bool{}}
+	}
+	try := a.attempts[span]
+	manifest, err := a.find(ctx, span, try)
 	absent := errors.Is(err, archive.ErrMissing)
 	if absent {
-		if mine, err := a.hasTurn(span); !mine {
-			return false, err
-		}
-		if err := a.write(ctx, span); err != nil {
-			return false, err
-		}
-		manifest, err = a.archive.Manifest(ctx, firstOf(span))
-	}
-	if err == nil {
-		err = a.check(ctx, span, manifest)
-	}
-	if err == nil {
-		err = a.index.pin(span, manifest)
+		manifest, err = a.writeInTurn(ctx, span, try)
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
-	a.wrote, a.due = absent, time.Time{}
-	a.archived.Store(span + 1)
-	return true, nil
+	a.wrote = absent
+	delete(a.attempts, span)
+	return a.index.pin(span, manifest)
 }
 
-func (a *archiver) hasTurn(span uint64) (bool, error) {
-	if a.rank == 0 || a.wrote && span+1 < a.indexedSpans() {
-		return true, nil
+// find returns the first true manifest of a span, or ErrMissing.
+func (a *archiver) find(ctx context.Context, span uint64, try *attempt) (archive.Manifest, error) {
+	for manifest, err := range a.candidates(ctx, span) {
+		digest := sha256.Sum256(manifest.Encode())
+		if err == nil && !try.rejected[digest] {
+			if err = a.check(ctx, span, manifest); err == nil {
+				return manifest, nil
+			}
+		}
+		if err != nil && !isUntrue(err) {
+			return manifest, err
+		}
+		if !try.rejected[digest] {
+			try.rejected[digest] = true
+			a.logger.Warn("the archive has a wrong copy of some blocks, so a node writes another",
+				"reason", spanError(span, err))
+		}
 	}
-	if a.due.IsZero() {
+	return archive.Manifest{}, archive.ErrMissing
+}
+
+// candidates yields the archive's manifests. If it had any, the siblings' pins follow, since theirs may have been
+// overwritten.
+func (a *archiver) candidates(ctx context.Context, span uint64) iter.Seq2[archive.Manifest, error] {
+	return func(yield func(archive.Manifest, error) bool) {
+		untouched := true
+		for manifest, err := range a.archive.Manifests(ctx, firstOf(span), lastOf(span)) {
+			untouched = false
+			if !yield(manifest, err) {
+				return
+			}
+		}
+		if untouched {
+			return
+		}
+		for answer := range a.askSpan(ctx, span) {
+			pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
+			if err == nil && !yield(pin, nil) {
+				return
+			}
+		}
+	}
+}
+
+func isUntrue(err error) bool { return archive.IsLoss(err) || errors.Is(err, errFalse) }
+
+func (a *archiver) writeInTurn(ctx context.Context, span uint64, try *attempt) (none archive.Manifest, err error) {
+	if err := a.awaitTurn(span, try); err != nil {
+		return none, err
+	}
+	if try.writer == nil {
+		if a.config.Rules != nil && a.config.Rules() >= ownKeysRules {
+			a.archive.RetireSecret()
+		}
+		try.writer, try.summary = a.archive.Begin(firstOf(span)), newSummary()
+	}
+	for try.writer.Next() <= lastOf(span) {
+		block, err := a.local.Block(try.writer.Next())
+		if err == nil {
+			err = try.writer.Add(ctx, block)
+		}
+		if err == nil {
+			err = try.summary.add(block)
+		}
+		if err != nil {
+			return none, err
+		}
+	}
+	if err := try.writer.Finish(ctx, try.summary.encode()); err != nil {
+		return none, err
+	}
+	// If two nodes wrote at once, both take the same copy.
+	written := try.writer.Manifest()
+	try.writer = nil
+	manifest, err := a.find(ctx, span, try)
+	if errors.Is(err, archive.ErrMissing) {
+		return written, a.check(ctx, span, written) // Someone has overwritten its manifest.
+	}
+	return manifest, err
+}
+
+// awaitTurn returns errWait until this node may write the span.
+func (a *archiver) awaitTurn(span uint64, try *attempt) error {
+	inBacklog := lastOf(span+1) <= a.latest.Load().GetHeight()
+	if a.config.Rank == 0 || a.wrote && inBacklog {
+		return nil
+	}
+	if try.due.IsZero() {
 		first, errFirst := a.local.Block(firstOf(span))
-		last, errLast := a.local.Block(firstOf(span+1) - 1)
+		last, errLast := a.local.Block(lastOf(span))
 		if err := errors.Join(errFirst, errLast); err != nil {
-			return false, err
+			return err
 		}
 		lasted := time.Duration(last.GetTimeUnixMs()-first.GetTimeUnixMs()) * time.Millisecond
-		wait := time.Duration(a.rank) * min(max(lasted/4, shortestTurn), longestTurn)
-		a.due = time.Now().Add(wait)
-		// There may be no further block to wake the archiver.
-		time.AfterFunc(wait, func() { wake.Raise(a.indexedMore) })
+		try.due = time.Now().Add(time.Duration(a.config.Rank) * min(max(lasted/4, shortestTurn), longestTurn))
 	}
-	return time.Now().After(a.due), nil
+	if time.Now().Before(try.due) {
+		return errWait
+	}
+	return nil
 }
 
-func (a *archiver) write(ctx context.Context, span uint64) error {
-	writer, whole := a.archive.Begin(firstOf(span)), newSummary()
-	for height := firstOf(span); height < firstOf(span+1); height++ {
-		block, err := a.local.Block(height)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(whole.add(block), writer.Add(ctx, block)); err != nil {
-			return err
-		}
-	}
-	return writer.Finish(ctx, whole.encode())
-}
-
-// check compares an archived span with those of its blocks that this node has.
+// check compares an archived span with this node's blocks.
 func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Manifest) error {
 	own := newSummary()
-	for height := firstOf(span); height < firstOf(span+1); height++ {
+	for height := firstOf(span); height <= lastOf(span); height++ {
 		block, err := a.local.Block(height)
-		if errors.Is(err, store.ErrNoBlock) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		kept, err := a.archive.Block(ctx, manifest, height)
@@ -146,31 +243,19 @@ func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Mani
 			return err
 		}
 		if !alike(block, kept) {
-			return fmt.Errorf("the archive has another block %d than this node", height)
+			return fmt.Errorf("%w block %d than this node", errFalse, height)
 		}
-		if a.verify != nil && !bytes.Equal(block.GetAttestation(), kept.GetAttestation()) {
+		if !bytes.Equal(block.GetAttestation(), kept.GetAttestation()) {
 			if err := a.verify(kept); err != nil {
-				return fmt.Errorf("the archive has another attestation than this node, which does not verify: %w", err)
+				return err
 			}
 		}
-		if err := errors.Join(own.add(block), a.keepIfNeeded(block)); err != nil {
+		if err := own.add(block); err != nil {
 			return err
 		}
 	}
-	if len(own.timesMs) == SpanBlocks && !bytes.Equal(own.encode(), manifest.Note) {
-		return errors.New("the archive has another summary of them than this node")
+	if !bytes.Equal(own.encode(), manifest.Note) {
+		return fmt.Errorf("%w summary of them than this node", errFalse)
 	}
 	return nil
-}
-
-// alike compares what every node agrees on. Each has an attestation and timings of its own.
-func alike(a, b *ledgerv1.Block) bool {
-	theirs := ledger.Sections(b)
-	for i, section := range ledger.Sections(a) {
-		if !bytes.Equal(*section, *theirs[i]) {
-			return false
-		}
-	}
-	return a.GetTimeUnixMs() == b.GetTimeUnixMs() && bytes.Equal(a.GetSeed(), b.GetSeed()) &&
-		slices.EqualFunc(a.GetStatements(), b.GetStatements(), bytes.Equal)
 }

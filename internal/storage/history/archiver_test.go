@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
 )
 
 // Of a chain this long, a node forgets the blocks up to forgettable.
@@ -69,46 +70,110 @@ func TestNothingLeavesANodeWhileTheArchiveIsDown(t *testing.T) {
 	checkReads(t, n, blocks)
 }
 
-func TestANodeKeepsWhatTheArchiveHasWrong(t *testing.T) {
-	blocks, _ := drawChain(chainBlocks)
-	verify := func(block *ledgerv1.Block) error {
-		if string(block.Attestation) == "spoiled" {
-			return errors.New("no quorum")
-		}
-		return nil
+func verifyUnspoiled(block *ledgerv1.Block) error {
+	if string(block.Attestation) == "spoiled" {
+		return errors.New("no quorum")
 	}
-	for name, forge := range map[string]func(forged []*ledgerv1.Block, whole *summary){
-		"block":       func(forged []*ledgerv1.Block, _ *summary) { forged[9].Results = []byte("other") },
-		"block 11":    func(forged []*ledgerv1.Block, _ *summary) { forged[10].Seed = []byte("other") },
-		"attestation": func(forged []*ledgerv1.Block, _ *summary) { forged[9].Attestation = []byte("spoiled") },
-		"summary":     func(_ []*ledgerv1.Block, whole *summary) { clear(whole.blocks) },
-	} {
-		forged, whole := slices.Clone(blocks[1:1+SpanBlocks]), newSummary()
-		for i, block := range forged {
-			forged[i] = proto.CloneOf(block)
-			must(t, whole.add(block))
-		}
-		forge(forged, whole)
+	return nil
+}
+
+// forgeFirstSpan puts a changed copy of the first span where every node looks first.
+func forgeFirstSpan(
+	t *testing.T, a *archive.Archive, blocks []*ledgerv1.Block, forge func([]*ledgerv1.Block, *summary),
+) archive.Manifest {
+	forged, whole := slices.Clone(blocks[1:1+SpanBlocks]), newSummary()
+	for i, block := range forged {
+		forged[i] = proto.CloneOf(block)
+		forged[i].Attestation = []byte("sound")
+		must(t, whole.add(block))
+	}
+	forge(forged, whole)
+	writer := a.Begin(1)
+	for _, block := range forged {
+		must(t, writer.Add(t.Context(), block))
+	}
+	must(t, writer.Finish(t.Context(), whole.encode()))
+	must(t, a.Put(t.Context(), writer.Manifest(), 0))
+	return writer.Manifest()
+}
+
+var forgeries = map[string]func(forged []*ledgerv1.Block, whole *summary){
+	"block":       func(forged []*ledgerv1.Block, _ *summary) { forged[9].Results = []byte("other") },
+	"block 11":    func(forged []*ledgerv1.Block, _ *summary) { forged[10].Seed = []byte("other") },
+	"attestation": func(forged []*ledgerv1.Block, _ *summary) { forged[9].Attestation = []byte("spoiled") },
+	"summary":     func(_ []*ledgerv1.Block, whole *summary) { clear(whole.blocks) },
+}
+
+func TestANodeWritesAgainWhatTheArchiveHasWrong(t *testing.T) {
+	blocks, topics := drawChain(chainBlocks)
+	for name, forge := range forgeries {
 		a, d := openArchive(t, t.TempDir()), &disk{blocks: blocks}
-		writer := a.Begin(1)
-		for _, block := range forged {
-			must(t, writer.Add(t.Context(), block))
+		forgeFirstSpan(t, a, blocks, forge)
+		config := Config{Archive: a, Verify: verifyUnspoiled}
+		n := start(t, config, d)
+		if warning := <-n.warnings; !strings.Contains(warning, "another "+name) {
+			t.Errorf("it said %s", warning)
 		}
-		must(t, writer.Finish(t.Context(), whole.encode()))
-		if warning := <-start(t, Config{Archive: a, Verify: verify}, d).warnings; !strings.Contains(warning,
-			"another "+name) || d.gone() != 0 {
-			t.Errorf("it forgot %d blocks, and said %s", d.gone(), warning)
+		awaitForgotten(t, n, d)
+		n.awaitIndex(t)
+		checkReads(t, n, blocks)
+		checkFind(t, n, blocks, topics)
+		if copies, err := config.Archived(t.Context(), 10); len(copies) != 2 || !alike(copies[1], blocks[10]) {
+			t.Errorf("the archive has the copies %v: %v", copies, err)
 		}
 	}
+}
+
+func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	for name, forgotten := range map[string]uint64{"it writes a whole span again": 0, "it keeps part of one": 8} {
+		t.Run(name, func(t *testing.T) {
+			dir, d := t.TempDir(), &disk{blocks: blocks}
+			n := startOn(t, Config{Archive: openArchive(t, dir)}, d, blocks[keptBlocks+forgotten])
+			until(t, "two spans are archived", func() bool { return n.archived.Load() == 2 && d.gone() == forgotten })
+			backup := filepath.Join(t.TempDir(), "backup")
+			must(t, os.Rename(filepath.Join(dir, "port"), backup))
+			n.Published(blocks[chainBlocks])
+			if forgotten > 0 {
+				until(t, "it warns", func() bool { return strings.Contains(<-n.warnings, "restore its objects") })
+				if d.gone() != forgotten || n.lostFrom.Load() != 1 {
+					t.Fatalf("it let go of %d blocks", d.gone())
+				}
+				lost, _ := filepath.Glob(filepath.Join(backup, "*", "*.blocks"))
+				must(t, os.Rename(lost[0], filepath.Join(dir, "port", lost[0][len(backup):])))
+			}
+			awaitForgotten(t, n, d)
+			checkReads(t, start(t, Config{Archive: openArchive(t, dir)}, d), blocks)
+		})
+	}
+}
+
+func TestAnArchiveMovesWhileItGrows(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	old, next, d, index := filepath.Join(t.TempDir(), "old"), t.TempDir(), &disk{blocks: blocks}, t.TempDir()
+	must(t, os.Mkdir(old, 0o700))
+	n := start(t, Config{IndexDir: index, Archive: openArchive(t, old)}, d)
+	awaitForgotten(t, n, d)
+	n.stop()
+
+	must(t, os.Rename(old, old+".down"))
+	n = start(t, Config{IndexDir: index, Archive: openArchive(t, next)}, d)
+	if _, err := n.Block(t.Context(), 1); !errors.Is(err, ErrOutOfReach) {
+		t.Errorf("a block that is yet to move gave %v", err)
+	}
+	must(t, os.Rename(old+".down", old))
+	until(t, "it has moved", func() bool { return !n.moving.Load() })
+	must(t, os.RemoveAll(old))
+	checkReads(t, n, blocks)
+	checkReads(t, start(t, Config{Archive: openArchive(t, next)}, d), blocks)
 }
 
 func TestAfterArchiving(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
 	dir, d, config := t.TempDir(), &disk{blocks: blocks}, Config{IndexDir: t.TempDir()}
-	config.Archive = openArchive(t, dir)
+	config.Archive, config.Needed = openArchive(t, dir), func() ([]uint64, error) { return []uint64{3}, nil }
 	n := start(t, config, d)
 	awaitForgotten(t, n, d)
-	until(t, "an archived block is kept", func() bool { _, err := n.Keep(3); return err == nil })
 	n.stop()
 
 	if _, err := Open(Config{IndexDir: config.IndexDir}, d, slog.Default(), nil); err == nil {

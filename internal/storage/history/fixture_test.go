@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,7 @@ type disk struct {
 	blocks    []*ledgerv1.Block
 	mu        sync.Mutex
 	forgotten uint64
+	covered   atomic.Uint64
 }
 
 func (d *disk) Block(height uint64) (*ledgerv1.Block, error) {
@@ -85,6 +87,11 @@ func (d *disk) Block(height uint64) (*ledgerv1.Block, error) {
 	block := proto.CloneOf(d.blocks[height])
 	block.Attestation = fmt.Appendf(nil, "%p", d)
 	return block, nil
+}
+
+func (d *disk) Cover(height uint64) (uint64, error) {
+	d.covered.Store(height)
+	return height, nil
 }
 
 func (d *disk) Forget(height uint64) error {

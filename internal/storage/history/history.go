@@ -5,12 +5,16 @@
 //
 // Invariants:
 //   - No block waits for the index or the archive.
-//   - A block leaves the node only after the node has read it back from the archive.
-//   - The index can be deleted. It is made again from the blocks and the archive.
+//   - A block leaves the node only just after the node has read it back from the archive.
+//   - An archived block is read only by a pinned manifest: one that the node compared with its own blocks, or that
+//     more of its siblings vouch for than may lie. Only if too few are left to vouch do attestations alone decide.
+//   - The proofs that the ledger still needs stay on the node.
+//   - The index can be deleted. It is made again from the blocks, the siblings and the archive.
 package history
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +27,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -38,6 +44,8 @@ const (
 type Local interface {
 	// Block returns the record of a height with its attestation, or store.ErrNoBlock.
 	Block(height uint64) (*ledgerv1.Block, error)
+	// Cover says that the blocks up to a height need not be fetched, and returns the last that Forget would delete.
+	Cover(height uint64) (freeable uint64, err error)
 	// Forget lets go of the blocks up to a height.
 	Forget(height uint64) error
 }
@@ -50,8 +58,16 @@ type Config struct {
 	Archive *archive.Archive
 	// Rank is the node's place among the ledger's nodes, from 0. They take turns to write in that order.
 	Rank int
-	// Verify, if set, checks the attestation that another node has put in the archive.
+	// Siblings are the ledger's other nodes, which know this one by Key.
+	Siblings []ledger.Node
+	Key      ed25519.PrivateKey
+	// Verify, if set, checks the attestation of a block's statements.
 	Verify func(*ledgerv1.Block) error
+	// Follows checks that a block's statements cover its events and the block before. A node with siblings needs it.
+	Follows func(previous, untrusted *ledgerv1.Block) error
+	// Needed, if set, lists the blocks whose proofs the ledger may still need, and Rules gives their version in force.
+	Needed func() ([]uint64, error)
+	Rules  func() uint32
 
 	// fs stands in for the index's disk in tests of power loss.
 	fs vfs.FS
@@ -59,17 +75,23 @@ type Config struct {
 
 // History is one node's blocks and their index. It is safe for concurrent use.
 type History struct {
+	config  Config
 	local   Local
 	archive *archive.Archive
 	logger  *slog.Logger
 	index   index
+	// links lead to the siblings.
+	links []*rpc.Client
 
-	latest                             atomic.Pointer[ledgerv1.Block]
-	published, indexedMore, wantedMore wake.Signal
-	stop                               context.CancelFunc
-	workers                            sync.WaitGroup
-	// archived counts the spans that this node has found in the archive.
-	archived atomic.Uint64
+	latest                                         atomic.Pointer[ledgerv1.Block]
+	published, indexedMore, pinnedMore, wantedMore wake.Signal
+	stop                                           context.CancelFunc
+	workers                                        sync.WaitGroup
+	// archived counts the pinned spans. lostFrom, unless 0, starts one of them that must stay on the node.
+	archived, lostFrom atomic.Uint64
+	// moving means that some objects may be only in the archive's former place.
+	moving  atomic.Bool
+	tending tending
 	// wanted has the heights that Keep waits for.
 	wanted sync.Map
 
@@ -86,19 +108,24 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	if err != nil {
 		return nil, fmt.Errorf("open the index of the history: %w", err)
 	}
-	h := &History{
-		local: local, archive: config.Archive, logger: logger, index: x,
-		published: wake.NewSignal(), indexedMore: wake.NewSignal(), wantedMore: wake.NewSignal(), open: newSummary(),
+	if config.Needed == nil {
+		config.Needed = func() ([]uint64, error) { return nil, nil }
 	}
-	if err := errors.Join(h.resume(), h.register(metrics)); err != nil {
+	h := &History{
+		config: config, local: local, archive: config.Archive, logger: logger, index: x, open: newSummary(),
+		published: wake.NewSignal(), indexedMore: wake.NewSignal(), pinnedMore: wake.NewSignal(),
+		wantedMore: wake.NewSignal(),
+	}
+	if err := errors.Join(h.resume(), h.register(metrics), h.dialSiblings()); err != nil {
 		return nil, errors.Join(err, x.db.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h.stop = stop
 	h.workers.Go(func() { h.work(ctx, h.published, "the index of the history is behind", h.indexPublished) })
 	if h.archive != nil {
-		a := &archiver{History: h, rank: config.Rank, verify: config.Verify}
+		a := newArchiver(h)
 		h.workers.Go(func() { h.work(ctx, h.indexedMore, "cannot archive, so blocks stay on this node", a.run) })
+		h.workers.Go(func() { h.work(ctx, h.pinnedMore, "cannot make the archive whole", h.tend) })
 		h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	}
 	return h, nil
@@ -116,7 +143,10 @@ func (h *History) resume() error {
 	}
 	h.indexed = indexed
 	h.archived.Store(archived)
-	return nil
+	if h.archive == nil {
+		return nil
+	}
+	return h.resumeTending()
 }
 
 // Published tells of the last block. It does not wait.
@@ -129,7 +159,10 @@ func (h *History) Published(block *ledgerv1.Block) {
 func (h *History) Close() {
 	h.stop()
 	h.workers.Wait()
-	if err := h.index.db.Close(); err != nil {
+	for _, link := range h.links {
+		link.Close()
+	}
+	if err := errors.Join(h.index.db.Flush(), h.index.db.Close()); err != nil {
 		h.logger.Warn("cannot close the index of the history", "error", err)
 	}
 }

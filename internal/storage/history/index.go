@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -24,10 +25,12 @@ const (
 	timesKind = 't'
 	// indexedKind has no name and no value. It marks a span as indexed.
 	indexedKind = 'i'
-	// archivedKind has no name. It holds the manifest that this node checked, and reads the span by.
+	// archivedKind has no name. It holds the manifest that this node has pinned, and reads the span by.
 	archivedKind = 'a'
 	// keptKind has no name, and a height in place of the span. It holds what Keep returns.
 	keptKind = 'k'
+	// tendingKind has one key, which holds a tending.
+	tendingKind = 'w'
 )
 
 const (
@@ -89,30 +92,41 @@ func (x index) add(span uint64, s *summary) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// pin returns once the manifest is on the disk. A node that lost it after freeing the span's blocks would
-// have nothing to check the archive against.
+var errUnpinned = errors.New("this node has no manifest of them")
+
 func (x index) pin(span uint64, manifest archive.Manifest) error {
-	manifest.Note = nil
-	if err := x.db.Set(key(archivedKind, nil, span), manifest.Encode(), pebble.NoSync); err != nil {
-		return err
+	return x.set(key(archivedKind, nil, span), manifest.Encode())
+}
+
+// pinned fails with errUnpinned if there is none. The manifest may lack its note.
+func (x index) pinned(span uint64) (archive.Manifest, error) {
+	encoded, err := x.get(key(archivedKind, nil, span))
+	if encoded == nil {
+		return archive.Manifest{}, cmp.Or(err, errUnpinned)
+	}
+	return archive.DecodeManifest(encoded, firstOf(span), lastOf(span))
+}
+
+func (x index) set(key, value []byte) error { return x.db.Set(key, value, pebble.NoSync) }
+
+// settle deletes some nameless keys, and returns once the whole index is on the disk.
+func (x index) settle(kind byte, unwanted iter.Seq[uint64]) error {
+	for number := range unwanted {
+		if err := x.db.Delete(key(kind, nil, number), pebble.NoSync); err != nil {
+			return err
+		}
 	}
 	return x.db.Flush()
 }
 
-func (x index) pinned(span uint64) (manifest archive.Manifest, found bool, err error) {
-	encoded, err := x.get(key(archivedKind, nil, span))
-	if encoded == nil {
-		return manifest, false, err
-	}
-	manifest, err = archive.DecodeManifest(encoded)
-	return manifest, true, err
-}
-
-func (x index) set(key, value []byte) error {
-	if err := x.db.Set(key, value, pebble.NoSync); err != nil {
-		return err
-	}
-	return x.flush()
+// numbers returns those of a kind's nameless keys.
+func (x index) numbers(kind byte) (map[uint64]bool, error) {
+	found := map[uint64]bool{}
+	return found, x.between([]byte{kind}, []byte{kind + 1}, func(entries *pebble.Iterator) {
+		for more := entries.First(); more; more = entries.Next() {
+			found[spanIn(entries.Key())] = true
+		}
+	})
 }
 
 // get returns nil for a key that is absent.

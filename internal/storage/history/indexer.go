@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -36,7 +35,7 @@ func (h *History) indexPublished(ctx context.Context) error {
 				err = h.closeSpan(whole)
 			}
 		}
-		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, archive.ErrMissing) {
+		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, errUnpinned) {
 			return nil // The node is still fetching these blocks from its peers.
 		} else if err != nil {
 			return err
@@ -72,10 +71,4 @@ func (h *History) indexedHeight() uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.indexed*SpanBlocks + uint64(len(h.open.timesMs))
-}
-
-func (h *History) indexedSpans() uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.indexed
 }

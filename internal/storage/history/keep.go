@@ -1,74 +1,132 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Keep returns a block's statements and attestation, and keeps them on the node for good. It is for the
-// few blocks that a node needs whenever it starts, even while the archive is down. It never waits for
-// the archive: it fails, and has the block fetched for a later call.
+// Keep returns the proof of a block that Config.Needed names: its statements and attestation. It never waits. If
+// the node lacks the proof it fails, and has it fetched for a later call.
 func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
-	if h.archive == nil {
-		return h.local.Block(height)
+	block, err := h.ownProof(height)
+	if h.archive != nil && errors.Is(err, store.ErrNoBlock) {
+		h.want(height)
+		return nil, fmt.Errorf("the proof of block %d is being fetched", height)
 	}
-	encoded, err := h.index.get(key(keptKind, nil, height))
-	if err != nil {
-		return nil, err
-	} else if encoded != nil {
-		kept := new(ledgerv1.Block)
-		return kept, proto.Unmarshal(encoded, kept)
-	}
-	block, err := h.local.Block(height)
-	if errors.Is(err, store.ErrNoBlock) {
-		h.wanted.Store(height, true)
-		wake.Raise(h.wantedMore)
-		return nil, fmt.Errorf("block %d is being fetched from the archive", height)
-	} else if err != nil {
-		return nil, err
-	}
-	return block, h.keep(block)
+	return block, err
 }
 
-// keepIfNeeded keeps the blocks that prove a ledger's encryption key, before they leave the node.
-func (h *History) keepIfNeeded(block *ledgerv1.Block) error {
-	if slices.ContainsFunc(block.GetStatements(), route.KeyTopic.Matches) ||
-		slices.ContainsFunc(block.GetStatements(), route.RotationTopic.Matches) {
-		return h.keep(block)
+func (h *History) ownProof(height uint64) (*ledgerv1.Block, error) {
+	block, absent := h.local.Block(height)
+	if !errors.Is(absent, store.ErrNoBlock) {
+		return block, absent
 	}
-	return nil
+	encoded, err := h.index.get(key(keptKind, nil, height))
+	if encoded == nil {
+		return nil, cmp.Or(err, absent)
+	}
+	block = new(ledgerv1.Block)
+	return block, proto.Unmarshal(encoded, block)
+}
+
+func proofOf(block *ledgerv1.Block) *ledgerv1.Block {
+	return &ledgerv1.Block{
+		Height: block.GetHeight(), Statements: block.GetStatements(), Attestation: block.GetAttestation(),
+	}
 }
 
 func (h *History) keep(block *ledgerv1.Block) error {
-	encoded, err := proto.Marshal(&ledgerv1.Block{
-		Height: block.GetHeight(), Statements: block.GetStatements(), Attestation: block.GetAttestation(),
-	})
+	encoded, err := proto.Marshal(proofOf(block))
 	if err != nil {
 		return err
 	}
 	return h.index.set(key(keptKind, nil, block.GetHeight()), encoded)
 }
 
-// fetchWanted keeps the blocks that Keep could not find.
-func (h *History) fetchWanted(ctx context.Context) error {
-	for height := range h.wanted.Range {
-		block, err := h.Block(ctx, height.(uint64))
+// keepNeeded keeps the proofs that the ledger needs of the blocks up to a height, and deletes those that it no
+// longer needs. They and all pins are on the disk when it returns, but for proofs that no sibling gives now.
+func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
+	needed, errNeeded := h.config.Needed()
+	kept, errKept := h.index.numbers(keptKind)
+	if err := errors.Join(errNeeded, errKept); err != nil {
+		return err
+	}
+	// A rotation comes before the blocks that it is needed to verify.
+	slices.Sort(needed)
+	h.wanted.Clear()
+	siblingsAnswer := true
+	for _, height := range slices.Compact(needed) {
+		if kept[height] || height > upTo {
+			delete(kept, height)
+			continue
+		}
+		block, err := h.local.Block(height)
+		if errors.Is(err, store.ErrNoBlock) {
+			if siblingsAnswer = siblingsAnswer && h.keepVouched(ctx, height) == nil; !siblingsAnswer {
+				h.want(height)
+			}
+			continue
+		}
 		if err == nil {
 			err = h.keep(block)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return h.index.settle(keptKind, maps.Keys(kept))
+}
+
+// keepVouched keeps a proof whose statements enough siblings agree on.
+func (h *History) keepVouched(ctx context.Context, height uint64) error {
+	same := map[route.Hash]int{}
+	for answer := range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*historyv1.ProofResponse, error) {
+		return s.Proof(ctx, &historyv1.ProofRequest{Height: height})
+	}) {
+		block := answer.GetBlock()
+		if block.GetHeight() != height || h.verify(block) != nil {
+			continue
+		}
+		commitment := route.Commit(block.GetStatements()).Root()
+		if same[commitment]++; same[commitment] == h.witnesses() {
+			return h.keep(block)
+		}
+	}
+	return fmt.Errorf("too few other nodes have the proof of block %d", height)
+}
+
+func (h *History) want(height uint64) {
+	h.wanted.Store(height, true)
+	wake.Raise(h.wantedMore)
+}
+
+// fetchWanted keeps the proofs that the node lacks, from its siblings or else from the archive.
+func (h *History) fetchWanted(ctx context.Context) (failure error) {
+	for wanted := range h.wanted.Range {
+		height := wanted.(uint64)
+		if h.keepVouched(ctx, height) != nil {
+			block, err := h.Block(ctx, height)
+			if err == nil {
+				err = h.keep(block)
+			}
+			if err != nil {
+				failure = err
+				continue
+			}
+		}
 		h.wanted.Delete(height)
 	}
-	return nil
+	return cmp.Or(failure, h.index.flush())
 }

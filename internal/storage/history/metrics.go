@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,9 @@ func (h *History) register(metrics prometheus.Registerer) error {
 				if h.archive == nil {
 					return h.latest.Load().GetHeight()
 				}
-				return h.archived.Load() * SpanBlocks
+				if h.moving.Load() {
+					return 0
+				}
+				return cmp.Or(h.lostFrom.Load(), h.archived.Load()*SpanBlocks+1) - 1
 			}))
 }

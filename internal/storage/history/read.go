@@ -41,18 +41,11 @@ func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	manifest, pinned, err := h.index.pinned(spanOf(height))
-	if err == nil && !pinned {
-		// Another node may have the block, if the archive has not.
-		if manifest, err = h.archive.Manifest(ctx, firstOf(spanOf(height))); errors.Is(err, archive.ErrMissing) {
-			return nil, localErr
-		}
-	}
-	if err == nil {
-		block, err = h.archive.Block(ctx, manifest, height)
-	}
+	block, err := h.archivedBlock(ctx, height)
 	switch {
-	case errors.Is(err, archive.ErrMissing), errors.Is(err, archive.ErrDamaged):
+	case errors.Is(err, errWait):
+		return nil, localErr // Another node has the block.
+	case archive.IsLoss(err) && !h.moving.Load():
 		return nil, fmt.Errorf("block %d is %w: %w", height, ErrLost, err)
 	case err != nil:
 		return nil, fmt.Errorf("block %d is %w: %w", height, ErrOutOfReach, err)
@@ -60,11 +53,31 @@ func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, er
 	return block, nil
 }
 
+func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	span := spanOf(height)
+	manifest, err := h.index.pinned(span)
+	pinned := err == nil
+	if errors.Is(err, errUnpinned) {
+		manifest, err = h.vouched(ctx, span, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	block, err := h.archive.Block(ctx, manifest, height)
+	if pinned && archive.IsLoss(err) && h.repin(ctx, span, manifest) {
+		return h.archivedBlock(ctx, height)
+	} else if err != nil {
+		return nil, err
+	}
+	return block, h.verify(block)
+}
+
 // archivedSummary stands in for the blocks of a span that the node does not have.
 func (h *History) archivedSummary(ctx context.Context, span uint64) (*summary, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	manifest, err := h.archive.Manifest(ctx, firstOf(span))
+	manifest, err := h.index.pinned(span)
+	if err == nil && len(manifest.Note) == 0 {
+		manifest.Note, err = h.summarize(ctx, span, manifest, h.verify)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ const SpanBlocks = 64
 
 // Span n holds the blocks from firstOf(n) on.
 func firstOf(span uint64) uint64  { return span*SpanBlocks + 1 }
+func lastOf(span uint64) uint64   { return (span + 1) * SpanBlocks }
 func spanOf(height uint64) uint64 { return (height - 1) / SpanBlocks }
 
 // A topic is a kind of call that ended in a block. As a question, an empty name stands for any, and

@@ -19,14 +19,14 @@ func (s *Store) Gap() (first, last uint64, found bool) {
 func (h *history) gap() (short *run, last uint64) {
 	runs := h.all()
 	for i, r := range runs[:len(runs)-1] {
-		if last := runs[i+1].first - 1; r.height.Load() < last {
+		if last := runs[i+1].first - 1; max(r.height.Load(), h.covered.Load()) < last {
 			return r, last
 		}
 	}
 	return nil, 0
 }
 
-// Backfill adds attested records from the start of the gap, and syncs them. It ignores those that Forget has
+// Backfill adds attested records from the start of the gap, and syncs them. It ignores those that Cover has
 // covered meanwhile. It may run beside the ledger's own work.
 func (s *Store) Backfill(records []*ledgerv1.Block) error {
 	if err := s.Err(); err != nil {

@@ -28,6 +28,8 @@ type history struct {
 	runBytes int64
 	// runs is replaced and never edited.
 	runs atomic.Pointer[[]*run]
+	// covered is a height up to which no gap counts.
+	covered atomic.Uint64
 	// editing is held to replace runs, and to add to any but the last.
 	editing sync.Mutex
 	// using is held for reading to use a run that Forget might close.

@@ -95,6 +95,15 @@ func TestPowerCutAtEveryWriteOfImportingAndForgetting(t *testing.T) {
 	copyState(t, s, peer)
 	committed.Store(50)
 	backfill(t, s, 10)
+	if freeable, err := s.Cover(28); err != nil || freeable != 28 {
+		t.Fatalf("covering part of the gap would free up to block %d: %v", freeable, err)
+	}
+	if first, _, _ := s.Gap(); first != 29 {
+		t.Fatalf("the gap that is left starts at %d", first)
+	}
+	if _, err := s.Block(14); err != nil {
+		t.Fatalf("covering deleted a block: %v", err)
+	}
 	forget(30)
 	if first, last, _ := s.Gap(); first != 31 || last != 49 {
 		t.Fatalf("the gap is from %d to %d", first, last)

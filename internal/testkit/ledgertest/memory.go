@@ -209,5 +209,8 @@ type memoryState struct {
 
 func (s memoryState) Release() { s.lent.Add(-1) }
 
-// Forget implements history.Local. It frees nothing.
+// Cover implements history.Local. It frees nothing.
+func (m *Memory) Cover(uint64) (uint64, error) { return 0, nil }
+
+// Forget implements history.Local.
 func (m *Memory) Forget(uint64) error { return nil }

@@ -1,0 +1,23 @@
+package catchup
+
+import (
+	"bytes"
+	"fmt"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Follows checks a block's time and events against its state statement, if it has one, and that it continues the
+// block before. That is nil for the first.
+func Follows(previous, untrusted *ledgerv1.Block) error {
+	var commitment route.Hash
+	if previous != nil {
+		commitment = commitmentOf(previous)
+	}
+	report := reportDigest(commitment, untrusted)
+	if chained(untrusted) && !bytes.HasSuffix(lastStatement(untrusted), report[:]) {
+		return fmt.Errorf("the events of block %d are not those of its state statement", untrusted.GetHeight())
+	}
+	return nil
+}

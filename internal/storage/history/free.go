@@ -1,0 +1,88 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
+)
+
+const (
+	// keptBlocks stay on the node though they are archived, for the readers that are only a little behind.
+	keptBlocks = 160
+	// forgetEvery spaces the requests to free the disk, in blocks.
+	forgetEvery = 8
+)
+
+// free deletes the node's copy of archived blocks. That may be days after it checked them, so it first makes sure
+// that the archive has them still.
+func (a *archiver) free(ctx context.Context) error {
+	old := max(a.latest.Load().GetHeight(), keptBlocks) - keptBlocks
+	height := min(a.archived.Load()*SpanBlocks, old-old%forgetEvery)
+	if height == 0 {
+		return nil
+	}
+	if !a.gathered {
+		// The node answers once its gap is covered, and other nodes may then rely on it.
+		if err := a.keepNeeded(ctx, a.archived.Load()*SpanBlocks); err != nil {
+			return err
+		}
+		a.gathered = true
+	}
+	freeable, err := a.local.Cover(height)
+	if err != nil || freeable <= a.forgotten {
+		return err
+	}
+	for span := spanOf(a.forgotten + 1); span <= spanOf(freeable); span++ {
+		if err := a.confirm(ctx, span, freeable); err != nil {
+			a.lostFrom.Store(firstOf(span))
+			return spanError(span, err)
+		}
+	}
+	a.lostFrom.Store(0)
+	if err := a.keepNeeded(ctx, freeable); err != nil {
+		return err
+	}
+	if err := a.local.Forget(freeable); err != nil {
+		return err
+	}
+	a.forgotten = freeable
+	return nil
+}
+
+// confirm succeeds once the archive has every block of a span that the node is about to delete.
+func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
+	if !a.holds(firstOf(span)) && !a.holds(min(lastOf(span), freeable)) {
+		return nil
+	}
+	manifest, err := a.index.pinned(span)
+	if err != nil {
+		return err
+	}
+	lost, err := a.archive.Lost(ctx, manifest)
+	switch {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(lost, a.holds):
+		return a.archive.Publish(ctx, manifest)
+	case a.holdsWhole(span):
+		return a.store(ctx, span)
+	}
+	if a.repin(ctx, span, manifest) {
+		return errWait // The new copy is confirmed in its turn.
+	}
+	return fmt.Errorf("the archive has lost block %d, so restore its objects: %w", lost[0], archive.ErrMissing)
+}
+
+// holds counts a block that cannot be read, so that a failing disk is never taken for a gap.
+func (h *History) holds(height uint64) bool {
+	_, err := h.local.Block(height)
+	return !errors.Is(err, store.ErrNoBlock)
+}
+
+func (h *History) holdsWhole(span uint64) bool {
+	return h.holds(firstOf(span)) && h.holds(lastOf(span))
+}

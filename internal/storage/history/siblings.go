@@ -1,0 +1,112 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
+	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+)
+
+// askTimeout covers a handshake with a distant node.
+const askTimeout = 2 * time.Second
+
+type sibling = historyv1connect.HistoryServiceClient
+
+// dialSiblings does no I/O.
+func (h *History) dialSiblings() error {
+	for _, node := range h.config.Siblings {
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: h.config.Key})
+		if err != nil {
+			return err
+		}
+		h.links = append(h.links, link)
+	}
+	return nil
+}
+
+// witnesses is how many siblings must agree for one of them to be honest.
+func (h *History) witnesses() int { return len(h.links)/3 + 1 }
+
+// askSiblings asks all at once, and yields the answers as they come. It leaves out those that fail.
+func askSiblings[Answer any](
+	ctx context.Context, h *History, ask func(context.Context, sibling) (*Answer, error),
+) iter.Seq[*Answer] {
+	return func(yield func(*Answer) bool) {
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		answers := make(chan *Answer, len(h.links))
+		for _, link := range h.links {
+			asking.Go(func() {
+				answer, err := ask(ctx, historyv1connect.NewHistoryServiceClient(link.Client))
+				if err != nil {
+					answer = nil
+				}
+				answers <- answer
+			})
+		}
+		for range h.links {
+			if answer := <-answers; answer != nil && !yield(answer) {
+				return
+			}
+		}
+	}
+}
+
+func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq[*historyv1.SpanResponse] {
+	return askSiblings(ctx, h, func(ctx context.Context, s sibling) (*historyv1.SpanResponse, error) {
+		return s.Span(ctx, &historyv1.SpanRequest{Span: span})
+	})
+}
+
+// Register adds the HistoryService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
+func (h *History) Register(server *connect.Server) {
+	historyv1connect.RegisterHistoryServiceHandler(server, service{h})
+}
+
+type service struct{ *History }
+
+func (s service) authorize(ctx context.Context) error {
+	caller, known := rpcserver.Caller(ctx)
+	if !known || !slices.ContainsFunc(s.config.Siblings, func(n ledger.Node) bool { return n.Key == caller }) {
+		return connect.NewError(connect.CodePermissionDenied, "only the ledger's own nodes may read its history")
+	}
+	return nil
+}
+
+func (s service) Span(ctx context.Context, request *historyv1.SpanRequest) (*historyv1.SpanResponse, error) {
+	if err := s.authorize(ctx); err != nil {
+		return nil, err
+	}
+	// The blocks are looked at first, since they are deleted only after the manifest is pinned.
+	held := s.holdsWhole(request.GetSpan())
+	manifest, err := s.index.pinned(request.GetSpan())
+	if s.archive == nil || errors.Is(err, errUnpinned) {
+		return &historyv1.SpanResponse{Unarchived: held}, nil
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err.Error())
+	}
+	return &historyv1.SpanResponse{Manifest: s.archive.WithKey(manifest).Encode()}, nil
+}
+
+func (s service) Proof(ctx context.Context, request *historyv1.ProofRequest) (*historyv1.ProofResponse, error) {
+	if err := s.authorize(ctx); err != nil {
+		return nil, err
+	}
+	block, err := s.ownProof(request.GetHeight())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err.Error())
+	}
+	return &historyv1.ProofResponse{Block: proofOf(block)}, nil
+}

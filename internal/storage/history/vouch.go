@@ -1,0 +1,179 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// vouched returns a true manifest of a span without the node's own blocks. Any one node can write what it likes to
+// the archive, so enough siblings must have pinned the same. If they have pinned different copies, and the caller
+// may wait for the archive, the copies are read and compared.
+func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none archive.Manifest, err error) {
+	var pins []archive.Manifest
+	answered, unarchived := 0, 0
+	for answer := range h.askSpan(ctx, span) {
+		answered++
+		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
+		if err == nil {
+			pins = append(pins, pin)
+		} else if answer.GetUnarchived() {
+			unarchived++
+		}
+		if err == nil && h.isAgreed(pin, pins, true) {
+			return pin, nil
+		}
+	}
+	for _, pin := range pins {
+		if h.isAgreed(pin, pins, false) {
+			pin.Note = nil // The indexer reads the blocks instead.
+			return pin, nil
+		}
+	}
+	switch {
+	case mayRead && len(pins) >= h.witnesses():
+		return h.agreeByContent(ctx, span, pins)
+	case unarchived > 0:
+		return none, errWait
+	case mayRead && answered == len(h.links):
+		return h.believeArchive(ctx, span, pins)
+	}
+	return none, fmt.Errorf("%d other nodes must vouch for them, and %d answered", h.witnesses(), answered)
+}
+
+// isAgreed reports whether enough pins have a manifest's parts, and if asked its note too.
+func (h *History) isAgreed(manifest archive.Manifest, pins []archive.Manifest, withNote bool) bool {
+	same := 0
+	for _, pin := range pins {
+		if h.archive.SameParts(manifest, pin) && (!withNote || bytes.Equal(manifest.Note, pin.Note)) {
+			same++
+		}
+	}
+	return same >= h.witnesses()
+}
+
+func (h *History) agreeByContent(
+	ctx context.Context, span uint64, pins []archive.Manifest,
+) (none archive.Manifest, err error) {
+	failures, same := errors.New("too few of the other nodes' copies are alike"), map[route.Hash]int{}
+	for _, pin := range pins {
+		digest := sha256.New()
+		pin.Note, err = h.summarize(ctx, span, pin, func(block *ledgerv1.Block) error {
+			for _, field := range agreedFields(block) {
+				digest.Write(codec.AppendUints(nil, uint64(len(field))))
+				digest.Write(field)
+			}
+			return h.verify(block)
+		})
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		content := route.Hash(digest.Sum(nil))
+		if same[content]++; same[content] == h.witnesses() {
+			return pin, nil
+		}
+	}
+	return none, failures
+}
+
+// believeArchive is for a span that no set of nodes can vouch for: the node is alone, or their indexes are gone.
+func (h *History) believeArchive(
+	ctx context.Context, span uint64, pins []archive.Manifest,
+) (none archive.Manifest, err error) {
+	copies, err := offered(ctx, h.archive, span)
+	if err != nil {
+		return none, err
+	}
+	// A later copy was written because the first is wrong.
+	slices.Reverse(copies)
+	failure := archive.ErrMissing
+	for _, manifest := range append(pins, copies...) {
+		if len(h.links) == 0 {
+			return manifest, nil // Nobody else can have written it.
+		}
+		if manifest.Note, failure = h.prove(ctx, span, manifest); failure == nil {
+			return manifest, nil
+		}
+	}
+	return none, fmt.Errorf("the manifest of blocks %d to %d: %w", firstOf(span), lastOf(span), failure)
+}
+
+// prove checks a span by its attestations, and that it continues the span before. It returns the manifest's note.
+func (h *History) prove(ctx context.Context, span uint64, manifest archive.Manifest) (note []byte, err error) {
+	var previous *ledgerv1.Block
+	if span > h.archived.Load() {
+		return nil, errors.New("earlier blocks are yet to be checked")
+	} else if span > 0 {
+		if previous, err = h.Block(ctx, firstOf(span)-1); err != nil {
+			return nil, err
+		}
+	}
+	return h.summarize(ctx, span, manifest, func(block *ledgerv1.Block) error {
+		if err := errors.Join(h.verify(block), h.config.Follows(previous, block)); err != nil {
+			return err
+		}
+		previous = block
+		if slices.ContainsFunc(block.GetStatements(), route.RotationTopic.Matches) {
+			return h.keep(block) // The next block is verified by it.
+		}
+		return nil
+	})
+}
+
+// summarize reads a span from the archive, shows each block to accept, and returns the note for its manifest.
+func (h *History) summarize(
+	ctx context.Context, span uint64, manifest archive.Manifest, accept func(*ledgerv1.Block) error,
+) ([]byte, error) {
+	whole := newSummary()
+	for height := firstOf(span); height <= lastOf(span); height++ {
+		block, err := h.archive.Block(ctx, manifest, height)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(accept(block), whole.add(block)); err != nil {
+			return nil, err
+		}
+	}
+	return whole.encode(), nil
+}
+
+// repin takes another copy of a span in place of a lost one, if the other nodes have written one.
+func (h *History) repin(ctx context.Context, span uint64, lost archive.Manifest) bool {
+	manifest, err := h.vouched(ctx, span, false)
+	return err == nil && !h.archive.SameParts(manifest, lost) && h.index.pin(span, manifest) == nil
+}
+
+func (h *History) verify(block *ledgerv1.Block) error {
+	if h.config.Verify == nil {
+		return nil
+	}
+	if err := h.config.Verify(block); err != nil {
+		return fmt.Errorf("%w attestation than the validators': %w", errFalse, err)
+	}
+	return nil
+}
+
+// agreedFields lists what all nodes have alike of a block. Each has an attestation and timings of its own.
+func agreedFields(block *ledgerv1.Block) [][]byte {
+	fields := [][]byte{
+		codec.AppendUints(nil, uint64(block.GetTimeUnixMs()), uint64(len(block.GetStatements()))), block.GetSeed(),
+	}
+	for _, section := range ledger.Sections(block) {
+		fields = append(fields, *section)
+	}
+	return append(fields, block.GetStatements()...)
+}
+
+func alike(a, b *ledgerv1.Block) bool {
+	return slices.EqualFunc(agreedFields(a), agreedFields(b), bytes.Equal)
+}
