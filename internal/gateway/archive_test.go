@@ -82,7 +82,12 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 
 	// It comes back without the ledger's objects.
 	n.Check(os.Rename(dir+".down", dir))
-	for _, err := range oldReads() {
+	_, errWithdraw := port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "first"})
+	_, errCancel := port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "first"})
+	_, errCall := port.Call(n.Ctx, &ferryv1.CallRequest{
+		Call: &ferryv1.Call{From: "echo", To: "bank/echo", Key: "first", Payload: []byte("hello")}, Wait: true,
+	})
+	for _, err := range append(oldReads(), errWithdraw, errCancel, errCall) {
 		wantFailure(t, err, connect.CodeDataLoss, ferryv1.Cause_CAUSE_HISTORY_LOST, ferryv1.Retry_RETRY_NEVER)
 	}
 }

@@ -63,13 +63,14 @@ type plannedLedger struct {
 	start    time.Time
 	delay    time.Duration
 	reject   bool
+	shuns    int
 	next     uint64
 	arrivals []time.Duration
 	sessions map[txn.Session]bool
 }
 
 func (l *plannedLedger) Move() {}
-func (l *plannedLedger) Shun() {}
+func (l *plannedLedger) Shun() { l.shuns++ }
 
 func (l *plannedLedger) SubmitWithin(
 	_ context.Context, _ time.Duration, req *ledgerv1.SubmitRequest,
@@ -149,6 +150,27 @@ func TestRejectedSessionLeavesItsCallsUnknown(t *testing.T) {
 		}
 		if held, _ := q.state(); held.calls != 0 || len(l.sessions) != 2 {
 			t.Errorf("%d calls are held, after %d sessions", held.calls, len(l.sessions))
+		}
+	})
+}
+
+func TestANodeIsShunnedWhenBlocksPassWithoutTheBatchesThatItTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &plannedLedger{start: time.Now(), next: 1, sessions: map[txn.Session]bool{}}
+		q := testQueue(Limits{Calls: 1 << 20, Bytes: 1 << 30, BlockBytes: 1 << 20, Interval: time.Second})
+		s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
+			slog.New(slog.DiscardHandler))
+		go s.run(t.Context())
+		q.add(newMailbox(new(usage)), 0, sends("a", 1, 100))
+		// The first may be a faulty proposer's.
+		for height, want := range []int{0, 1} {
+			time.Sleep(time.Second)
+			if err := s.settle(&ledgerv1.Block{Height: uint64(height + 1)}, nil); err != nil {
+				t.Fatal(err)
+			}
+			if synctest.Wait(); l.shuns != want {
+				t.Errorf("after block %d, %d nodes were shunned", height+1, l.shuns)
+			}
 		}
 	})
 }

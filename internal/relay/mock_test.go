@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/network/identity"
@@ -219,6 +221,10 @@ func (l *mockLedger) respond(s *mockStream, response *ledgerv1.CarryResponse) {
 	if l.mute[s.relay] || s.node.silent || s.node.stuck && len(response.GetHeads()) > 0 && response.GetEcho() == 0 {
 		return
 	}
+	if s.node.lie != nil {
+		response = proto.CloneOf(response)
+		s.node.lie(response)
+	}
 	select {
 	case s.responses <- response:
 	default:
@@ -276,6 +282,10 @@ func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 		l.previewed++
 	}
 	for _, encoded := range request.GetDeliveries() {
+		if s.node.drops {
+			response.Cursors = append(response.Cursors, claimed(encoded))
+			continue
+		}
 		l.admit(s, encoded)
 	}
 	for _, watch := range request.GetOutgoing() {
@@ -347,7 +357,9 @@ func (l *mockLedger) ReadRoute(
 ) (*ledgerv1.ReadRouteResponse, error) {
 	response := &ledgerv1.ReadRouteResponse{}
 	return response, l.read(ctx, func() {
-		response.Head = l.head(request.GetPeer())
+		if response.Head = l.head(request.GetPeer()); nodeOf(ctx).lie != nil {
+			return
+		}
 		for n := request.GetAfter() + 1; n <= min(request.GetAfter()+8, response.GetHead().GetSegment()); n++ {
 			response.Deliveries = append(response.Deliveries, l.delivery(request.GetPeer(), n))
 		}
@@ -361,7 +373,7 @@ func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*le
 		response.Height = node.height()
 		for peer := range l.incoming {
 			head, cursor := &ledgerv1.Head{}, l.cursor(peer)
-			if !node.stuck {
+			if !node.stuck && node.lie == nil {
 				head = l.head(peer)
 			}
 			var link route.Hash

@@ -8,16 +8,41 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/envelope"
 )
 
 // A mockNode is one server of a mock ledger. The network's lock guards it.
 type mockNode struct {
 	// A silent node answers nothing. One that is stuck answers, but shows no new block.
 	silent, stuck bool
+	// lie changes what it says on a stream, and has it hide its heads from reads. One that drops deliveries claims
+	// that it took them.
+	lie   func(*ledgerv1.CarryResponse)
+	drops bool
+}
+
+func claimed(delivery []byte) *ledgerv1.Cursor {
+	sealed, err := envelope.Decode(delivery)
+	if err != nil {
+		panic(err)
+	}
+	return &ledgerv1.Cursor{
+		Peer: sealed.Seal.Source, Pending: sealed.Seal.Head.Segment, Offered: sealed.Seal.Head.Segment,
+		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED,
+	}
+}
+
+func ofCursors(change func(*ledgerv1.Cursor)) func(*ledgerv1.CarryResponse) {
+	return func(response *ledgerv1.CarryResponse) {
+		for _, cursor := range response.Cursors {
+			change(cursor)
+		}
+	}
 }
 
 type nodeKey struct{}
@@ -62,7 +87,7 @@ func newReplicatedNetwork(t *testing.T) (*network, *runningRelay) {
 	return n, r
 }
 
-// R16: one relay is enough, even if the node that it chose hangs or falls behind.
+// R16: one relay is enough, even if the node that it chose hangs, falls behind or lies.
 func TestARelayLeavesABadNode(t *testing.T) {
 	for _, c := range []struct {
 		name, ledger string
@@ -71,6 +96,21 @@ func TestARelayLeavesABadNode(t *testing.T) {
 		{"silent source", "a", mockNode{silent: true}},
 		{"silent destination", "b", mockNode{silent: true}},
 		{"stuck source", "a", mockNode{stuck: true}},
+		{"source keeps heads back", "a", mockNode{lie: func(r *ledgerv1.CarryResponse) { r.Heads = nil }}},
+		{"source keeps deliveries back", "a", mockNode{lie: func(r *ledgerv1.CarryResponse) {
+			for _, head := range r.Heads {
+				head.Delivery = nil
+			}
+		}}},
+		{"destination claims what it drops", "b", mockNode{drops: true}},
+		{"destination ignores deliveries", "b", mockNode{
+			drops: true, lie: func(r *ledgerv1.CarryResponse) { r.Cursors = nil },
+		}},
+		{"destination claims to be ahead", "b", mockNode{lie: ofCursors(func(c *ledgerv1.Cursor) { c.Pending += 99 })}},
+		{"destination claims a freeze", "b", mockNode{lie: ofCursors(func(c *ledgerv1.Cursor) { c.Frozen = true })}},
+		{"destination gives a false root", "b", mockNode{
+			lie: ofCursors(func(c *ledgerv1.Cursor) { c.TrustRoot = []byte("false") }),
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			n, _ := newReplicatedNetwork(t)
@@ -79,6 +119,8 @@ func TestARelayLeavesABadNode(t *testing.T) {
 					*s.node = c.fault
 				}
 			})
+			// The answer to the first may be what misleads the relay.
+			n.send("a", "b")
 			n.send("a", "b")
 		})
 	}

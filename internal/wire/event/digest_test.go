@@ -1,9 +1,13 @@
 package event_test
 
 import (
+	"bytes"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // R17
@@ -34,6 +38,48 @@ func TestTheDigestCoversWhatContractsSayAndNotTheBrokersWording(t *testing.T) {
 	} {
 		if other.Digest() == plain.Digest() {
 			t.Errorf("the digest does not cover %s", name)
+		}
+	}
+}
+
+// A reader believes whatever has the attested digest, so no byte but those of a sentence may change without it.
+func TestNoChangeThatKeepsTheDigestChangesMoreThanASentence(t *testing.T) {
+	place := event.Place{Peer: "bank", Pair: route.Pair{From: "desk", To: "echo", Lane: 1}, Index: 7}
+	batch := event.BatchResult{Sequence: 2, Results: []event.Result{
+		{Code: event.Saved, Place: event.Place{Index: 7}},
+		{Code: event.Conflict, Place: place, SavedHeight: 3, Detail: "taken"},
+		{Code: event.Full, RetryAfter: time.Second, Detail: "full"},
+		{Code: event.Declined, Detail: "no funds"},
+	}}
+	outcome := event.Outcome{Place: place, Key: "key", Timed: true, Parent: []byte("parent"), Result: []byte("result")}
+	block := event.Block{
+		Results: batch.AppendTo(nil), Outcomes: outcome.AppendTo(nil), Seed: []byte("seed"),
+		Verdicts: (&event.Verdict{Place: place, Payload: []byte("payload")}).AppendTo(nil),
+		Offers:   (&event.Offer{Place: place, Last: 9, Round: 1}).AppendTo(nil),
+		Logs:     (&event.Log{Service: "desk", Data: []byte("log")}).AppendTo(nil),
+		Notices:  (&event.Notice{Kind: event.Frozen, Peer: "bank", Text: "forked"}).AppendTo(nil),
+	}
+	digest := block.Digest()
+	for name, c := range map[string]struct {
+		section   []byte
+		sentences []string
+	}{
+		"results": {block.Results, []string{"taken", "full"}}, "notices": {block.Notices, []string{"forked"}},
+		"outcomes": {section: block.Outcomes}, "verdicts": {section: block.Verdicts}, "offers": {section: block.Offers},
+		"logs": {section: block.Logs}, "seed": {section: block.Seed},
+	} {
+		bare := string(c.section)
+		for _, sentence := range c.sentences {
+			bare = strings.Replace(bare, sentence, strings.Repeat("?", len(sentence)), 1)
+		}
+		for at, was := range bytes.Clone(c.section) {
+			for change := 1; change < 256; change++ {
+				c.section[at] = was ^ byte(change)
+				if inSentence := bare[at] != was; block.Digest() == digest && !inSentence {
+					t.Fatalf("byte %d of the %s may be %#x", at, name, c.section[at])
+				}
+			}
+			c.section[at] = was
 		}
 	}
 }
