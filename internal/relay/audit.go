@@ -18,9 +18,9 @@ const (
 	auditRest = time.Second
 	// nodeSkew is how far apart sound nodes of a quiet machine may see one event.
 	nodeSkew = 100 * time.Millisecond
-	// A relay changes nodes for a route that has failed so often in a row, once in changeRest at most.
-	failuresToChange = 3
-	changeRest       = 3 * time.Second
+	// A relay changes nodes for a route that has failed so often in a row. Its rests double while that does not help.
+	failuresToChange   = 3
+	maxChangeDoublings = 7
 )
 
 // told is what the nodes in use have said of a route, whatever else the relay has learned.
@@ -79,9 +79,13 @@ func (t *track) suspect() {
 		t.source.auditIfRested(now)
 		t.destination.auditIfRested(now)
 	}
+	if a.Failures == 0 {
+		t.changes = 0
+	}
 	// A false delivery and a false trust root look alike, so the ends take turns.
 	if a.Failures >= failuresToChange && !a.fetching && now >= t.mayChangeAt {
-		t.changes, t.mayChangeAt = t.changes+1, now+changeRest+sweepStrains*t.relay.strained(now)
+		rest := suspectEvery<<min(t.changes, maxChangeDoublings) + sweepStrains*t.relay.strained(now)
+		t.changes, t.mayChangeAt = t.changes+1, now+rest
 		if end := [...]*link{t.destination, t.source}[t.changes%2]; end.client.Witnesses() > 1 {
 			end.client.Move()
 		}

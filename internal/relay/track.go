@@ -26,7 +26,7 @@ type track struct {
 	relay *relay
 	ends
 	unit rank.Unit
-	// changes counts the nodes left for this route's sake. It and mayChangeAt are for suspectForEver alone.
+	// changes counts the nodes left since the route last moved. It and mayChangeAt are for suspectForEver alone.
 	changes     int
 	mayChangeAt time.Duration
 

@@ -77,6 +77,13 @@ func (n *Network) Peer(l, peer *Ledger) registry.Peer {
 
 // TrustRoot is the trust root of a ledger when it has these validators. An attached ledger has the one in the file.
 func (n *Network) TrustRoot(l *Ledger, validators []identity.PublicKey) route.TrustRoot {
+	return l.rootOf(validators)
+}
+
+// GenesisRoot is the ledger's first trust root.
+func (l *Ledger) GenesisRoot() route.TrustRoot { return l.rootOf(l.Validators) }
+
+func (l *Ledger) rootOf(validators []identity.PublicKey) route.TrustRoot {
 	if l.TrustRoot != nil {
 		return route.TrustRoot{Kind: l.TrustRoot.Kind, Data: l.TrustRoot.Data}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
@@ -165,22 +166,30 @@ func TestAReadWaitsForNodesToReachOneHeightAndNeverGoesBack(t *testing.T) {
 }
 
 func TestFindHidesNoBlockAndAlwaysAdvances(t *testing.T) {
-	for name, lie := range map[string]*ledgerv1.FindResponse{
-		"omits":      {Height: 1 << 60, Through: 1 << 60},
-		"holds back": {Height: 50, Through: 3},
-	} {
-		sound, liar := says(50, ""), says(50, "")
-		sound.found, liar.found = &ledgerv1.FindResponse{Height: 50, Heights: []uint64{10, 13}, Through: 20}, lie
-		nodes := serve(t, 4, liar, sound, sound, sound)
-		for range orders {
-			found, err := clientOf(t, nodes).Find(t.Context(), &ledgerv1.FindRequest{From: 10, To: 20})
-			must(t, err)
-			whole := found.Through == 20 && slices.Equal(found.Heights, []uint64{10, 13})
-			start := found.Through == 10 && slices.Equal(found.Heights, []uint64{10})
-			if found.Height != 50 || !whole && !start {
-				t.Fatalf("beside a node that %s, got %v", name, found)
+	finds := func(height, through uint64, heights ...uint64) *witness {
+		w := says(50, "")
+		w.found = &ledgerv1.FindResponse{Height: height, Heights: heights, Through: through}
+		return w
+	}
+	sound, request := finds(50, 20, 10, 13), &ledgerv1.FindRequest{From: 10, To: 20}
+	for name, liar := range map[string]*witness{"omits": finds(1<<60, 1<<60), "holds back": finds(50, 3)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			indexed := serve(t, 4, liar, sound, sound, sound)
+			indexing := serve(t, 4, liar, sound, finds(50, 20, 10, 13, 19), finds(50, 20, 10, 13, 18, 19))
+			for range orders {
+				found, err := clientOf(t, indexed).Find(t.Context(), request)
+				if must(t, err); !proto.Equal(found, sound.found) {
+					t.Fatalf("got %v", found)
+				}
+				found, err = clientOf(t, indexing).Find(t.Context(), request)
+				must(t, err)
+				whole := found.Through == 20 && slices.Contains(found.Heights, 13)
+				if !slices.Contains(found.Heights, 10) || !whole && found.Through != 10 {
+					t.Fatalf("from nodes that differ, got %v", found)
+				}
 			}
-		}
+		})
 	}
 }
 

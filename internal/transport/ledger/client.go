@@ -53,7 +53,7 @@ func NodesOf(l *netfile.Ledger) (nodes []Node) {
 	for _, rotation := range l.Rotations {
 		validators = rotation.Validators
 	}
-	genesis := string(new(netfile.Network).TrustRoot(l, l.Validators).Encode())
+	genesis := string(l.GenesisRoot().Encode())
 	for _, node := range l.Nodes {
 		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis})
 	}

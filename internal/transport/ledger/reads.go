@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -105,9 +106,26 @@ func (c *Client) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 	return read(ctx, c, service.Lookup, request)
 }
 
-// Find returns the blocks in which certain calls ended. Sound nodes may name different blocks beside those, so it
-// takes all that any of enough nodes names, and none of them can hide one.
+// Find returns the blocks in which certain calls ended.
 func (c *Client) Find(ctx context.Context, request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
+	answers, err := reading[*ledgerv1.FindRequest, *ledgerv1.FindResponse]{
+		method: service.Find, anyHeight: true,
+		alike: func(a, b *ledgerv1.FindResponse) bool {
+			return a.Through == b.Through && slices.Equal(a.Heights, b.Heights)
+		},
+	}.all(ctx, c, request)
+	if c.witnesses > 1 && connect.CodeOf(err) == connect.CodeUnavailable {
+		return c.findAny(ctx, request)
+	} else if err != nil {
+		return nil, err
+	}
+	byHeight := func(a, b *ledgerv1.FindResponse) int { return cmp.Compare(a.Height, b.Height) }
+	return slices.MinFunc(answers, byHeight), nil
+}
+
+// findAny is for nodes that are building their indexes, and so name other blocks too, each its own. It takes all
+// that any of enough nodes names, and so none of them can hide one.
+func (c *Client) findAny(ctx context.Context, request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
 	answers, err := reading[*ledgerv1.FindRequest, *ledgerv1.FindResponse]{
 		method: service.Find, anyHeight: true, alike: func(_, _ *ledgerv1.FindResponse) bool { return true },
 	}.all(ctx, c, request)
