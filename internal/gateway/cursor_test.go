@@ -66,6 +66,8 @@ func TestCursorsThatTheLedgerNeverGaveAreRefused(t *testing.T) {
 	if res, err := stream.Receive(); err != nil || res.Cursor.Height != own.Height || res.Cursor.Mark != own.Mark {
 		t.Errorf("resuming at %v: %v, %v", own, res, err)
 	}
+	wantCursorRefused(t, n, n.Link("port", n.Token("port")),
+		&ferryv1.Cursor{Height: own.Height - 1, Position: 7, Mark: own.Mark})
 }
 
 func TestALedgerMadeAfreshEndsItsGatewayAndItsCursors(t *testing.T) {
