@@ -42,6 +42,8 @@ type Env struct {
 	Proposal Proposal
 	// Limits bounds the runs of slow services. It too comes from the proposer, and any bytes are safe.
 	Limits []byte
+	// Orders are the admin's, to skip calls (R23). If there are none here, any at the end of Limits count.
+	Orders []byte
 	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
 	Allow func(Work) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
@@ -91,7 +93,8 @@ type Block struct {
 	nowMs  int64
 	agenda agenda
 	// quotas are in the order of EncodeLimits.
-	quotas []quota
+	quotas   []quota
+	skipping skipping
 
 	stats     Stats
 	rotation  *route.TrustRoot
@@ -121,6 +124,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	}
 	block.adoptVersions()
 	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
+	block.readOrders()
 	block.agenda = block.readAgenda()
 	block.handler.block = block
 	block.adoptKey()

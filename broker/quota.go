@@ -21,21 +21,26 @@ type Work struct {
 }
 
 // EncodeLimits gives Env.Limits. It takes the most runs of each service's queued work, in the registry's order,
-// and then likewise of each Send. Zero is no limit.
-func EncodeLimits(runs []uint64) []byte {
-	for len(runs) > 0 && runs[len(runs)-1] == 0 {
+// and then likewise of each Send. Zero is no limit. Any orders, as in Env.Orders, come after those.
+func EncodeLimits(runs []uint64, orders ...byte) []byte {
+	for len(orders) == 0 && len(runs) > 0 && runs[len(runs)-1] == 0 {
 		runs = runs[:len(runs)-1]
 	}
-	return codec.AppendUints(nil, runs...)
+	return append(codec.AppendUints(nil, runs...), orders...)
 }
 
 // DecodeLimits accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
 func DecodeLimits(encoded []byte, services int) []uint64 {
+	runs, _ := splitLimits(encoded, services)
+	return runs
+}
+
+func splitLimits(encoded []byte, services int) (runs []uint64, orders []byte) {
 	runs, in := make([]uint64, 2*services), codec.NewReader(encoded)
 	for i := 0; i < len(runs) && in.Len() > 0 && in.Err() == nil; i++ {
 		runs[i] = in.Uint()
 	}
-	return runs
+	return runs, in.Rest()
 }
 
 // quota is one limit in this block, if it is not zero, and the runs so far.
@@ -60,6 +65,9 @@ func (p *pair) queuedWork() Work {
 }
 
 func (b *Block) allowance(work Work) Allowance {
+	if b.skipping.rested[work] {
+		return Spent
+	}
 	if b.env.Allow != nil {
 		return b.env.Allow(work)
 	}

@@ -25,7 +25,9 @@ func (b *Block) settle(p *pair) bool {
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
 			Result: h.lend(receipt.Body),
 		}
-		if failed := h.run(func() error { return handler(h, outcome) }); failed != nil {
+		if failed := h.run(func() error { return handler(h, outcome) }); failed == skipped {
+			m.waived = true
+		} else if failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)
 			return false
 		}

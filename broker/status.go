@@ -193,7 +193,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
 			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
 			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages,
-			Undecided:      r.undecided,
+			Undecided: r.undecided, Answered: r.outbound.outcomes,
 			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
 		}
 		if r.acked != r.head {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/skip"
 )
 
 // Run names one run of a contract's handler.
@@ -15,7 +16,20 @@ type Run struct {
 	Handler string
 	Pair    contract.Pair
 	Index   uint64
+	// Key is set for a Send.
+	Key string
 }
+
+// Call names the run in any block.
+func (r Run) Call() skip.Call {
+	if r.Handler == "Send" {
+		return skip.Call{Handler: r.Handler, Pair: r.Pair, Key: r.Key}
+	}
+	return skip.Call{Handler: r.Handler, Pair: r.Pair, Index: r.Index}
+}
+
+// Order is the one that would skip the run, unsigned.
+func (r Run) Order() skip.Order { return skip.Order{Height: r.Height, Call: r.Call()} }
 
 // Work names the limit that the run counts against.
 func (r Run) Work() Work { return Work{r.Service, r.Handler == "Send"} }
@@ -27,6 +41,7 @@ func (r Run) String() string {
 
 // Watcher is told of each run, on the goroutine that makes the block. It cannot change a block's result.
 type Watcher interface {
+	// Started may stop the block by panicking with a kv.Failure.
 	Started(Run)
 	// Panicked comes while the handler's stack is still there to be read.
 	Panicked(cause any)
@@ -36,9 +51,12 @@ type Watcher interface {
 // Watch sets the broker's one watcher. It must be called before any block is made.
 func (b *Broker) Watch(watcher Watcher) { b.watcher = watcher }
 
-// watched runs a handler under guard, and counts it against its service's quota.
+// watched runs a handler under guard, unless it is to be skipped, and counts it against its service's quota.
 func (h *handlerContext) watched(handler func() error) *failure {
 	b := h.block
+	if len(b.skipping.orders) > 0 && b.skips(h.named()) {
+		return skipped
+	}
 	if q := b.quotaOf(Work{h.service, !h.queued}); q != nil {
 		q.used++
 	}
@@ -56,6 +74,7 @@ func (h *handlerContext) named() Run {
 	run := Run{Height: b.env.Height, Service: h.service}
 	if !h.queued {
 		run.Handler, run.Pair, run.Index = "Send", b.addresses(h.sends[0].pair), h.sends[0].message.Index
+		run.Key = h.sends[0].key
 		return run
 	}
 	run.Handler, run.Pair, run.Index = "Execute", b.addresses(h.stepping), h.stepping.done+1

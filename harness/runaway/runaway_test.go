@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,12 +24,24 @@ const corrected = "FERRY_TEST_CORRECTED"
 var engines = []string{"sim", "comet"}
 
 func TestMain(m *testing.M) {
-	clitest.MainWith(m, map[string]contract.Contract{"unruly": {Send: lock, Execute: execute}})
+	clitest.MainWith(m, map[string]contract.Contract{
+		"unruly": {Send: lock, Execute: execute, Callback: pay, Query: query},
+	})
 }
 
 func lock(_ contract.Context, call contract.Call) error {
-	if string(call.Payload) == "dawdle" {
+	switch string(call.Payload) {
+	case "dawdle":
 		time.Sleep(10 * time.Millisecond)
+	case "hang-first":
+		time.Sleep(time.Hour)
+	}
+	return nil
+}
+
+func pay(_ contract.Context, outcome contract.Outcome) error {
+	if string(outcome.Result) == "hang-after" {
+		time.Sleep(time.Hour)
 	}
 	return nil
 }
@@ -45,8 +59,19 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 		time.Sleep(time.Hour)
 	case order == "overflow":
 		return fmt.Append(nil, recurse(0)), nil
+	case strings.HasPrefix(order, "overflow-"):
+		overflow(order)
 	}
 	return fmt.Append(nil, ctx.Height()), nil
+}
+
+// overflow ends the process as "overflow" does, but needs no gigabyte for it.
+func overflow(order string) {
+	if order == "overflow-late" {
+		time.Sleep(600 * time.Millisecond)
+	}
+	debug.SetMaxStack(1 << 20)
+	recurse(0)
 }
 
 func recurse(depth int) int {
@@ -59,13 +84,15 @@ func recurse(depth int) int {
 func onEachEngine(t *testing.T, test func(o *clitest.Operator)) {
 	t.Parallel()
 	for _, engine := range engines {
-		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, "--engine", engine,
-				"--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
-			t.Cleanup(o.LogOnFailure)
-			test(o)
-		})
+		t.Run(engine, func(t *testing.T) { test(running(t, engine)) })
 	}
+}
+
+func running(t *testing.T, engine string) *clitest.Operator {
+	o := clitest.Running(t, "--engine", engine,
+		"--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
+	t.Cleanup(o.LogOnFailure)
+	return o
 }
 
 const culprit = "Execute of service desk, for index 2 of port/echo -> customs/desk lane 0"
@@ -112,11 +139,15 @@ func send(o *clitest.Operator, order string) {
 
 // resume follows the runbook.
 func resume(o *clitest.Operator, order string) {
+	program, err := os.ReadFile(os.Args[0])
+	o.Must(err)
+	build := filepath.Join(o.TempDir(), "corrected")
+	o.Must(os.WriteFile(build, program, 0o700))
 	var specs []launch.Spec
 	for _, node := range nodes(o) {
 		node.Kill()
 		spec := node.Spec
-		spec.Env = append(spec.Env, corrected+"=1")
+		spec.Binary, spec.Env = build, append(spec.Env, corrected+"=1")
 		specs = append(specs, spec)
 	}
 	o.Must(o.Group.StartAll(o.Context(), specs))
@@ -125,11 +156,11 @@ func resume(o *clitest.Operator, order string) {
 	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
 }
 
-func nodes(o *clitest.Operator) (running []*launch.Process) {
+func nodes(o *clitest.Operator) (all []*launch.Process) {
 	for _, node := range o.Network().Ledger("customs").Nodes {
-		running = append(running, o.Group.Process(node.Name))
+		all = append(all, o.Group.Process(node.Name))
 	}
-	return running
+	return all
 }
 
 func logOf(o *clitest.Operator, p *launch.Process) string {

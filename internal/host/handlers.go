@@ -3,11 +3,13 @@ package host
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"time"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/skip"
 )
 
 const (
@@ -23,9 +25,10 @@ const (
 // handlers times the runs of contracts' handlers. It limits slow services, whose queued work has a share of
 // half of each interval, and names a run that does not return.
 type handlers struct {
-	share  time.Duration
-	logger *slog.Logger
-	tell   func(stuck string)
+	share   time.Duration
+	logger  *slog.Logger
+	process Stuck
+	orders  orders
 
 	mu      sync.Mutex
 	timings map[broker.Work]*timing
@@ -37,18 +40,60 @@ type handlers struct {
 	height                uint64
 	slowQueued, slowSends time.Duration
 
+	// attempt is nil unless the block in hand is undecided.
+	attempt *Attempt
+	// fatal is the call that ended the last process, and parked says that the run in hand is that one.
+	fatal  *skip.Call
+	parked bool
+	// noted says that a file names the run in hand, as it does every run until waryUntil.
+	noted     bool
+	waryUntil time.Time
+
 	watchdog    *time.Timer
 	panicLogged time.Time
 }
 
+// watchHandlers takes up from where the last process left off, before any block is made.
+func (h *Host) watchHandlers() error {
+	config := &h.config
+	if config.Stuck.Tell == nil {
+		config.Stuck.Tell = func(string) {}
+	}
+	h.handlers = handlers{
+		share: config.Interval / 2, logger: config.Logger, process: config.Stuck, timings: map[broker.Work]*timing{},
+		orders: orders{path: filepath.Join(config.Stuck.Dir, ordersFile), target: h.limits.Target, chain: &h.chain},
+	}
+	h.queries = newQueries(h.config)
+	config.Broker.Watch(&h.handlers)
+	if config.Stuck.Dir == "" {
+		return nil
+	}
+	h.handlers.recallCrash()
+	return h.handlers.orders.load()
+}
+
 // Started implements broker.Watcher.
 func (h *handlers) Started(run broker.Run) {
+	if parked := h.start(run); parked {
+		select {}
+	}
+}
+
+func (h *handlers) start(run broker.Run) (parked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.parked = h.vet(run)
 	h.run, h.started, h.looks = run, time.Now(), 0
+	if h.parked {
+		h.looks = stuckAfterLooks - 1
+	}
+	if h.started.Before(h.waryUntil) {
+		h.note()
+	}
 	if h.watchdog == nil {
 		h.watchdog = time.AfterFunc(lookEvery, h.look)
 	}
+	return h.parked
 }
 
 // Panicked implements broker.Watcher.
@@ -68,7 +113,10 @@ func (h *handlers) Ended() {
 	defer h.mu.Unlock()
 	if h.looks >= stuckAfterLooks {
 		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", time.Since(h.started))
-		h.tell("")
+		h.process.Tell("")
+	}
+	if h.noted {
+		h.eraseNote()
 	}
 	if !h.started.IsZero() {
 		// One long run may have been a pause of the whole process.
@@ -87,21 +135,23 @@ func (h *handlers) look() {
 	}
 	switch h.looks++; h.looks {
 	case warnAfterLooks:
+		h.note()
 		h.logger.Warn("a handler is taking long, and the ledger waits for it", "handler", h.run.String())
 	case stuckAfterLooks:
 		h.logger.Error("a handler has not returned, and this node makes no block until it does",
 			"handler", h.run.String())
-		h.tell(h.run.String())
+		h.process.Tell(h.run.String())
+	}
+	if h.looks >= stuckAfterLooks && h.process.Restart != nil && h.worthLeaving() {
+		h.process.Restart(h.run.String())
+		return
 	}
 	h.watchdog.Reset(lookEvery)
 }
 
-// stuck names the run that has not returned, if there is one.
-func (h *handlers) stuck() string {
+// stuck returns the run that has not returned, if there is one.
+func (h *handlers) stuck() (broker.Run, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.looks < stuckAfterLooks {
-		return ""
-	}
-	return h.run.String()
+	return h.run, h.looks >= stuckAfterLooks
 }

@@ -80,8 +80,7 @@ type Config struct {
 	Sightings sighting.Config
 	// Reads is nil unless some reads are to come from other blocks than the latest.
 	Reads Reads
-	// Stuck, if set, gets the name of a handler's run that has not returned, and "" if it does after all.
-	Stuck   func(run string)
+	Stuck   Stuck
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -112,6 +111,7 @@ type Host struct {
 	streams   streams
 	prompter  prompter
 	handlers  handlers
+	queries   *queries
 	budget    budget
 	disk      diskWatch
 	senders   senders
@@ -154,13 +154,9 @@ func New(config Config) (*Host, error) {
 		announcer: announcer{boxes: map[*outbox]struct{}{}},
 	}
 	h.intake.senders, h.limits.NowMs = &h.senders, h.chain.timeMs
-	if config.Stuck == nil {
-		config.Stuck = func(string) {}
+	if err := h.watchHandlers(); err != nil {
+		return nil, fmt.Errorf("read the orders to skip calls: %w", err)
 	}
-	h.handlers = handlers{
-		share: config.Interval / 2, logger: config.Logger, tell: config.Stuck, timings: map[broker.Work]*timing{},
-	}
-	config.Broker.Watch(&h.handlers)
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{h}); err != nil {
 			return nil, err

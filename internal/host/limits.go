@@ -108,16 +108,18 @@ func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
 	return broker.Limited
 }
 
-// Limits gives the Env.Limits for a proposer to write into the next block, from the blocks that this node has run.
+// Limits gives the Env.Limits for a proposer to write into the next block, from the blocks that this node has run
+// and the orders that it holds.
 func (h *Host) Limits() []byte {
 	latest := h.chain.latest.Load()
 	if latest == nil {
 		return nil
 	}
-	return h.handlers.limits(latest.roles.registry.Services, latest.block.GetHeight())
+	height := latest.block.GetHeight()
+	return h.handlers.limits(latest.roles.registry.Services, height, h.Orders(height+1)...)
 }
 
-func (h *handlers) limits(services []registry.Service, height uint64) []byte {
+func (h *handlers) limits(services []registry.Service, height uint64, orders ...byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	busy := map[bool]uint64{}
@@ -138,7 +140,7 @@ func (h *handlers) limits(services []registry.Service, height uint64) []byte {
 			most[i] = max(1, t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took)/max(1, busy[work.Send]))
 		}
 	}
-	return broker.EncodeLimits(most)
+	return broker.EncodeLimits(most, orders...)
 }
 
 // Overrun is for a block that is running under these limits and could still be replaced. Once its slow runs have

@@ -181,9 +181,10 @@ func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledger
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
 		cannotSubmit, _ := s.intake.cannotSubmit.Load().(string)
+		stuck, order := s.stuckRun(r.Publication)
 		return &ledgerv1.RoutesResponse{
 			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: r.Routes(),
-			StuckHandler: s.handlers.stuck(), Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
+			StuckHandler: stuck, StuckOrder: order, Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
 			CannotSubmit: cannotSubmit,
 		}, nil
 	})
@@ -237,10 +238,10 @@ func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledg
 	})
 }
 
-func (s service) Query(_ context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.QueryResponse, error) {
 		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
-			output, err := r.QueryContract(request.GetService(), input)
+			output, err := s.queries.answer(ctx, r, request.GetService(), input)
 			return output, len(output), err
 		})
 		return &ledgerv1.QueryResponse{Height: r.height, Outputs: outputs}, err

@@ -809,9 +809,11 @@ type RouteStatus struct {
 	// When the cursor last moved.
 	ReceivedUnixMs int64 `protobuf:"varint,13,opt,name=received_unix_ms,json=receivedUnixMs,proto3" json:"received_unix_ms,omitempty"`
 	// Why the peer is frozen; empty if it is not.
-	Frozen        string `protobuf:"bytes,14,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	HeadLink      []byte `protobuf:"bytes,15,opt,name=head_link,json=headLink,proto3" json:"head_link,omitempty"`
-	CursorLink    []byte `protobuf:"bytes,16,opt,name=cursor_link,json=cursorLink,proto3" json:"cursor_link,omitempty"`
+	Frozen     string `protobuf:"bytes,14,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	HeadLink   []byte `protobuf:"bytes,15,opt,name=head_link,json=headLink,proto3" json:"head_link,omitempty"`
+	CursorLink []byte `protobuf:"bytes,16,opt,name=cursor_link,json=cursorLink,proto3" json:"cursor_link,omitempty"`
+	// Those of the unsettled calls whose receipts have arrived.
+	Answered      uint64 `protobuf:"varint,17,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +960,13 @@ func (x *RouteStatus) GetCursorLink() []byte {
 	return nil
 }
 
+func (x *RouteStatus) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
 // WaitingCall is an undecided call in a pair's inbox.
 type WaitingCall struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1074,7 +1083,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"holdDetail\x12\x14\n" +
 	"\x05round\x18\r \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\xf6\x03\n" +
+	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\x92\x04\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1093,7 +1102,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06frozen\x18\x0e \x01(\tR\x06frozen\x12\x1b\n" +
 	"\thead_link\x18\x0f \x01(\fR\bheadLink\x12\x1f\n" +
 	"\vcursor_link\x18\x10 \x01(\fR\n" +
-	"cursorLink\"g\n" +
+	"cursorLink\x12\x1a\n" +
+	"\banswered\x18\x11 \x01(\x04R\banswered\"g\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +

@@ -6,6 +6,8 @@ import "time"
 type outlook struct {
 	slot     time.Time
 	patience time.Duration
+	// held is the longest that this node has held a prevote at the height. Others may be that far behind it.
+	held time.Duration
 	// absent has the validators whose proposals are not worth waiting for.
 	absent map[address]bool
 }
@@ -22,7 +24,7 @@ type misses struct {
 //
 // A validator is present if its node is connected, signing, and has the last block. It may be a little late with that.
 func (n *node) outlook() *outlook {
-	b, view := n.ballot, &outlook{slot: n.ballot.slot, patience: n.pacer.patience()}
+	b, view := n.ballot, &outlook{slot: n.ballot.slot, patience: n.pacer.patience(), held: n.ballot.longestHold}
 	ready := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height >= b.height-1 })
 	nearly := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height == b.height-2 })
 	for _, validator := range n.chain.epoch.turns {

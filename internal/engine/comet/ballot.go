@@ -44,6 +44,9 @@ type ballot struct {
 	decidedBy    int
 	heardDecided time.Time
 
+	// longestHold is the longest that a prevote has waited for a trial.
+	longestHold time.Duration
+
 	trial  atomic.Pointer[trial]
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -75,9 +78,7 @@ func (n *node) newBallot() {
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
 func (b *ballot) close(decided hash) *executed {
 	b.cancel()
-	if t := b.trial.Load(); t != nil && t.manifest.id != decided {
-		t.abandoned.Store(true)
-	}
+	b.trial.Load().conclude(decided)
 	b.jobs.Wait()
 	t := b.trial.Swap(nil)
 	if t == nil || t.block == nil {

@@ -8,6 +8,7 @@
 // Invariants:
 //   - A published block was executed alike by a quorum, and is on each of their disks (R11).
 //   - CometBFT sees no block whose transactions are not on this node's disk.
+//   - A validator prevotes only for a block whose handlers it has run, or that a quorum has backed (R23).
 //   - No node takes part in a height until the block before it is attested.
 //   - A node that has just started votes for and answers nothing until it has caught up with its peers.
 //   - Nor does a node that has been shown an attestation of a later block than it has.
@@ -33,6 +34,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
@@ -105,7 +107,7 @@ type Config struct {
 	// Waiting, if set, is told why it does not answer, and "" when it does.
 	Waiting func(reason string)
 	// Stuck is as in host.Config.
-	Stuck func(run string)
+	Stuck host.Stuck
 
 	// skew is how wrong the machine's clock is from the start, in tests.
 	skew time.Duration

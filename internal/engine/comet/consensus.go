@@ -53,7 +53,7 @@ type machine struct {
 	announced *types.Proposal
 }
 
-// These are a machine's outputs, beside the *types.Vote that it signs and the error that ends it.
+// These are a machine's outputs, beside a *doubt, the *types.Vote that it signs and the error that ends it.
 type (
 	// position is a round that it has entered. A value sent to begin ends its wait in round 0: the
 	// proposer proposes, and any other validator gives up on the proposal.
@@ -230,12 +230,12 @@ func (m *machine) setTimeouts(now *cstypes.RoundState) {
 		next++
 	}
 	firstPass, proposer := int(next) < len(m.epoch.turns), m.epoch.proposer(now.Height, next)
-	propose := max(time.Until(view.slot), 0) + view.patience + view.patience*time.Duration(next)/2
+	propose := max(time.Until(view.slot), 0) + view.patience + view.patience*time.Duration(next)/2 + view.held
 	timedByDriver := next == 0 && now.Height != m.first
 	if proposer != m.self && (timedByDriver || firstPass && view.absent[proposer]) {
 		propose = 0
 	}
-	stragglers := view.patience / 10 * time.Duration(1+now.Round)
+	stragglers := (view.patience/10 + view.held/2) * time.Duration(1+now.Round)
 	m.settings.TimeoutPropose, m.settings.TimeoutPrevote, m.settings.TimeoutPrecommit = propose, stragglers, stragglers
 	if id, _ := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); firstPass && id.IsZero() &&
 		now.Step >= cstypes.RoundStepPrecommit {
@@ -244,8 +244,8 @@ func (m *machine) setTimeouts(now *cstypes.RoundState) {
 	m.settings.TimeoutProposeDelta, m.settings.TimeoutPrevoteDelta, m.settings.TimeoutPrecommitDelta = 0, 0, 0
 }
 
-// application is the machine's ABCI application. It accepts every block, since the driver gives CometBFT
-// only those that this node would vote for.
+// application is the machine's ABCI application. The driver gives CometBFT only blocks that it has no objection to,
+// so all that is left to ask is how their trials went.
 type application struct {
 	abci.BaseApplication
 	machine *machine
@@ -265,10 +265,26 @@ func (a application) PrepareProposal(
 }
 
 func (a application) ProcessProposal(
-	context.Context, *abci.RequestProcessProposal,
+	_ context.Context, request *abci.RequestProcessProposal,
 ) (*abci.ResponseProcessProposal, error) {
-	a.machine.announce() // now, and not after the syncs of this validator's prevote
-	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+	m, now := a.machine, &a.machine.state.RoundState
+	m.announce() // now, and not after this validator's trial
+	d := &doubt{
+		height: now.Height, round: now.Round, manifest: hash(request.Txs[0]), since: time.Now(),
+		blockID: types.BlockID{Hash: request.Hash, PartSetHeader: now.ProposalBlockParts.Header()},
+		answer:  make(chan bool, 1),
+	}
+	m.tell(d)
+	status := abci.ResponseProcessProposal_REJECT
+	select {
+	case accepted := <-d.answer:
+		if accepted {
+			status = abci.ResponseProcessProposal_ACCEPT
+		}
+	case <-m.ctx.Done(): // a machine that is stopping signs nothing
+	}
+	m.setTimeouts(now)
+	return &abci.ResponseProcessProposal{Status: status}, nil
 }
 
 func (application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {

@@ -132,6 +132,8 @@ func TestRestartKeepsTheLock(t *testing.T) {
 						return vote
 					} else if err, is := output.(error); is {
 						t.Fatal(err)
+					} else if asked, is := output.(*doubt); is {
+						asked.answer <- true
 					}
 				}
 				return nil

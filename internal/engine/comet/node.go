@@ -51,11 +51,12 @@ type node struct {
 	keys     *validatorKeys
 	signer   *signer
 	seatedIn *epoch
-	// machine runs while the node is signing. It was last at that position, and may want a block.
+	// machine runs while the node is signing. It was last at that position, and may want a block or a verdict.
 	signing bool
 	machine *machine
 	at      position
 	wanted  *wanted
+	doubt   *doubt
 	misses  map[address]misses
 
 	peers      []*peer
@@ -149,6 +150,7 @@ func (n *node) openHost() (err error) {
 	past := cfg.History
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
+	cfg.Stuck.Signed = n.disk.store.Height
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,

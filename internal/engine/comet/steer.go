@@ -51,6 +51,7 @@ func (n *node) steer() (err error) {
 	}
 	n.machine.outlook.Store(view)
 	n.judgeTrial(view.patience * 3 / 4)
+	n.settleDoubt()
 	n.propose()
 	if n.at.height != b.height {
 		return nil
@@ -83,7 +84,7 @@ func (n *node) stopMachine() {
 		return
 	}
 	n.machine.stop()
-	n.machine, n.at, n.wanted = nil, position{}, nil
+	n.machine, n.at, n.wanted, n.doubt = nil, position{}, nil, nil
 	b := n.ballot
 	b.joined, b.begun, b.repeated, b.own = false, false, false, nil
 	for _, p := range b.proposals {
@@ -101,6 +102,8 @@ func (n *node) hearMachine(output any) error {
 		n.at = output
 	case wanted:
 		n.wanted = &output
+	case *doubt:
+		n.doubt = output
 	case *types.Vote:
 		n.metrics.voted.Set(float64(output.Height))
 		n.cast(output)
@@ -137,7 +140,7 @@ func (n *node) giveVotes() {
 	}
 }
 
-// giveProposal shows the machine its round's proposal, once this node has it whole and would vote for it.
+// giveProposal shows the machine its round's proposal, once this node has it whole and has no objection.
 // No objection stands against a block that a quorum has backed: some may be locked on it, and could vote for no other.
 // An early proposal is kept waiting, with a quarter of the interval allowed for clocks that differ.
 func (n *node) giveProposal() {
@@ -150,7 +153,7 @@ func (n *node) giveProposal() {
 	if n.awaitsKey(p) {
 		return
 	}
-	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) || !p.refused && n.withholds(p) {
+	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) {
 		return
 	}
 	if g.refusal != nil && !b.votes.backed(p.blockID) {

@@ -6,42 +6,78 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // judgeEvery is how often a trial that has lasted is looked at.
 const judgeEvery = 20 * time.Millisecond
 
-var errAbandoned = errors.New("another block was decided")
+var errAbandoned = errors.New("another block took its place")
 
-// trial is the run of a height's first content, ahead of any decision. A proposer cuts its block before anybody
-// has run it, so only this shows that a quick service has turned slow. The node holds its prevote until the handlers
-// have run. If they overrun it casts none, and the next round's proposer, who has seen the same, limits them.
+// trial is the run of a content ahead of any decision. A validator prevotes only for a block whose handlers it has run
+// to their end, or that a quorum has backed. So the handlers of a decided block return, and one that hangs leaves its
+// height open for a block with the admin's order to skip it (R23).
 //
-// A height has one trial, and the hold has a bound, so a trial never costs more than one round.
+// A proposer cuts its block before anybody has run it, so only a trial shows that a quick service has turned slow. If
+// the handlers overrun, the node prevotes for nothing, and the next round's proposer, who has seen the same, limits them.
 type trial struct {
+	host.Attempt
 	manifest *manifest
-	began    time.Time
-	// passed is set once no handler is left to run.
-	passed atomic.Bool
-	// block may be read once the ballot's jobs have ended. It is nil after an error, which comes again if the block is
-	// decided.
-	block *executed
+	// began is set once the trial before has ended, since a node runs one block at a time.
+	began atomic.Pointer[time.Time]
+	// passed is set once no handler is left to run, and failed if the node must not vote for the block.
+	passed, failed atomic.Bool
 	// abandoned stops the run after the handler in hand.
 	abandoned atomic.Bool
-
-	// These belong to the driver. heldSince is when the prevote was otherwise ready.
-	failed    bool
-	heldSince time.Time
+	// block may be read once ended is closed. It is nil after an error, which comes again if the block is decided.
+	block *executed
+	ended chan struct{}
+	// before is the trial that this one replaced, until that has ended.
+	before atomic.Pointer[trial]
 }
 
-// try starts the height's trial, unless it has had one. Any goroutine may call it.
-func (n *node) try(b *ballot, c *content) {
-	t := &trial{manifest: c.manifest, began: time.Now()}
-	if b.unrunnable != nil || !b.trial.CompareAndSwap(nil, t) {
+// doubt is the machine's question whether to prevote for a block. The machine does nothing until it is answered, so
+// no round times out on a block that is still running.
+type doubt struct {
+	height   int64
+	round    int32
+	manifest hash
+	blockID  types.BlockID
+	since    time.Time
+	answer   chan bool
+}
+
+// try starts the height's first trial, unless it has had one. Any goroutine may call it.
+func (n *node) try(b *ballot, c *content) { n.tryAfter(b, nil, c) }
+
+// tryAfter starts a trial in place of another, if that is still the ballot's.
+func (n *node) tryAfter(b *ballot, before *trial, c *content) {
+	t := &trial{Attempt: host.Attempt{Refusable: true}, manifest: c.manifest, ended: make(chan struct{})}
+	t.before.Store(before)
+	if b.unrunnable != nil || !b.trial.CompareAndSwap(before, t) {
 		return
 	}
+	wakeDriver := func() { b.jobs.Go(func() { n.post(b.ctx, func() error { return nil }) }) }
 	b.jobs.Go(func() {
+		defer close(t.ended)
+		if before != nil {
+			before.abandoned.Store(true)
+			<-before.ended
+			t.before.Store(nil)
+			if before.block != nil {
+				before.block.draft.Abandon()
+			}
+			wakeDriver()
+		}
+		if t.abandoned.Load() {
+			return
+		}
+		t.began.Store(new(time.Now()))
+		n.host.Attempting(&t.Attempt)
+		defer n.host.Attempting(nil)
 		e := n.chain.executor
 		e.afterRun = func(bool) {
 			if t.abandoned.Load() {
@@ -50,48 +86,97 @@ func (n *node) try(b *ballot, c *content) {
 		}
 		e.afterHandlers = sync.OnceFunc(func() {
 			t.passed.Store(true)
-			b.jobs.Go(func() { n.post(b.ctx, func() error { return nil }) })
+			wakeDriver()
 		})
-		t.block, _ = e.execute(n.disk.store.Begin(), b.last, c)
+		var err error
+		t.block, err = e.execute(n.disk.store.Begin(), b.last, c)
+		if errors.Is(err, host.ErrOrdered) || errors.Is(err, errAbandoned) {
+			t.failed.Store(true)
+		}
 		e.afterHandlers()
 	})
 }
 
-// judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer.
+// conclude tells a ballot's trials which manifest was decided, if any. A handler that is stuck in another costs the
+// node its process.
+func (t *trial) conclude(decided hash) {
+	for ; t != nil; t = t.before.Load() {
+		if t.manifest.id == decided {
+			t.Needed.Store(true)
+		} else {
+			t.abandoned.Store(true)
+			t.Dropped.Store(true)
+		}
+	}
+}
+
+// judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer. After each validator has
+// had a turn none fails, so that the height ends.
 func (n *node) judgeTrial(tolerated time.Duration) {
 	b := n.ballot
 	t := b.trial.Load()
-	if t == nil || t.failed || t.passed.Load() || !n.due(t.began.Add(tolerated)) {
+	if t == nil || t.failed.Load() || t.passed.Load() || int(n.round()) >= len(n.chain.epoch.turns) {
+		return
+	}
+	began := t.began.Load()
+	if began == nil || !n.due(began.Add(tolerated)) {
 		return
 	}
 	services := n.host.Overrun(uint64(b.height), t.manifest.limits, tolerated)
-	if t.failed = len(services) > 0; !t.failed {
+	if len(services) == 0 {
 		n.due(time.Now().Add(judgeEvery))
 		return
 	}
+	t.failed.Store(true)
 	n.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits", "height", b.height,
 		"services", services)
 	b.skipped[n.chain.epoch.proposer(b.height, n.round())] = true
 }
 
-// withholds reports whether the trial keeps this node from voting for a proposal, for now or for good.
-func (n *node) withholds(p *offer) bool {
-	b := n.ballot
-	t := b.trial.Load()
-	if t == nil || t.manifest.id != p.id {
-		return false
+// settleDoubt answers the machine, once it is known whether this node may prevote for the block.
+func (n *node) settleDoubt() {
+	b, d := n.ballot, n.doubt
+	if d == nil || d.height != b.height {
+		return
 	}
-	if t.heldSince.IsZero() {
-		t.heldSince = time.Now()
+	accepted, known := n.verdict(d)
+	if !known {
+		return
 	}
-	if !b.votes.backed(p.blockID) && (t.failed || !t.passed.Load() && !n.due(t.began.Add(n.pacer.patience()*5/4))) {
-		return true
-	}
-	n.metrics.held.Observe(time.Since(t.heldSince).Seconds())
-	return false
+	held := time.Since(d.since)
+	n.metrics.held.Observe(held.Seconds())
+	b.longestHold, n.doubt = max(b.longestHold, held), nil
+	n.machine.outlook.Store(n.outlook())
+	d.answer <- accepted
 }
 
+func (n *node) verdict(d *doubt) (accepted, known bool) {
+	b := n.ballot
+	t := b.trial.Load()
+	onTrial := t != nil && t.manifest.id == d.manifest
+	if b.votes.backed(d.blockID) {
+		if onTrial {
+			t.Needed.Store(true)
+		}
+		return true, true
+	}
+	if onTrial {
+		passed := t.passed.Load() // read first, since a trial that is stopped fails and then passes
+		failed := t.failed.Load()
+		return passed && !failed, passed || failed
+	}
+	c := n.disk.recent.content(d.height, d.manifest)
+	// A machine that is replaying its log may ask about the very block that the last process hung in, long ago.
+	if c == nil || !b.joined && !n.pacer.timely(c.stamp, n.clock.now(), d.round) {
+		return false, true
+	}
+	n.tryAfter(b, t, c)
+	n.due(time.Now().Add(judgeEvery))
+	return false, false
+}
+
+// trialFailed reports whether the block on trial will get no vote.
 func (b *ballot) trialFailed() bool {
 	t := b.trial.Load()
-	return t != nil && t.failed
+	return t != nil && t.failed.Load()
 }

@@ -100,6 +100,8 @@ func (c *chain) start(ctx context.Context) error {
 	if err := c.checkNoneSawLater(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
+	// No block binds anyone while its handlers run.
+	c.host.Attempting(new(host.Attempt))
 	if c.store.Height() == 0 {
 		if err := c.commitGenesis(); err != nil {
 			return fmt.Errorf("genesis: %w", err)

@@ -27,6 +27,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -82,7 +83,7 @@ type Config struct {
 	// Ready, if set, is called once the ledger has recovered and is about to serve.
 	Ready func()
 	// Stuck is as in host.Config.
-	Stuck func(run string)
+	Stuck host.Stuck
 
 	// Disk holds the data and the watermark, and is the machine's own unless set.
 	Disk vfs.FS

@@ -66,6 +66,7 @@ func (a *app) adminCommand() *cobra.Command {
 		a.evidenceCommand(),
 		a.thawCommand(),
 		a.waiveCommand(),
+		a.skipCommand(),
 	)
 	cmd.GroupID = GroupAdmin
 	return cmd

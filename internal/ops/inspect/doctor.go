@@ -138,7 +138,7 @@ func (v *visit) ledger(l *Ledger) {
 	for i := range v.snapshot.Routes {
 		if r := &v.snapshot.Routes[i]; r.To == l.Name {
 			if r.Source != nil {
-				open += r.Source.Window.Calls
+				open += r.Source.Unanswered()
 			}
 			due = due || r.Destination != nil && r.Destination.Pending > r.Destination.Cursor
 		}
@@ -160,12 +160,7 @@ func (v *visit) ledger(l *Ledger) {
 	v.validators(l)
 	if l.StuckHandler != "" {
 		v.broken[l.Name] = true
-		v.add(Finding{
-			Kind: StuckHandler, Subject: l.Name, From: l.Name,
-			Problem: fmt.Sprintf("it makes no block, because this has not returned: %q", l.StuckHandler),
-			Next: "correct the contract, keeping its version, and restart every node with it; docs/runbook.md has " +
-				"the conditions",
-		})
+		v.add(stuck(l, len(v.ledgers[l.Name].Nodes)))
 		return
 	}
 	if !l.Read() || !due {
@@ -207,7 +202,7 @@ func (v *visit) route(r *Route) {
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
 					r.Destination.Pending, waited), relayAdvice(r)))
 		}
-	case r.Destination == nil && r.Source.Window.Calls > 0:
+	case r.Destination == nil && r.Source.Unanswered() > 0:
 		v.unanswered(r)
 	}
 }
@@ -220,7 +215,7 @@ func (v *visit) unanswered(r *Route) {
 	patience := 2*leg(v.ledgers[r.From]) + leg(v.ledgers[r.To]) + slack
 	key := waitKey{UnansweredRoute, r.From, r.To}
 	before, waitedBefore := v.waits[key]
-	waited, late := v.overdue(key, r.Source.Saved-r.Source.Window.Calls, patience)
+	waited, late := v.overdue(key, r.Source.Saved-r.Source.Unanswered(), patience)
 	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
 	w := v.waiting[key]
 	if waitedBefore && w.mark != before.mark && v.snapshot.Taken.Sub(before.since) >= patience {
@@ -230,7 +225,7 @@ func (v *visit) unanswered(r *Route) {
 	if !late && !w.reported {
 		return
 	}
-	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", waited, r.Source.Window.Calls)
+	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", waited, r.Source.Unanswered())
 	if !late {
 		problem = "the last receipt was late, and " + problem
 	}

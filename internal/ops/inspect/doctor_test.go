@@ -64,6 +64,11 @@ func TestDoctor(t *testing.T) {
 			foreign(s)
 			s.Routes[0].Source.Window.Calls = n + 1
 		}, "unanswered route a -> b"},
+		"own callback fails": {func(s *inspect.Snapshot, n uint64) {
+			foreign(s)
+			s.Routes[0].Source.Window.Calls, s.Routes[0].Source.Answered = n+1, n
+			s.Held = []inspect.PairEnd{{Pair: pair, AtSource: true, Received: n, Hold: inspect.HoldHandler}}
+		}, "failing handler a/x -> b/y"},
 		"a receipt at each far stall limit": {func(s *inspect.Snapshot, n uint64) {
 			foreign(s)
 			s.Routes[0].Source.Window.Calls = n + 1 - n/30

@@ -19,6 +19,9 @@ type probed struct {
 	cause string
 	// relays are those connected to a node of an own ledger.
 	relays []string
+	// stuck names the handler that has not returned on such a node, and stuckOrder would skip it.
+	stuck      string
+	stuckOrder []byte
 }
 
 // dialProbe links to an own node as its admin, and to anything else as a stranger.
@@ -42,7 +45,10 @@ func (in *Inspector) probe(ctx context.Context, p netfile.Process) probed {
 	if err != nil && !refused(err) {
 		return probed{cause: explain(err)}
 	}
-	return probed{cause: response.GetCannotSubmit(), relays: response.GetRelays()}
+	return probed{
+		cause: response.GetCannotSubmit(), relays: response.GetRelays(),
+		stuck: response.GetStuckHandler(), stuckOrder: response.GetStuckOrder(),
+	}
 }
 
 func probeGateway(ctx context.Context, client *connect.Client) (cause string) {

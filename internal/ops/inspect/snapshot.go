@@ -50,8 +50,10 @@ type Ledger struct {
 	Unsettled uint64 `json:"unsettled"`
 	Undecided uint64 `json:"undecided"`
 	HeldPairs uint64 `json:"held_pairs"`
-	// StuckHandler names the run of a handler that has not returned.
-	StuckHandler string `json:"stuck_handler,omitempty"`
+	// StuckHandler names the run of a handler that has not returned on StuckNodes, and Skip is the command to skip it.
+	StuckHandler string   `json:"stuck_handler,omitempty"`
+	StuckNodes   []string `json:"stuck_nodes,omitempty"`
+	Skip         string   `json:"skip,omitempty"`
 	// Validators is nil unless the ledger is replicated.
 	Validators *Validators `json:"validators,omitempty"`
 }
@@ -97,10 +99,14 @@ type RouteSource struct {
 	Saved    uint64 `json:"saved"`
 	Settled  uint64 `json:"settled"`
 	Unsealed uint64 `json:"unsealed"`
-	// Window holds the calls whose receipts have not arrived.
+	// Window holds the unsettled calls. Answered are those whose receipts have arrived.
 	Window        Window    `json:"window"`
+	Answered      uint64    `json:"answered"`
 	OldestUnacked time.Time `json:"oldest_unacked,omitzero"`
 }
+
+// Unanswered counts the calls that wait for the destination. The others wait for the source's own handlers.
+func (s *RouteSource) Unanswered() uint64 { return s.Window.Calls - min(s.Window.Calls, s.Answered) }
 
 // RouteDestination is a route as its destination sees it.
 type RouteDestination struct {
@@ -196,7 +202,7 @@ const retired = "it has retired"
 // dropRetired leaves out each ledger that has retired, with its routes, unless calls to it are still open.
 func (s *Snapshot) dropRetired() {
 	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
-		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Window.Calls > 0 }
+		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Unanswered() > 0 }
 		if l.Unreachable != retired || slices.ContainsFunc(s.Routes, owed) {
 			return false
 		}
@@ -220,6 +226,7 @@ func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.P
 		})
 	}
 	err := requests.Wait()
+	r.noteStuck(processes, answers)
 	answering := 0
 	for i, p := range processes {
 		r.relays = append(r.relays, answers[i].relays...)
@@ -250,15 +257,15 @@ func (s *Snapshot) merge(readings []*reading) {
 			continue
 		}
 		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
-		r.StuckHandler, r.Validators = r.routes.StuckHandler, validatorsOf(r.routes.Validators)
+		r.Validators = validatorsOf(r.routes.Validators)
 		for _, status := range r.routes.Routes {
 			r.Saved += status.Saved
 			r.Unsettled += status.Saved - status.Settled
 			r.Undecided += status.Undecided
 			route(r.Name, status.Peer).Source = &RouteSource{
 				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
-				Unsealed: status.Unsealed,
-				Window:   windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
+				Unsealed: status.Unsealed, Answered: status.Answered,
+				Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
 			}
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,

@@ -2,24 +2,44 @@ package process
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // abandonIfStuck runs a node, but does not wait for it to stop while a handler has not returned. Nothing can
-// interrupt that handler, so the process ends as in a crash, which loses no finalized block.
+// interrupt that handler, so the process ends as in a crash, which loses no finalized block. If the node asks for
+// that itself, the process begins again under the same id.
 func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	dir := p.Layout.NodeState(p.Name)
+	crash, err := keepCrashes(filepath.Join(dir, "crash"), program)
+	if err != nil {
+		return afterLedger(err)
+	}
 	var stuck atomic.Value
-	changed, tell := make(chan struct{}, 1), p.Stuck
-	p.Stuck = func(run string) {
-		tell(run)
-		stuck.Store(run)
-		select {
-		case changed <- struct{}{}:
-		default:
-		}
+	changed, restart, tell := make(chan struct{}, 1), make(chan string, 1), p.Stuck.Tell
+	p.Stuck = host.Stuck{
+		Dir: dir, Crash: crash, Restart: func(run string) { restart <- run },
+		Tell: func(run string) {
+			tell(run)
+			stuck.Store(run)
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		},
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- node() }()
@@ -30,10 +50,37 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		case <-stopping:
 			stopping = nil
 		case <-changed:
+		case run := <-restart:
+			if ctx.Err() == nil {
+				p.Logger.Warn("starting afresh, to be rid of a handler", "handler", run)
+				return hint.Next(fmt.Errorf("start afresh: %w", syscall.Exec(program, os.Args, os.Environ())),
+					"start the node again")
+			}
 		}
 		if run, _ := stuck.Load().(string); run != "" && ctx.Err() != nil {
 			return hint.Next(fmt.Errorf("stopped without waiting for %s", run),
 				"see \"Stuck handler\" in docs/runbook.md")
 		}
 	}
+}
+
+// keepCrashes has the runtime write a fatal error to a file. It returns the stack of the goroutine that caused the
+// one which was there, unless another program wrote it: that may be the one with the corrected contract.
+func keepCrashes(path, program string) (stack string, err error) {
+	built, err := os.Stat(program)
+	if err != nil {
+		return "", err
+	}
+	heading := fmt.Sprintln(program, built.Size(), built.ModTime().UnixNano())
+	last, _ := os.ReadFile(path) // a new node has none
+	if report, same := strings.CutPrefix(string(last), heading); same {
+		_, stack, _ = strings.Cut(report, "\ngoroutine ")
+		stack, _, _ = strings.Cut(stack, "\n\n")
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.WriteString(heading)
+	return stack, errors.Join(err, debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 }

@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -80,8 +81,8 @@ type process struct {
 	Ready func(ready bool)
 	// Waiting has /readyz say why the process is not ready.
 	Waiting func(reason string)
-	// Stuck makes /readyz fail and name a handler that has not returned, until it is given "".
-	Stuck func(run string)
+	// Stuck.Tell makes /readyz fail and name a handler that has not returned, until it is given "".
+	Stuck host.Stuck
 }
 
 // Run runs the process of a role and name until ctx ends. A ledger's name will do if it has only one such process.
@@ -114,8 +115,8 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 	}
 
 	var first sync.Once
-	p.Metrics, p.Stuck = server.Registry, server.SetStuck
 	p.Waiting = server.SetReason
+	p.Metrics, p.Stuck.Tell = server.Registry, server.SetStuck
 	p.Ready = func(ready bool) {
 		server.SetReady(ready)
 		if ready {

@@ -283,6 +283,87 @@ func (x *OpenPairsResponse) GetNext() uint64 {
 	return 0
 }
 
+type SkipRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Signed by the admin, in the encoding of docs/protocol.md.
+	Order         []byte `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipRequest) Reset() {
+	*x = SkipRequest{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipRequest) ProtoMessage() {}
+
+func (x *SkipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
+func (*SkipRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SkipRequest) GetOrder() []byte {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+type SkipResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipResponse) Reset() {
+	*x = SkipResponse{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipResponse) ProtoMessage() {}
+
+func (x *SkipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipResponse.ProtoReflect.Descriptor instead.
+func (*SkipResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+}
+
 type ValidatorsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -291,7 +372,7 @@ type ValidatorsRequest struct {
 
 func (x *ValidatorsRequest) Reset() {
 	*x = ValidatorsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +384,7 @@ func (x *ValidatorsRequest) String() string {
 func (*ValidatorsRequest) ProtoMessage() {}
 
 func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +397,7 @@ func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
 }
 
 type ValidatorsResponse struct {
@@ -330,7 +411,7 @@ type ValidatorsResponse struct {
 
 func (x *ValidatorsResponse) Reset() {
 	*x = ValidatorsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +423,7 @@ func (x *ValidatorsResponse) String() string {
 func (*ValidatorsResponse) ProtoMessage() {}
 
 func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +436,7 @@ func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*ValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ValidatorsResponse) GetKeys() [][]byte {
@@ -397,16 +478,20 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"S\n" +
 	"\x11OpenPairsResponse\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x13\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"#\n" +
+	"\vSkipRequest\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\fR\x05order\"\x0e\n" +
+	"\fSkipResponse\"\x13\n" +
 	"\x11ValidatorsRequest\"@\n" +
 	"\x12ValidatorsResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs2\x8b\x02\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs2\xd0\x02\n" +
 	"\rMemberService\x12O\n" +
 	"\bExchange\x12 .ferry.member.v1.ExchangeRequest\x1a!.ferry.member.v1.ExchangeResponse\x12R\n" +
 	"\tOpenPairs\x12!.ferry.member.v1.OpenPairsRequest\x1a\".ferry.member.v1.OpenPairsResponse\x12U\n" +
 	"\n" +
-	"Validators\x12\".ferry.member.v1.ValidatorsRequest\x1a#.ferry.member.v1.ValidatorsResponseB6Z4tidewater.example/ferry/api/ferry/member/v1;memberv1b\x06proto3"
+	"Validators\x12\".ferry.member.v1.ValidatorsRequest\x1a#.ferry.member.v1.ValidatorsResponse\x12C\n" +
+	"\x04Skip\x12\x1c.ferry.member.v1.SkipRequest\x1a\x1d.ferry.member.v1.SkipResponseB6Z4tidewater.example/ferry/api/ferry/member/v1;memberv1b\x06proto3"
 
 var (
 	file_ferry_member_v1_member_proto_rawDescOnce sync.Once
@@ -420,28 +505,32 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 	return file_ferry_member_v1_member_proto_rawDescData
 }
 
-var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ferry_member_v1_member_proto_goTypes = []any{
 	(*ExchangeRequest)(nil),    // 0: ferry.member.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),   // 1: ferry.member.v1.ExchangeResponse
 	(*OpenPairsRequest)(nil),   // 2: ferry.member.v1.OpenPairsRequest
 	(*OpenPairsResponse)(nil),  // 3: ferry.member.v1.OpenPairsResponse
-	(*ValidatorsRequest)(nil),  // 4: ferry.member.v1.ValidatorsRequest
-	(*ValidatorsResponse)(nil), // 5: ferry.member.v1.ValidatorsResponse
-	nil,                        // 6: ferry.member.v1.ExchangeResponse.RootsEntry
-	(*v1.PairStatus)(nil),      // 7: ferry.v1.PairStatus
+	(*SkipRequest)(nil),        // 4: ferry.member.v1.SkipRequest
+	(*SkipResponse)(nil),       // 5: ferry.member.v1.SkipResponse
+	(*ValidatorsRequest)(nil),  // 6: ferry.member.v1.ValidatorsRequest
+	(*ValidatorsResponse)(nil), // 7: ferry.member.v1.ValidatorsResponse
+	nil,                        // 8: ferry.member.v1.ExchangeResponse.RootsEntry
+	(*v1.PairStatus)(nil),      // 9: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	6, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	7, // 1: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	8, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	9, // 1: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0, // 2: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
 	2, // 3: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	4, // 4: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	1, // 5: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	3, // 6: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	5, // 7: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	6, // 4: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	4, // 5: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	1, // 6: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	3, // 7: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	7, // 8: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	5, // 9: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -458,7 +547,7 @@ func file_ferry_member_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ const (
 	MemberServiceOpenPairsProcedure = "/ferry.member.v1.MemberService/OpenPairs"
 	// MemberServiceValidatorsProcedure is the procedure name of the MemberService's Validators RPC.
 	MemberServiceValidatorsProcedure = "/ferry.member.v1.MemberService/Validators"
+	// MemberServiceSkipProcedure is the procedure name of the MemberService's Skip RPC.
+	MemberServiceSkipProcedure = "/ferry.member.v1.MemberService/Skip"
 )
 
 var (
@@ -55,6 +57,13 @@ var (
 			Procedure:  MemberServiceValidatorsProcedure,
 		}
 	})
+	memberServiceSkipSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_member_v1_member_proto.Services().ByName("MemberService").Methods().ByName("Skip"),
+			Procedure:  MemberServiceSkipProcedure,
+		}
+	})
 )
 
 // MemberServiceClient is a client for the ferry.member.v1.MemberService service.
@@ -65,6 +74,8 @@ type MemberServiceClient interface {
 	OpenPairs(context.Context, *v1.OpenPairsRequest) (*v1.OpenPairsResponse, error)
 	// Validators lists the validator keys that this node holds. For the admin.
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
+	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
+	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
 }
 
 // NewMemberServiceClient constructs a client for the ferry.member.v1.MemberService service.
@@ -81,6 +92,8 @@ type MemberServiceHandler interface {
 	OpenPairs(context.Context, *v1.OpenPairsRequest) (*v1.OpenPairsResponse, error)
 	// Validators lists the validator keys that this node holds. For the admin.
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
+	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
+	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
 }
 
 // RegisterMemberServiceHandler registers svc as the ferry.member.v1.MemberService implementation on
@@ -91,6 +104,7 @@ func RegisterMemberServiceHandler(server *connect.Server, svc MemberServiceHandl
 		connect.Method{Spec: memberServiceExchangeSpec(), Handler: adapter.exchange},
 		connect.Method{Spec: memberServiceOpenPairsSpec(), Handler: adapter.openPairs},
 		connect.Method{Spec: memberServiceValidatorsSpec(), Handler: adapter.validators},
+		connect.Method{Spec: memberServiceSkipSpec(), Handler: adapter.skip},
 	)
 }
 
@@ -107,6 +121,10 @@ func (UnimplementedMemberServiceHandler) OpenPairs(context.Context, *v1.OpenPair
 
 func (UnimplementedMemberServiceHandler) Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.member.v1.MemberService.Validators is not implemented")
+}
+
+func (UnimplementedMemberServiceHandler) Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.member.v1.MemberService.Skip is not implemented")
 }
 
 type memberServiceClient struct {
@@ -132,6 +150,14 @@ func (c *memberServiceClient) OpenPairs(ctx context.Context, req *v1.OpenPairsRe
 func (c *memberServiceClient) Validators(ctx context.Context, req *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error) {
 	var res v1.ValidatorsResponse
 	if err := c.client.CallUnary(ctx, memberServiceValidatorsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *memberServiceClient) Skip(ctx context.Context, req *v1.SkipRequest) (*v1.SkipResponse, error) {
+	var res v1.SkipResponse
+	if err := c.client.CallUnary(ctx, memberServiceSkipSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -169,6 +195,18 @@ func (h memberServiceHandler) validators(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.Validators(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h memberServiceHandler) skip(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SkipRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Skip(ctx, &req)
 	if err != nil {
 		return err
 	}

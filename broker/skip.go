@@ -1,0 +1,54 @@
+package broker
+
+import (
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/skip"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// skipped is the failure of a run that the admin's order kept from starting. It counts as a panic.
+var skipped = &failure{text: codeSkipped, panicked: true}
+
+// skipping is a block's orders to skip calls (R23).
+type skipping struct {
+	// orders are not checked until their calls come up.
+	orders map[skip.Call]skip.Order
+	// admin is the one that the block began with, whom its proposer knew.
+	admin registry.Key
+	// rested is the work that has had a run skipped. It gets no more runs in the block, so that one order makes
+	// one block, however many such calls wait.
+	rested map[Work]bool
+}
+
+func (b *Block) readOrders() {
+	encoded := b.env.Orders
+	if len(encoded) == 0 && len(b.env.Limits) > 0 {
+		_, encoded = splitLimits(b.env.Limits, len(b.settings.Services))
+	}
+	if len(encoded) == 0 || b.settings.versions.Rules < skip.FirstRules {
+		return
+	}
+	b.skipping = skipping{orders: map[skip.Call]skip.Order{}, admin: b.settings.Admin, rested: map[Work]bool{}}
+	for _, order := range skip.Decode(encoded) {
+		if order.Reaches(b.env.Height) {
+			b.skipping.orders[order.Call] = order
+		}
+	}
+}
+
+// skips obeys the order against a run, if there is one.
+func (b *Block) skips(run Run) bool {
+	call, config := run.Call(), &b.broker.config
+	order, found := b.skipping.orders[call]
+	if !found {
+		return false
+	}
+	if !order.SignedBy(txn.Target{Network: config.Network, Ledger: config.Ledger}, b.skipping.admin) {
+		delete(b.skipping.orders, call)
+		return false
+	}
+	b.skipping.rested[run.Work()] = true
+	b.notice(event.Waived, "", call.String())
+	return true
+}

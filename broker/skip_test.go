@@ -1,0 +1,89 @@
+package broker_test
+
+import (
+	"testing"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/skip"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+func orderFor(handler string, index uint64, key string) skip.Order {
+	return skip.Order{Height: 1, Call: skip.Call{Handler: handler, Index: index, Key: key, Pair: contract.Pair{
+		From: contract.Address{Ledger: "a", Service: "app"}, To: contract.Address{Ledger: "b", Service: "app"},
+	}}}
+}
+
+func signed(order skip.Order, ledger, signer string) []byte {
+	return skip.Encode(order.Sign(txn.Target{Network: brokertest.Network, Ledger: ledger}, brokertest.Key(signer)))
+}
+
+func TestR23ASkippedExecuteFailsAndItsServiceRestsForTheBlock(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "ok", "ok", "ok")...)
+	runs := make([]uint64, 2*len(f.b.View().Registry().Services))
+	f.b.Env.Limits = broker.EncodeLimits(runs, signed(orderFor("Execute", 2, ""), "b", "admin")...)
+	f.b.Receive(f.a)
+	f.runs(f.b, "run1")
+	f.roundTrip()
+	f.runs(f.b, "run1 run3")
+	f.reasons(contract.Executed, contract.Failed, contract.Executed)
+	f.equal(string(f.a.Outcomes()[1].Result), "skipped")
+	f.runs(f.a, "lock1 lock2 lock3 pay1 refund2 pay3")
+}
+
+func TestR23ASkippedCallbackOrRollbackIsWaived(t *testing.T) {
+	for handler, payload := range map[string]string{"Callback": "ok", "Rollback": "refuse"} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Do(f.calls(0, payload, "ok")...)
+		f.a.Env.Orders = signed(orderFor(handler, 1, ""), "a", "admin")
+		f.roundTrip()
+		f.a.Step()
+		f.runs(f.a, "lock1 lock2 pay2")
+		outcomes := f.a.Outcomes()
+		f.equal([]bool{outcomes[0].Waived, outcomes[1].Waived}, []bool{true, false})
+	}
+}
+
+func TestR23ASkippedSendRefusesItsKeyAndUsesNoIndex(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Env.Orders = signed(orderFor("Send", 0, "k2"), "a", "admin")
+	calls := f.calls(0, "ok", "ok", "ok")
+	results := f.a.Do(calls...)
+	f.codes(results, event.Saved, event.Declined, event.Full)
+	f.equal(results[1], event.Result{Code: event.Declined, Detail: "skipped"})
+	f.equal(f.a.Do(calls[2])[0].Index, uint64(2))
+	f.runs(f.a, "lock1 lock2")
+}
+
+func TestR23AnOrderIsObeyedOnlyAsTheAdminGaveIt(t *testing.T) {
+	order, far := orderFor("Execute", 1, ""), orderFor("Execute", 1, "")
+	far.Height += skip.Reach
+	moved := skip.Decode(signed(orderFor("Execute", 2, ""), "b", "admin"))[0]
+	moved.Index = 1
+	whole := signed(order, "b", "admin")
+	for name, orders := range map[string][]byte{
+		"a gateway's": signed(order, "b", "gateway"), "for another ledger": signed(order, "a", "admin"),
+		"for a far height": signed(far, "b", "admin"), "altered": skip.Encode(moved), "cut short": whole[:len(whole)-1],
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, brokertest.Terms())
+			f.a.Do(f.calls(0, "ok")...)
+			f.b.Env.Orders = orders
+			f.roundTrip()
+			f.reasons(contract.Executed)
+		})
+	}
+}
+
+func TestR23RulesBefore3ObeyNoOrder(t *testing.T) {
+	services := map[string]contract.Contract{"app": {Send: func(contract.Context, contract.Call) error { return nil }}}
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services, FirstRules: true},
+		brokertest.Spec{Name: "b"})
+	f := &fixture{T: t, a: ledgers[0]}
+	f.a.Env.Orders = signed(orderFor("Send", 0, "k1"), "a", "admin")
+	f.codes(f.a.Do(f.calls(0, "ok")...), event.Saved)
+}

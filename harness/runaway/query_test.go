@@ -1,0 +1,66 @@
+package runaway_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+)
+
+func query(state contract.Reader, input []byte) ([]byte, error) {
+	switch order := string(input); {
+	case strings.HasPrefix(order, "hang"):
+		fmt.Fprintln(os.Stderr, "began to", order)
+		time.Sleep(time.Hour)
+	case order == "scan":
+		defer fmt.Fprintln(os.Stderr, "the scan has ended")
+		for state.Get("last") == nil {
+			time.Sleep(time.Millisecond)
+		}
+	case order == "overflow-late":
+		overflow(order)
+	}
+	return []byte("answered"), nil
+}
+
+func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		for range 3 {
+			o.Expect("query customs/desk hang", 1, "the Query handler of desk has not returned")
+		}
+		o.Expect("query customs/desk behave", 0, "answered")
+		for _, node := range nodes(o) {
+			o.Must(node.Stop())
+			log := logOf(o, node)
+			runs := strings.Count(log, "began to hang")
+			if runs > 1 || runs != strings.Count(log, "a Query handler has not returned") {
+				o.Errorf("%s began it %d times, and its log is:\n%s", node.Name, runs, log)
+			}
+		}
+	})
+}
+
+func TestEndlessQueriesTakeTwoThreadsAtMostAndEndAtTheirNextRead(t *testing.T) {
+	o := running(t, "sim")
+	node := nodes(o)[0]
+	o.Expect("query customs/desk scan", 1, "has not returned for this input")
+	until(o, "its log", func() string { return logOf(o, node) }, "the scan has ended")
+	o.Expect("query customs/desk hang-1", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-2", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-3", 1, "has not returned for earlier inputs")
+	o.Expect("query port/clerk behave", 0, "answered")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
+}
+
+func TestAQueryThatEndedTheProcessIsNotRunAgain(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("query customs/desk overflow-late --wait 2s", 1)
+	until(o, "its node", func() string { return ending(nodes(o)[0]) }, "ended")
+	o.Start()
+	o.Eventually("query customs/desk overflow-late", "ended a node's process on this input")
+	o.Expect("query customs/desk behave", 0, "answered")
+}

@@ -1,0 +1,107 @@
+package runaway_test
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/ops/launch"
+)
+
+var printedOrder = regexp.MustCompile("`ferry (admin skip [^`]+)`")
+
+// obey waits for doctor to find every node of a ledger stuck, and runs the command that it prints.
+func obey(o *clitest.Operator, call string) (command string) {
+	o.Helper()
+	all := "1 of its 1 nodes"
+	if len(nodes(o)) > 1 {
+		all = "4 of its 4 nodes"
+	}
+	o.Eventually("doctor", all, call+"`")
+	report, _, _ := o.Try("doctor")
+	command = printedOrder.FindStringSubmatch(report)[1]
+	o.Expect(command, 0, "recorded by")
+	return command
+}
+
+// R23
+func TestTheAdminSkipsAnExecuteThatHangs(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		send(o, "hang")
+		command := obey(o, "Execute port/echo customs/desk 2")
+		o.Eventually("trace behind", "executed")
+		o.Expect("trace culprit", 0, "failed", "skipped")
+		o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
+		o.Expect(strings.Replace(command, "desk 2", "desk 5", 1), 1, "is already signed")
+		o.Expect("call port/echo customs/desk behave", 0, "executed", "index 5")
+	})
+}
+
+// R23
+func TestTheAdminSkipsTheHandlersOfASourceThatHang(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		o.Expect("call customs/desk port/echo hang-after --key paid --detach", 0, "saved")
+		obey(o, "Callback customs/desk port/echo 1")
+		o.Eventually("trace paid", "executed", "handler waived")
+
+		var output strings.Builder
+		call := o.Command(o.Context(), strings.Fields("call customs/desk port/echo hang-first --key k --wait 2m")...)
+		call.Stdout, call.Stderr = &output, &output
+		o.Must(call.Start())
+		obey(o, "Send customs/desk port/echo k")
+		if err := call.Wait(); err == nil || !strings.Contains(output.String(), "skipped") {
+			o.Fatalf("the call ended with %v: %s", err, &output)
+		}
+		o.Expect("call customs/desk port/echo behave", 0, "executed", "index 2")
+	})
+}
+
+// R23. The first ends a process after the watchdog has named it, and the second before.
+func TestTheAdminSkipsAHandlerThatEndsTheProcess(t *testing.T) {
+	t.Parallel()
+	for order, deaths := range map[string]int{"overflow-late": 1, "overflow-at-once": 2} {
+		t.Run(order, func(t *testing.T) {
+			onEachEngine(t, func(o *clitest.Operator) {
+				o.Expect("call port/echo customs/desk "+order+" --key culprit --timeout 10m --detach", 0, "saved")
+				for range deaths {
+					var specs []launch.Spec
+					for _, node := range nodes(o) {
+						until(o, "its log", func() string { return ending(node) }, "ended")
+						specs = append(specs, node.Spec)
+					}
+					o.Must(o.Group.StartAll(o.Context(), specs))
+				}
+				obey(o, "Execute port/echo customs/desk 1")
+				o.Eventually("trace culprit", "failed", "skipped")
+				o.Expect("call port/echo customs/desk behave", 0, "executed", "index 2")
+			})
+		})
+	}
+}
+
+func ending(node *launch.Process) string {
+	if node.State() == nil {
+		return "running"
+	}
+	return "ended"
+}
+
+// R23
+func TestANodeThatMissedTheOrderFollowsTheBlockThatHoldsIt(t *testing.T) {
+	o := running(t, "comet")
+	send(o, "hang")
+	o.Eventually("doctor", "4 of its 4 nodes")
+	report, _, _ := o.Try("doctor")
+	absent := nodes(o)[0]
+	absent.Kill()
+	o.Expect(printedOrder.FindStringSubmatch(report)[1], 0, "recorded by 3 of 4")
+	o.Eventually("trace behind", "executed")
+
+	o.Must(os.RemoveAll(o.Layout.NodeData(absent.Name)))
+	o.Start(absent.Name)
+	until(o, "its readiness", func() string { return readiness(o, nodes(o)[0]) }, "200")
+	nodes(o)[1].Kill()
+	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
+}

@@ -1,0 +1,196 @@
+package host
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+const (
+	// A run of a Query handler is left behind after queryLooks. Looks are counted, so a pause is not a hang.
+	queryLooks = 10
+	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
+	queriesAtOnce = 2
+	// longQueryFile names the last run that lasted a look, and queryFrame is on the stack of every run.
+	longQueryFile = "long-query"
+	queryFrame    = "broker.(*View).QueryContract"
+)
+
+// queryID is the hash of a service and an input.
+type queryID = [sha256.Size]byte
+
+// queries runs Query handlers apart from their requests, so that one which never returns holds up no caller, no
+// state and no shutdown. Nothing can stop such a run unless it reads state, so it is never started again.
+type queries struct {
+	broker *broker.Broker
+	logger *slog.Logger
+	// note is empty if the node has no place for it.
+	note string
+	// fatal is the run that ended the last process, or zero.
+	fatal queryID
+
+	mu    sync.Mutex
+	lanes map[string]*queryLane
+}
+
+// queryLane is one service's runs.
+type queryLane struct {
+	// overdue has each run that is going on, and says whether it has been left behind.
+	overdue map[queryID]bool
+	// changed is closed and replaced when that changes.
+	changed chan struct{}
+}
+
+func newQueries(config Config) *queries {
+	q := &queries{broker: config.Broker, logger: config.Logger, lanes: map[string]*queryLane{}}
+	if config.Stuck.Dir == "" {
+		return q
+	}
+	q.note = filepath.Join(config.Stuck.Dir, longQueryFile)
+	if strings.Contains(config.Stuck.Crash, queryFrame) {
+		noted, _ := os.ReadFile(q.note) // there is none if the run was quick
+		copy(q.fatal[:], noted)
+	}
+	return q
+}
+
+// answer runs a service's Query handler on one input. The state is not read after it returns.
+func (q *queries) answer(ctx context.Context, r reading, service string, input []byte) ([]byte, error) {
+	if !slices.ContainsFunc(r.Registry().Services, func(s registry.Service) bool { return s.Name == service }) {
+		return nil, broker.ErrNoQuery
+	}
+	id := sha256.Sum256(append(codec.AppendBytes(nil, service), input...))
+	if err := q.enter(ctx, service, id); err != nil {
+		return nil, err
+	}
+	looks := time.NewTicker(lookEvery)
+	defer looks.Stop()
+
+	state := &lentState{reader: r.state}
+	defer state.recall()
+	var output []byte
+	var refusal, unreadable error
+	ended := make(chan struct{})
+	go func() {
+		defer q.change(service, func(overdue map[queryID]bool) {
+			delete(overdue, id)
+			close(ended)
+		})
+		defer kv.Catch(&unreadable)
+		output, refusal = q.broker.View(state).QueryContract(service, input)
+	}()
+	for looked := 0; looked < queryLooks; looked++ {
+		select {
+		case <-ended:
+			if unreadable != nil {
+				panic(unreadable)
+			}
+			return output, refusal
+		case <-looks.C:
+		}
+		if looked == 0 && q.note != "" {
+			_ = os.WriteFile(q.note, id[:], 0o600) // without it a fatal run is only run again
+		}
+	}
+	q.change(service, func(overdue map[queryID]bool) {
+		select {
+		case <-ended:
+		default:
+			overdue[id] = true
+		}
+	})
+	q.logger.Error("a Query handler has not returned, and this node refuses that input until it does",
+		"service", service, "input_bytes", len(input))
+	return nil, refuseQuery(service, "has not returned for this input")
+}
+
+func refuseQuery(service, why string) error {
+	return connect.Errorf(connect.CodeFailedPrecondition, "the Query handler of %s %s", service, why)
+}
+
+// enter waits until a run may begin.
+func (q *queries) enter(ctx context.Context, service string, id queryID) error {
+	for ctx.Err() == nil {
+		busy, err := q.tryEnter(service, id)
+		if busy == nil {
+			return err
+		}
+		select {
+		case <-busy:
+		case <-ctx.Done():
+		}
+	}
+	return connect.NewError(connect.CodeCanceled, "the caller has gone")
+}
+
+// tryEnter admits a run, refuses it, or returns what to wait for. One input has one run at a time, since a caller
+// that asks again cannot know yet that the first will never end.
+func (q *queries) tryEnter(service string, id queryID) (busy <-chan struct{}, err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	lane := q.lanes[service]
+	if lane == nil {
+		lane = &queryLane{overdue: map[queryID]bool{}, changed: make(chan struct{})}
+		q.lanes[strings.Clone(service)] = lane
+	}
+	overdue, running := lane.overdue[id]
+	full := len(lane.overdue) >= queriesAtOnce
+	switch {
+	case id == q.fatal:
+		return nil, refuseQuery(service, "ended a node's process on this input")
+	case overdue:
+		return nil, refuseQuery(service, "has not returned for this input")
+	case full && !slices.Contains(slices.Collect(maps.Values(lane.overdue)), false):
+		return nil, refuseQuery(service, "has not returned for earlier inputs, and takes no more until it does")
+	case full || running:
+		return lane.changed, nil
+	}
+	lane.overdue[id] = false
+	return nil, nil
+}
+
+// change edits a service's runs, and wakes those that wait.
+func (q *queries) change(service string, edit func(overdue map[queryID]bool)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	lane := q.lanes[service]
+	edit(lane.overdue)
+	close(lane.changed)
+	lane.changed = make(chan struct{})
+}
+
+// lentState is a state that can be taken back from a run, whose next read then ends it.
+type lentState struct {
+	mu     sync.Mutex
+	reader kv.Reader
+}
+
+func (s *lentState) Get(key []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reader == nil {
+		panic(kv.Failure{Err: errors.New("the query is overdue")})
+	}
+	return s.reader.Get(key)
+}
+
+func (s *lentState) recall() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reader = nil
+}

@@ -1,0 +1,68 @@
+package inspect
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/skip"
+)
+
+// noteStuck records the run that most of the ledger's nodes are stuck in, if any are.
+func (l *Ledger) noteStuck(processes []netfile.Process, answers []probed) {
+	nodes := map[string][]string{}
+	for i, answer := range answers {
+		if answer.stuck == "" {
+			continue
+		}
+		nodes[answer.stuck] = append(nodes[answer.stuck], processes[i].Name)
+		if named := nodes[answer.stuck]; len(named) > len(l.StuckNodes) {
+			l.StuckHandler, l.StuckNodes, l.Skip = answer.stuck, named, skipCommand(answer.stuckOrder)
+		}
+	}
+}
+
+// skipCommand is the command line that gives an order, or empty if that is none. A key is an app's text, and the
+// rest is one node's word, so each is made safe for a shell.
+func skipCommand(encoded []byte) string {
+	orders := skip.Decode(encoded)
+	if len(orders) != 1 {
+		return ""
+	}
+	order := orders[0]
+	words := []string{"ferry admin skip"}
+	if order.Pair.Lane != 0 {
+		words = append(words, fmt.Sprint("--lane ", order.Pair.Lane))
+	}
+	call := strconv.FormatUint(order.Index, 10)
+	if order.Handler == "Send" {
+		call = order.Key
+	}
+	if strings.HasPrefix(call, "-") {
+		words = append(words, "--")
+	}
+	height := strconv.FormatUint(order.Height, 10)
+	for _, argument := range []string{height, order.Handler, order.Pair.From.String(), order.Pair.To.String(), call} {
+		words = append(words, hint.Quote(argument))
+	}
+	return strings.Join(words, " ")
+}
+
+func stuck(l *Ledger, nodes int) Finding {
+	f := Finding{
+		Kind: StuckHandler, Subject: l.Name, From: l.Name,
+		Problem: fmt.Sprintf("this has not returned on %d of its %d nodes: %q", len(l.StuckNodes), nodes,
+			l.StuckHandler),
+		Next: "correct the contract, and restart every node with it; docs/runbook.md has the conditions",
+	}
+	if l.Skip != "" {
+		f.Next = fmt.Sprintf("wait if it is only slow, or skip it for this one call with `%s`", l.Skip)
+	}
+	if 3*len(l.StuckNodes) < nodes {
+		f.Next = fmt.Sprintf("restart %s, since so few nodes prove nothing; if they all run and no block comes: %s",
+			strings.Join(l.StuckNodes, ", "), f.Next)
+	}
+	return f
+}

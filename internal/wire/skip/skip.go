@@ -1,0 +1,115 @@
+// Package skip is the admin's signed order to skip one call's handler, because it hangs or ends the process (R23).
+//
+// An order is one of the inputs of the block that obeys it, so all nodes that run a block skip alike.
+package skip
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+const (
+	// FirstRules is the first version of the rules that obeys orders.
+	FirstRules = 3
+	// MaxOrders bounds those of one block, and so the signatures that its proposer can have checked.
+	MaxOrders = 32
+	// Reach is how many blocks from its height an order holds. A stuck block was never decided, and the one that
+	// takes its place may lack the call, which a relay or gateway then brings again.
+	Reach = 4096
+
+	domain = "ferry/skip/v1"
+)
+
+// Call names one handler of one call.
+type Call struct {
+	// Handler is the name of its field in contract.Contract.
+	Handler string
+	Pair    contract.Pair
+	// A Send has its Key, because its index is not fixed before its block is. Any other handler has its Index.
+	Index uint64
+	Key   string
+}
+
+// Ledger is the one on which the handler runs.
+func (c Call) Ledger() string {
+	if c.Handler == "Execute" {
+		return c.Pair.To.Ledger
+	}
+	return c.Pair.From.Ledger
+}
+
+func (c Call) String() string {
+	which := fmt.Sprint("index ", c.Index)
+	if c.Handler == "Send" {
+		which = "key " + c.Key
+	}
+	return fmt.Sprintf("%s for %s of %v -> %v lane %d", c.Handler, which, c.Pair.From, c.Pair.To, c.Pair.Lane)
+}
+
+// Order names a call, and the block that is stuck in it.
+type Order struct {
+	Height uint64
+	Call
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Reaches reports whether the order holds in the block at a height. That may be below its own, on a simulated
+// ledger whose restart has lost blocks that were not final.
+func (o Order) Reaches(height uint64) bool {
+	return max(height, o.Height)-min(height, o.Height) < Reach
+}
+
+// Sign returns the order under the admin's key.
+func (o Order) Sign(target txn.Target, admin ed25519.PrivateKey) Order {
+	copy(o.Signature[:], ed25519.Sign(admin, o.signedBytes(target)))
+	return o
+}
+
+// SignedBy reports whether this admin gave the order to this ledger.
+func (o Order) SignedBy(target txn.Target, admin registry.Key) bool {
+	return ed25519.Verify(admin[:], o.signedBytes(target), o.Signature[:])
+}
+
+func (o Order) signedBytes(target txn.Target) []byte {
+	return o.appendUnsigned(codec.AppendBytes(codec.AppendBytes([]byte(domain), target.Network), target.Ledger))
+}
+
+func (o Order) appendUnsigned(out []byte) []byte {
+	out = codec.AppendUints(out, o.Height, o.Index, uint64(o.Pair.Lane))
+	from, to := o.Pair.From, o.Pair.To
+	for _, text := range []string{o.Handler, from.Ledger, from.Service, to.Ledger, to.Service, o.Key} {
+		out = codec.AppendBytes(out, text)
+	}
+	return out
+}
+
+// Encode puts orders end to end.
+func Encode(orders ...Order) (out []byte) {
+	for _, o := range orders {
+		out = append(o.appendUnsigned(out), o.Signature[:]...)
+	}
+	return out
+}
+
+// Decode accepts any bytes, and returns the orders before the first fault, up to MaxOrders. It checks no signature.
+func Decode(encoded []byte) (orders []Order) {
+	for r := codec.NewReader(encoded); r.Len() > 0 && len(orders) < MaxOrders; {
+		var o Order
+		o.Height, o.Index, o.Pair.Lane = r.Uint(), r.Uint(), uint8(r.UpTo(math.MaxUint8))
+		from, to := &o.Pair.From, &o.Pair.To
+		for _, text := range []*string{&o.Handler, &from.Ledger, &from.Service, &to.Ledger, &to.Service, &o.Key} {
+			*text = r.Text()
+		}
+		copy(o.Signature[:], r.Take(ed25519.SignatureSize))
+		if r.Err() == nil {
+			orders = append(orders, o)
+		}
+	}
+	return orders
+}
