@@ -71,7 +71,7 @@ func overflow(order string) {
 		time.Sleep(600 * time.Millisecond)
 	}
 	debug.SetMaxStack(1 << 20)
-	recurse(0)
+	fmt.Println(recurse(0))
 }
 
 func recurse(depth int) int {

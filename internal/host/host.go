@@ -79,7 +79,7 @@ type Config struct {
 	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.
 	Sightings sighting.Config
 	// Reads is nil unless some reads are to come from other blocks than the latest.
-	Reads Reads
+	Reads   Reads
 	Stuck   Stuck
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -125,7 +125,7 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 		if err := orders.add(order); err != nil {
 			return nil, connect.Errorf(connect.CodeInternal, "record the order: %v", err)
 		}
-		s.config.Logger.Warn("recorded the admin's order to skip a call", "handler", order.Call.String(),
+		s.config.Logger.Warn("recorded the admin's order to skip a call", "handler", order.String(),
 			"height", order.Height)
 	}
 	return &memberv1.SkipResponse{}, nil

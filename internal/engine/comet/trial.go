@@ -22,7 +22,7 @@ var errAbandoned = errors.New("another block took its place")
 // height open for a block with the admin's order to skip it (R23).
 //
 // A proposer cuts its block before anybody has run it, so only a trial shows that a quick service has turned slow. If
-// the handlers overrun, the node prevotes for nothing, and the next round's proposer, who has seen the same, limits them.
+// the handlers overrun, the node prevotes for nothing. The next round's proposer has seen the same, and limits them.
 type trial struct {
 	host.Attempt
 	manifest *manifest

@@ -82,14 +82,16 @@ func newGated(t *testing.T) *gated {
 	g.switchboard = newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		life := g.lives[node].Load()
 		withSend(cfg, func(_ contract.Context, call contract.Call) error {
-			for call.Key == "slow" && g.closed[node].Load() && g.lives[node].Load() == life && t.Context().Err() == nil {
+			alive := func() bool { return g.lives[node].Load() == life && t.Context().Err() == nil }
+			for call.Key == "slow" && g.closed[node].Load() && alive() {
 				time.Sleep(time.Millisecond)
 			}
 			return nil
 		})
 		cfg.Stuck = host.Stuck{
-			Dir:  filepath.Dir(cfg.Watermark),
-			Tell: func(run string) { g.stuck[node].Store(run != "") }, Restart: func(string) { g.leaving[node].Store(true) },
+			Dir:     filepath.Dir(cfg.Watermark),
+			Tell:    func(run string) { g.stuck[node].Store(run != "") },
+			Restart: func(string) { g.leaving[node].Store(true) },
 		}
 	})
 	g.settle()

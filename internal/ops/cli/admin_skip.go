@@ -45,9 +45,9 @@ or Rollback is waived: what it would have done, such as a refund, is yours to do
 		return a.withAdmin(network, network.Ledger(order.Ledger()), func(client *admin.Admin) error {
 			recorded, err := client.Skip(ctx, order)
 			if err != nil {
-				return hint.Next(err, "see whether it is still stuck, and in what, with `ferry doctor%s`", a.pathFlags())
+				return hint.Next(err, "see what it is stuck in now with `ferry doctor%s`", a.pathFlags())
 			}
-			result := map[string]any{"ledger": order.Ledger(), "skip": order.Call.String(), "nodes": recorded}
+			result := map[string]any{"ledger": order.Ledger(), "skip": order.String(), "nodes": recorded}
 			return Print(cmd, result, func(w io.Writer) {
 				fmt.Fprintf(w, "%s\tskip %v\trecorded by %d of %d nodes\n", order.Ledger(), order.Call, recorded,
 					len(client.Ledger.Nodes))
