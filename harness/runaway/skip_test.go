@@ -65,16 +65,33 @@ func TestTheAdminSkipsAHandlerThatEndsTheProcess(t *testing.T) {
 		t.Run(order, func(t *testing.T) {
 			onEachEngine(t, func(o *clitest.Operator) {
 				o.Expect("call port/echo customs/desk "+order+" --key culprit --timeout 10m --detach", 0, "saved")
-				for range deaths {
-					var specs []launch.Spec
+				// A node may never meet the call, if those that had it died before they passed it on.
+				died := map[string]int{}
+				supervising := func(command string) string {
 					for _, node := range nodes(o) {
-						until(o, "its log", func() string { return ending(node) }, "ended")
-						specs = append(specs, node.Spec)
+						if node.State() == nil {
+							continue
+						}
+						if died[node.Name]++; died[node.Name] > deaths {
+							o.Fatalf("%s has died %d times", node.Name, died[node.Name])
+						}
+						// A node that dies again before it is ready is counted at the next look.
+						_ = o.Group.StartAll(o.Context(), []launch.Spec{node.Spec})
 					}
-					o.Must(o.Group.StartAll(o.Context(), specs))
+					stdout, stderr, _ := o.Try(strings.Fields(command)...)
+					return stdout + stderr
 				}
-				obey(o, "Execute port/echo customs/desk 1")
-				o.Eventually("trace culprit", "failed", "skipped")
+				var report string
+				until(o, "doctor", func() string {
+					report = supervising("doctor")
+					return report
+				}, "next: wait if it is only slow")
+				command := printedOrder.FindStringSubmatch(report)[1]
+				if !strings.HasSuffix(command, "Execute port/echo customs/desk 1") {
+					o.Fatalf("doctor prints %q", command)
+				}
+				until(o, "the order", func() string { return supervising(command + " --wait 2s") }, "recorded by")
+				until(o, "the trace", func() string { return supervising("trace culprit") }, "skipped")
 				o.Expect("call port/echo customs/desk behave", 0, "executed", "index 2")
 			})
 		})
