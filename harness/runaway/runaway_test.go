@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
@@ -139,10 +140,9 @@ func send(o *clitest.Operator, order string) {
 
 // resume follows the runbook.
 func resume(o *clitest.Operator, order string) {
-	program, err := os.ReadFile(os.Args[0])
-	o.Must(err)
+	// A file that this process wrote could still be open in a child that another test has just forked.
 	build := filepath.Join(o.TempDir(), "corrected")
-	o.Must(os.WriteFile(build, program, 0o700))
+	o.Must(exec.CommandContext(o.Context(), "cp", os.Args[0], build).Run())
 	var specs []launch.Spec
 	for _, node := range nodes(o) {
 		node.Kill()
