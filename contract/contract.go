@@ -27,7 +27,7 @@ type Contract struct {
 	Callback func(Context, Outcome) error
 	// Rollback is Callback for a call that was rolled back. It is the place to refund escrow.
 	Rollback func(Context, Outcome) error
-	// Query answers a read of the service's finalized state.
+	// Query answers a read of the service's finalized state, within a second.
 	Query func(state Reader, input []byte) (output []byte, err error)
 
 	// Version is 1 if zero. Raise it with any change to what a handler does. A ledger's state says which

@@ -41,6 +41,4 @@ runs of 50 µs by chance, and one pause then supplied the time. So each run give
 **Held pairs.** They are asked first in a block, so those of a limited service would use up its runs for ever. They join its
 ready pairs instead, in one rotation.
 
-**A handler that never returns.** It cannot be interrupted, so the node names it. A stack overflow ends the process with no
-chance to log, but takes long enough that a warning after 200 ms comes first. An admin's order to skip a call was not built: a
-corrected binary resumes the ledger, provided that no node has finished the run, which the logs show.
+**A handler that never returns.** It cannot be interrupted, so the node names it, and the admin can [skip it](skipping.md).
