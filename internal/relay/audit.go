@@ -27,9 +27,9 @@ const (
 type told struct {
 	head, cursor uint64
 	blocked      bool
-	// unevenAt is since when the route has been blocked or its ends have differed, and offeredAt since when a
-	// delivery has awaited its answer. Each is zero otherwise.
-	unevenAt, offeredAt time.Duration
+	// unevenAt is since when the route has been blocked or its ends have differed, and offeredAt and watchedAt since
+	// when a delivery and a watch have awaited the destination's answer. Each is zero otherwise.
+	unevenAt, offeredAt, watchedAt time.Duration
 }
 
 func (t *told) note(now time.Duration) {
@@ -46,8 +46,8 @@ type account struct {
 	decide.Status
 	from, to         *stream
 	fetching, closed bool
-	// ignored says that the destination has echoed a delivery's request, and not answered the delivery.
-	ignored bool
+	// settled says that the destination has echoed every request, and so should have answered them.
+	settled bool
 }
 
 func (t *track) account() account {
@@ -55,7 +55,7 @@ func (t *track) account() account {
 	defer t.mu.Unlock()
 	return account{
 		told: t.told, Status: t.core.Status(), from: t.from, to: t.to, fetching: t.fetching != nil, closed: t.closed,
-		ignored: t.told.offeredAt != 0 && t.to != nil && t.to.settled(),
+		settled: t.to != nil && t.to.settled(),
 	}
 }
 
@@ -192,8 +192,10 @@ func (p panel) ofDestination(peer string, first, last account) string {
 		return "it has not told of a delivery from " + peer
 	case first.blocked && last.blocked && !p.bearsOut(peer, func(e sweep.Ends) bool { return !e.Open }):
 		return "it takes nothing from " + peer + ", and they do"
-	case first.ignored && last.offeredAt == first.offeredAt:
+	case first.settled && first.offeredAt != 0 && last.offeredAt == first.offeredAt:
 		return "it ignores a delivery from " + peer
+	case first.settled && first.watchedAt != 0 && last.watchedAt == first.watchedAt:
+		return "it does not tell its cursor for " + peer
 	}
 	return ""
 }

@@ -140,3 +140,19 @@ func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
 		t.Errorf("the nodes were asked for their heights %d more times", later-settled)
 	}
 }
+
+// After a failure the relay asks for the cursor before it delivers, so here it has no delivery to be ignored.
+func TestARelayLeavesANodeThatIgnoresItsWatch(t *testing.T) {
+	n, _ := newReplicatedNetwork(t)
+	n.do(func() {
+		for s := range n.ledgers["b"].streams {
+			s.node.lie = func(r *ledgerv1.CarryResponse) { r.Cursors = nil }
+		}
+		source := n.ledgers["a"]
+		source.seal("b", []byte("call"))
+		source.forge = true
+		source.push("b")
+		source.forge = false
+	})
+	n.arrive("a", "b")
+}

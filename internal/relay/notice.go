@@ -48,7 +48,7 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		if notice.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
 			t.complain(now, "the destination calls a verified delivery invalid", notice.GetDetail())
 		}
-		t.told.cursor, t.told.blocked = cursor.Pending, cursor.Blocked
+		t.told.cursor, t.told.blocked, t.told.watchedAt = cursor.Pending, cursor.Blocked, 0
 		if cursor.Answer != decide.NoAnswer {
 			t.told.offeredAt = 0
 		}

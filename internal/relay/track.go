@@ -131,6 +131,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	case decide.Unchanged:
 	}
 	if fx.WatchDestination {
+		t.told.watchedAt = cmp.Or(t.told.watchedAt, now)
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
 	}
 	if fx.UnwatchDestination {
