@@ -142,7 +142,7 @@ func (f *follower) proved(ctx context.Context) (*ledgerv1.FollowResponse, error)
 	if err := f.learnRoot(ctx); err != nil {
 		return nil, err
 	}
-	from := c.stay.Load()
+	from := f.leased(ctx).stay
 	arrived := c.pulse.await(f.from, func() { c.shun(from, from.index+1, "it withholds a block") })
 	response, err := f.fromNodeInUse(ctx, everySection)
 	arrived()
@@ -162,16 +162,21 @@ func (f *follower) proved(ctx context.Context) (*ledgerv1.FollowResponse, error)
 }
 
 func (f *follower) fromNodeInUse(ctx context.Context, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+	lease := f.leased(ctx)
+	response, err := f.read(lease.ctx, lease.stay.index, sections)
+	if err != nil {
+		defer f.closeTaps(0)
+		return nil, lease.failed(err)
+	}
+	return response, nil
+}
+
+func (f *follower) leased(ctx context.Context) *lease {
 	if f.lease == nil {
 		f.closeTaps(0)
 		f.lease = f.client.lease(ctx)
 	}
-	response, err := f.read(f.lease.ctx, f.lease.stay.index, sections)
-	if err != nil {
-		defer f.closeTaps(0)
-		return nil, f.lease.failed(err)
-	}
-	return response, nil
+	return f.lease
 }
 
 // agreed returns the next block as enough nodes give it. Their attestations may differ, so if one is wanted it

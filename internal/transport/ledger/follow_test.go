@@ -100,6 +100,8 @@ type replica struct {
 	ledgerv1connect.UnimplementedLedgerServiceHandler
 	*chain
 	lie atomic.Pointer[lie]
+	// offered, if set, is called for each submission.
+	offered func()
 }
 
 func (r *replica) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
@@ -115,6 +117,9 @@ func (r *replica) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv
 
 // Submit puts the cuts off by a minute if the node lies at all.
 func (r *replica) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*ledgerv1.SubmitResponse, error) {
+	if r.offered != nil {
+		r.offered()
+	}
 	lying := r.lie.Load() != nil
 	if lying && len(request.Transactions) > 0 || len(request.Transactions) > 1 {
 		return &ledgerv1.SubmitResponse{Admission: ledgerv1.Admission_ADMISSION_INVALID, Detail: "unfit"}, nil
@@ -322,4 +327,27 @@ func TestALiarCannotMisstateWhatNothingProves(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnAdminsBatchIsNotLeftWithANodeThatDropsIt(t *testing.T) {
+	c := newChain(t)
+	c.show(1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var offeredTo atomic.Int32
+	replicas := make([]*replica, 4)
+	for i := range replicas {
+		replicas[i] = &replica{chain: c, offered: sync.OnceFunc(func() {
+			if offeredTo.Add(1) > 1 {
+				cancel()
+			}
+		})}
+	}
+	config := ledger.Config{Nodes: serve(t, 4, replicas...), Key: identity.NewKey(), Patience: time.Hour}
+	client, err := ledger.Dial(config)
+	must(t, err)
+	defer client.Close()
+	if _, err := client.Admin(ctx, registry.Change{RetireKey: true}); offeredTo.Load() < 2 {
+		t.Errorf("it ended with %v, and no second node was offered the batch", err)
+	}
 }
