@@ -58,7 +58,11 @@ func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
 	n.progress()
 	for _, ledger := range []string{"bank", "customs"} {
 		n.expectNewKey(ledger, func() { n.Expect("admin rotate "+ledger, 0) })
-		n.expectNewKey(ledger, func() { n.Expect("admin reencrypt "+ledger, 0) })
+		var printed string
+		n.expectNewKey(ledger, func() { printed = n.OK("admin", "reencrypt", ledger) })
+		if key := envelope.NewKey(n.key(ledger + ".node0")).Public.String(); !strings.Contains(printed, key) {
+			t.Errorf("the new key of %s is %s, and its admin was told: %s", ledger, key, printed)
+		}
 	}
 
 	// A validator that comes back with nothing but its identity and signing keys gets the key from the others.

@@ -5,8 +5,10 @@ import (
 	"errors"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 var errFound = errors.New("the block has come")
@@ -18,7 +20,8 @@ func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err e
 		return "", 0, err
 	}
 	request := &ledgerv1.FollowRequest{
-		From: retired + 1, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES},
+		From:     retired + 1,
+		Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES, ledgerv1.Section_SECTION_PROOF},
 	}
 	err = a.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		for notice, err := range event.Notices(response.GetBlock().GetNotices()) {
@@ -26,7 +29,7 @@ func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err e
 				return err
 			}
 			if notice.Kind == event.KeyReplaced {
-				key, height = notice.Text, response.GetBlock().GetHeight()
+				key, height = statedKey(response.GetBlock()), response.GetBlock().GetHeight()
 				return errFound
 			}
 		}
@@ -36,4 +39,14 @@ func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err e
 		err = nil
 	}
 	return key, height, err
+}
+
+// statedKey is the key that a block adopted. The notice names it too, but in a sentence that nothing proves.
+func statedKey(block *ledgerv1.Block) string {
+	for _, statement := range block.GetStatements() {
+		if claim, err := route.DecodeClaim(route.KeyTopic, statement); err == nil {
+			return route.ReadKey(new(codec.NewReader(claim.Value))).Public.String()
+		}
+	}
+	return ""
 }
