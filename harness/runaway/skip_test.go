@@ -1,11 +1,18 @@
 package runaway_test
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/launch"
 )
@@ -121,4 +128,56 @@ func TestANodeThatMissedTheOrderFollowsTheBlockThatHoldsIt(t *testing.T) {
 	until(o, "its readiness", func() string { return readiness(o, nodes(o)[0]) }, "200")
 	nodes(o)[1].Kill()
 	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
+}
+
+// R23, P2, P3. Two calls hang in the midst of steady traffic, and a node is killed just after each order.
+func TestUnderLoadEveryOtherCallIsExecutedInOrder(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		a, calm := openApp(o), make(chan struct{})
+		var traffic []client.Saved
+		var sending sync.WaitGroup
+		stop := sync.OnceFunc(func() {
+			close(calm)
+			sending.Wait()
+		})
+		defer stop()
+		sending.Go(func() {
+			for {
+				traffic = append(traffic, a.toDesk(50, "behave")...)
+				select {
+				case <-calm:
+					return
+				default:
+				}
+			}
+		})
+		var culprits []client.Saved
+		for turn := range 2 {
+			culprit := a.toDesk(1, "hang")[0]
+			obey(o, fmt.Sprint("Execute port/echo customs/desk ", culprit.Index))
+			victim := nodes(o)[turn%len(nodes(o))]
+			victim.Kill()
+			o.Start(victim.Name)
+			status, err := a.client.Await(a.ctx, "echo", culprit)
+			if err != nil || status.Reason != ferryv1.Reason_REASON_FAILED || string(status.Result) != "skipped" {
+				o.Fatalf("call %d ended as %+v, %v", culprit.Index, status, err)
+			}
+			culprits = append(culprits, culprit)
+		}
+		stop()
+
+		// Each result is the height that executed the call, so in the order of the indices they never fall.
+		slices.SortFunc(traffic, func(a, b client.Saved) int { return cmp.Compare(a.Index, b.Index) })
+		lastHeight := 0
+		for _, call := range traffic {
+			status, err := a.client.Await(a.ctx, "echo", call)
+			o.Must(err)
+			height, err := strconv.Atoi(string(status.Result))
+			if err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || height < lastHeight {
+				o.Fatalf("after a call in block %d, call %d ended as %+v", lastHeight, call.Index, status)
+			}
+			lastHeight = height
+		}
+		o.Expect("call port/echo customs/desk behave", 0, fmt.Sprint("index ", len(traffic)+len(culprits)+1))
+	})
 }
