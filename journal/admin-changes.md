@@ -44,6 +44,9 @@ A new key or consensus address cannot be tried beforehand: the node that will ha
 So the command takes it to be wrong, and asks whether the other nodes could then correct it. The same check stops a ledger of one
 validator from listing three spares that never start, after which no two nodes could agree on a read.
 
+The first version counted every node that answered. But a node follows a record up to 2 s late, so by reading, a script could have moved
+all four within that time. A node now says which consensus address it runs with, and counts only if that is the listed one.
+
 | Verb | What a slip does |
 |---|---|
 | `node add`, `move`, `remove`, a first `member publish` | Refused, unless the nodes left alone hold a quorum and can be read. |

@@ -28,6 +28,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
@@ -72,8 +73,8 @@ type Config struct {
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery. It must not block or call the host.
 	Gossip func(raw []byte, carrier string)
-	// Validators, if set, gives identity.ProvePossession of each validator key that this node holds.
-	Validators func() ([][]byte, error)
+	// Validators, if set, says which validator keys this node holds.
+	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
 	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.

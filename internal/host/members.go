@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -84,10 +83,5 @@ func (s memberService) Validators(
 		return nil, connect.Errorf(connect.CodeUnimplemented, "the one node of ledger %s holds all its validator keys",
 			s.config.Ledger)
 	}
-	proofs, err := s.config.Validators()
-	response := &memberv1.ValidatorsResponse{Proofs: proofs}
-	for _, proof := range proofs {
-		response.Keys = append(response.Keys, proof[:ed25519.PublicKeySize])
-	}
-	return response, err
+	return s.config.Validators()
 }

@@ -157,7 +157,7 @@ func (n *node) openHost() (err error) {
 		History: past,
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
-		Validators: func() ([][]byte, error) { return heldValidators(cfg) },
+		Validators: cfg.heldValidators,
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 		Reads:      reads,
 		Sightings:  cfg.Sightings,

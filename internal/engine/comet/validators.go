@@ -11,6 +11,7 @@ import (
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -61,10 +62,14 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 }
 
 // heldValidators proves that a node has the keys that are now in its directory.
-func heldValidators(cfg *Config) ([][]byte, error) {
-	held := newValidatorKeys(cfg.ValidatorKeys)
+func (c *Config) heldValidators() (*memberv1.ValidatorsResponse, error) {
+	held := newValidatorKeys(c.ValidatorKeys)
 	err := held.refresh()
-	return held.prove(cfg.Key), err
+	response := &memberv1.ValidatorsResponse{Proofs: held.prove(c.Key), ConsensusAddress: c.self().ConsensusAddress}
+	for _, key := range held.keys {
+		response.Keys = append(response.Keys, key.PubKey().Bytes())
+	}
+	return response, err
 }
 
 func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {

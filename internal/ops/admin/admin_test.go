@@ -2,8 +2,10 @@ package admin_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -198,4 +201,29 @@ func TestOneNodeCannotHideAnOpenCall(t *testing.T) {
 			t.Fatalf("got %v, %v", calls, err)
 		}
 	}
+}
+
+// The admin's file has other consensus addresses than the nodes run with, as it does just after a move.
+func TestARecordMayNotMoveAQuorumUnawares(t *testing.T) {
+	f := newFixture(t)
+	publish := func(moved ...int) error {
+		network, err := netfile.Load(f.Layout.File)
+		f.Check(err)
+		port := network.Ledger("port")
+		for _, node := range moved {
+			port.Nodes[node].ConsensusAddress = fmt.Sprint("127.0.0.1:", node+1)
+		}
+		record := network.Part("port").Describe("port")
+		record.Number = 1
+		record.Sign(identity.NewKey())
+		client, err := admin.Dial(network, f.Layout, port)
+		f.Check(err)
+		defer client.Close()
+		_, err = client.Set(f.Ctx, registry.Change{SetMember: record})
+		return err
+	}
+	if err := publish(1, 2); !strings.HasSuffix(hint.Of(err), "port.node1, port.node2") {
+		t.Fatalf("got %v (%s)", err, hint.Of(err))
+	}
+	f.Check(publish())
 }

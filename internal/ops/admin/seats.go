@@ -27,6 +27,8 @@ type Seats struct {
 	// held has the keys of each node that answered, which it does only once it has caught up.
 	held  map[string][]identity.PublicKey
 	nodes []netfile.Node
+	// elsewhere names those that run with another consensus address than their entry has.
+	elsewhere []string
 }
 
 // Seats asks every node.
@@ -39,7 +41,9 @@ func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
 }
 
 func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []netfile.Node) *Seats {
-	seats := &Seats{ValidatorsOf(current), current, map[string][]identity.PublicKey{}, nodes}
+	seats := &Seats{
+		Validators: ValidatorsOf(current), Registry: current, held: map[string][]identity.PublicKey{}, nodes: nodes,
+	}
 	// A node that fails has no entry.
 	answers, _ := directory.AskEach(ctx, nodes, a.config.Key, askForKeys)
 	// Under earlier rules a node's program may give no proofs.
@@ -58,6 +62,9 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 			}
 		}
 		seats.held[nodes[i].Name] = keys
+		if running := answer.GetConsensusAddress(); running != "" && running != nodes[i].ConsensusAddress {
+			seats.elsewhere = append(seats.elsewhere, nodes[i].Name)
+		}
 	}
 	return seats
 }

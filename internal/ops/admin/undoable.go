@@ -53,10 +53,15 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 				"new key run this where that is the node's identity.key")
 	}
 	seats := a.seats(ctx, current, spared)
+	// Such a node has yet to follow the last record, or has another file. Either way its entry is untried.
+	for _, node := range seats.elsewhere {
+		delete(seats.held, node)
+	}
 	if len(seats.held) < needed || seats.signers(seats.Validators) < signers {
 		return hint.Next(connect.Errorf(connect.CodeUnavailable,
 			"a mistake in this change would stop ledger %s for good, since too few of its other nodes run", name),
-			"nothing was sent: start or replace the nodes that do not answer: %s", hint.Some(seats.silent()))
+			"nothing was sent: start or replace the nodes that do not run at the addresses listed: %s",
+			hint.Some(seats.silent()))
 	}
 	return nil
 }

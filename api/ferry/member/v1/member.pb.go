@@ -404,9 +404,11 @@ type ValidatorsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Each shows that this node holds one of the keys.
-	Proofs        [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// The one that it runs with, which may not yet be that in the latest record.
+	ConsensusAddress string `protobuf:"bytes,3,opt,name=consensus_address,json=consensusAddress,proto3" json:"consensus_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ValidatorsResponse) Reset() {
@@ -453,6 +455,13 @@ func (x *ValidatorsResponse) GetProofs() [][]byte {
 	return nil
 }
 
+func (x *ValidatorsResponse) GetConsensusAddress() string {
+	if x != nil {
+		return x.ConsensusAddress
+	}
+	return ""
+}
+
 var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
@@ -482,10 +491,11 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\vSkipRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\fR\x05order\"\x0e\n" +
 	"\fSkipResponse\"\x13\n" +
-	"\x11ValidatorsRequest\"@\n" +
+	"\x11ValidatorsRequest\"m\n" +
 	"\x12ValidatorsResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs2\xd0\x02\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12+\n" +
+	"\x11consensus_address\x18\x03 \x01(\tR\x10consensusAddress2\xd0\x02\n" +
 	"\rMemberService\x12O\n" +
 	"\bExchange\x12 .ferry.member.v1.ExchangeRequest\x1a!.ferry.member.v1.ExchangeResponse\x12R\n" +
 	"\tOpenPairs\x12!.ferry.member.v1.OpenPairsRequest\x1a\".ferry.member.v1.OpenPairsResponse\x12U\n" +
