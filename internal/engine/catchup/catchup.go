@@ -88,13 +88,15 @@ func New(config Config) (*Node, error) {
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
 func (n *Node) Close() { n.pins.close() }
 
-// witnesses is how many peers must agree for one of them to be honest: over a third of the nodes. Spares may never
+func (n *Node) witnesses() int { return Witnesses(len(n.config.Peers), n.config.Validators) }
+
+// Witnesses is how many peers must agree for one of them to be honest: over a third of the nodes. Spares may never
 // have run, so as many as make a quorum of the validators are enough too. That is twice what the known set calls
 // for, and at least three, since the set may have grown without this node's knowledge.
-func (n *Node) witnesses() int {
-	overAThird := len(n.config.Peers)/3 + 1
-	if n.config.Validators == 0 {
+func Witnesses(peers, validators int) int {
+	overAThird := peers/3 + 1
+	if validators == 0 {
 		return overAThird
 	}
-	return min(overAThird, max(3, quorum.Threshold(n.config.Validators)))
+	return min(overAThird, max(3, quorum.Threshold(validators)))
 }

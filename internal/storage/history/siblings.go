@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -34,8 +35,7 @@ func (h *History) dialSiblings() error {
 	return nil
 }
 
-// witnesses is how many siblings must agree for one of them to be honest.
-func (h *History) witnesses() int { return len(h.links)/3 + 1 }
+func (h *History) witnesses() int { return cmp.Or(h.config.Witnesses, len(h.links)/3+1) }
 
 // askSiblings asks all at once, and yields the answers as they come. It leaves out those that fail.
 func askSiblings[Answer any](

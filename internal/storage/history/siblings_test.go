@@ -164,6 +164,17 @@ func TestAReturningNodeNeedsNoArchive(t *testing.T) {
 	}
 }
 
+func TestSparesThatNeverRanDoNotShutOutAnEmptyNode(t *testing.T) {
+	g := newGroup(t)
+	g.startThree()
+	spare := g.places[3]
+	must(t, g.listeners[3].Close())
+	g.checkServes(start(t, Config{
+		Archive: g.archiveOf(3), Key: g.keys[3], Witnesses: 3,
+		Siblings: slices.Concat(g.places[:3], slices.Repeat([]ledger.Node{spare}, 6)),
+	}, &disk{blocks: g.blocks, forgotten: 2 * SpanBlocks}))
+}
+
 func TestAProofIsKeptOnlyWhileItIsNeeded(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
 	d, needed := &disk{blocks: blocks}, new(atomic.Uint64)
