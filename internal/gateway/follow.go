@@ -18,6 +18,10 @@ import (
 // ErrOtherHistory ends a gateway whose ledger no longer has the blocks that the gateway has reported.
 var ErrOtherHistory = errors.New("the ledger has gone back")
 
+// ErrStranded ends a gateway whose next block is in an archive that does not give it. Run it again: it then starts
+// from the ledger's latest block.
+var ErrStranded = errors.New("its next block cannot be read")
+
 // persist repeats step until it succeeds, ctx ends, or the ledger refuses the gateway's key or history.
 func persist(ctx context.Context, step func(context.Context) error, warn func(error)) error {
 	// A ledger that starts together with its gateway is not worth a warning.
@@ -29,6 +33,8 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 			return err
 		case code == connect.CodeFailedPrecondition:
 			return fmt.Errorf("%w: %w", ErrOtherHistory, err)
+		case archiveFailure(err) != nil:
+			return fmt.Errorf("%w: %w", ErrStranded, err)
 		}
 		if time.Now().After(quietUntil) {
 			quietUntil = time.Now().Add(time.Minute)

@@ -9,24 +9,19 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestR13AnOpenCallNeedsNothingFromTheArchive(t *testing.T) {
-	t.Parallel()
+func archivingPort(t *testing.T) netfile.LedgerPlan {
 	port := testnet.Ledger("port")
 	port.Archive, port.BlockMS, port.FinalityMS = t.TempDir(), 10, 5
-	n := testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("customs"))
-	app := n.Client("port")
-	_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "first"})
-	n.Check(err)
-	customs := n.Process("customs.node0")
-	n.Check(customs.Signal(syscall.SIGKILL))
-	<-customs.Done()
-	saved, err := app.Send(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "open", Payload: []byte("hello")})
-	n.Check(err)
+	return port
+}
 
-	// Results that do not compress fill the history's first file, which then leaves the node.
+// loseFirstBlocks has port's first blocks leave its node, and then its archive.
+func loseFirstBlocks(n *testnet.Net, app *client.Client, archive string) {
+	// Results that do not compress fill the history's first file.
 	for i := range 80 {
 		noise := make([]byte, 256<<10)
 		_, _ = rand.Read(noise)
@@ -37,12 +32,51 @@ func TestR13AnOpenCallNeedsNothingFromTheArchive(t *testing.T) {
 		_, err := os.Stat(filepath.Join(n.Layout.NodeData("port.node0"), "history"))
 		return os.IsNotExist(err)
 	})
-	n.Check(os.Rename(filepath.Join(port.Archive, "port"), filepath.Join(port.Archive, "lost")))
-	// Neither the node nor the relay may have the delivery in memory.
-	for _, name := range []string{"port.node0", "relay-0", "customs.node0"} {
-		n.Revive(name)
-	}
+	n.Check(os.Rename(filepath.Join(archive, "port"), filepath.Join(archive, "lost")))
+	n.Revive("port.node0") // It has some objects in memory.
+}
+
+func TestR13AnOpenCallNeedsNothingFromTheArchive(t *testing.T) {
+	t.Parallel()
+	port := archivingPort(t)
+	n := testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("customs"))
+	app := n.Client("port")
+	_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "first"})
+	n.Check(err)
+	customs := n.Process("customs.node0")
+	n.Check(customs.Signal(syscall.SIGKILL))
+	<-customs.Done()
+	saved, err := app.Send(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "open", Payload: []byte("hello")})
+	n.Check(err)
+
+	loseFirstBlocks(n, app, port.Archive)
+	n.Revive("relay-0") // It has the delivery in memory.
+	n.Revive("customs.node0")
 	status, err := app.Await(n.Ctx, "echo", saved)
+	if n.Check(err); string(status.Result) != "hello" {
+		t.Errorf("the call ended as %v", status)
+	}
+}
+
+func TestAGatewayThatFellBehindNeedsNothingFromTheArchive(t *testing.T) {
+	t.Parallel()
+	port := archivingPort(t)
+	port.GatewayCount = 2
+	n := testnet.Start(t, port, testnet.Ledger("bank"))
+	through := func(gateway int) *client.Client {
+		app, err := client.New(client.Config{Gateways: n.Gateways("port")[gateway:][:1], Token: n.Token("port")})
+		n.Check(err)
+		t.Cleanup(app.Close)
+		return app
+	}
+	paused := n.Process("port.gateway0")
+	n.Check(paused.Signal(syscall.SIGSTOP))
+	n.Revive("port.node0") // Its stream ends, so that no later block waits in the socket.
+	loseFirstBlocks(n, through(1), port.Archive)
+	n.Check(paused.Signal(syscall.SIGCONT))
+
+	call := client.Call{From: "echo", To: "bank/echo", Key: "after", Payload: []byte("hello")}
+	status, err := through(0).Call(n.Ctx, call)
 	if n.Check(err); string(status.Result) != "hello" {
 		t.Errorf("the call ended as %v", status)
 	}

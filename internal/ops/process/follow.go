@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -73,7 +74,7 @@ func (p *process) staysIn(network *netfile.Network) bool {
 }
 
 // follow runs the process whenever the network lists it, and starts it afresh when its address or its
-// ledger's nodes change, or its disk has stalled.
+// ledger's nodes change, its disk has stalled, or it has fallen behind what its ledger can give.
 func (p *process) follow(ctx context.Context, run runner) error {
 	metrics := new(runMetrics)
 	p.Metrics.MustRegister(metrics)
@@ -115,6 +116,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 			p.Logger.Info("following a change to its ledger's machines")
 		case errors.Is(err, errStalled):
 			p.Logger.Warn("the disk answers again, so this node starts afresh")
+		case errors.Is(err, gateway.ErrStranded):
+			p.Logger.Warn("starting afresh from the ledger's latest block", "reason", err)
 		default:
 			return err
 		}
