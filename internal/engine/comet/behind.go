@@ -20,7 +20,7 @@ const (
 func (n *node) tip() hindsight.Tip {
 	return hindsight.Tip{
 		Height: uint64(n.chain.height()), Root: n.chain.epoch.root,
-		TimeMs: max(n.chain.last.GetTimeUnixMs(), n.cfg.GenesisTime.UnixMilli()),
+		GenesisMs: n.cfg.GenesisTime.UnixMilli(),
 	}
 }
 
@@ -33,14 +33,15 @@ func (n *node) lookAround() {
 		for name, err := range silent {
 			n.cfg.Logger.Debug("cannot ask for later blocks", "source", name, "error", err)
 		}
+		if proof != nil {
+			n.postProof(proof)
+		}
 		n.post(n.ctx, func() error {
-			if proof != nil && n.takeProof(proof.Source, proof.Attestation) {
-				n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
-			}
 			n.standing.searching = false
 			n.standing.judge()
 			return nil
 		})
+		tip.Pursue(n.ctx, n.cfg.Verifiers, n.cfg.Sources, silent, n.postProof)
 	})
 	n.workers.Go(func() {
 		wake.Sleep(n.ctx, connectWithin)
@@ -49,6 +50,16 @@ func (n *node) lookAround() {
 			n.standing.judge()
 			return nil
 		})
+	})
+}
+
+// postProof gives the driver a proof from outside the ledger, which the peers may not have been shown.
+func (n *node) postProof(proof *hindsight.Proof) {
+	n.post(n.ctx, func() error {
+		if n.takeProof(proof.Source, proof.Attestation) {
+			n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
+		}
+		return nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,4 +149,26 @@ func (c *cluster) rotateAll() {
 		_, err := admin.Admin(c.ctx, registry.Change{Rotate: new(c.network.TrustRoot(c.ledger, set))})
 		return err == nil
 	})
+}
+
+// The source is out of reach until the nodes answer from their old block. No call comes, so they make few more.
+func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
+	var sources []hindsight.Source
+	idle := false
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources, cfg.EmptyBlocks = sources, !idle })
+	saved := s.goBack()
+	s.stop(2)
+	s.twins = true // nothing tells them not to sign those heights again
+	var reachable atomic.Bool
+	sources, idle = []hindsight.Source{{Name: "a peer", Ask: func(context.Context, uint64) ([][]byte, error) {
+		if !reachable.Load() {
+			return nil, os.ErrDeadlineExceeded
+		}
+		return [][]byte{saved.GetAttestation()}, nil
+	}}}, true
+	s.start(0, 1, 3)
+	s.firstAnswer(0)
+	reachable.Store(true)
+	s.until("node 0 stops answering", func() bool { return !s.answers(0) })
+	s.awaitReason(0, fmt.Sprint("holds an attestation of block ", saved.GetHeight()))
 }

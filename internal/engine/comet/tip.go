@@ -16,7 +16,7 @@ import (
 
 // TipOf returns where a stopped node's data directory ends, which is at height 0 if it has no blocks. It fails if
 // the data is of another ledger.
-func TipOf(network, ledger, dataDir string) (_ hindsight.Tip, err error) {
+func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, err error) {
 	path := filepath.Join(dataDir, "ledger")
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return hindsight.Tip{}, nil
@@ -38,6 +38,9 @@ func TipOf(network, ledger, dataDir string) (_ hindsight.Tip, err error) {
 	if err != nil {
 		return hindsight.Tip{}, err
 	}
+	if last.GetTimeUnixMs() < genesisMs {
+		return hindsight.Tip{}, fmt.Errorf("%s ends before the genesis of ledger %s", dataDir, ledger)
+	}
 	for _, statement := range last.GetStatements() {
 		claim, err := route.DecodeClaim(route.StateTopic, statement)
 		if err == nil && (claim.Network != network || claim.Ledger != ledger) {
@@ -47,5 +50,5 @@ func TipOf(network, ledger, dataDir string) (_ hindsight.Tip, err error) {
 	state := blocks.Final()
 	defer state.Release()
 	root := broker.New(broker.Config{Network: network, Ledger: ledger}).View(state).Registry().Root
-	return hindsight.Tip{Height: last.GetHeight(), TimeMs: last.GetTimeUnixMs(), Root: root}, nil
+	return hindsight.Tip{Height: last.GetHeight(), GenesisMs: genesisMs, Root: root}, nil
 }

@@ -12,20 +12,28 @@ package hindsight
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// askWithin covers a handshake with a distant node, or two requests to a bucket.
-const askWithin = 3 * time.Second
+const (
+	// askWithin covers a handshake with a distant node, or two requests to a bucket.
+	askWithin = 3 * time.Second
+	// The wait before a silent source is asked again doubles from firstRetry to lastRetry. It may be behind a firewall.
+	firstRetry = time.Second
+	lastRetry  = 256 * time.Second
+)
 
 // Tip is where a node's data ends.
 type Tip struct {
 	Height uint64
-	// TimeMs is that block's time, or the genesis time if that is later. The same keys may have served a ledger before.
-	TimeMs int64
+	// GenesisMs rules out the blocks of an earlier ledger that had the same keys. The tip's own time would also
+	// rule out true blocks, once a second history has begun.
+	GenesisMs int64
 	// Root attests the next block.
 	Root route.TrustRoot
 }
@@ -42,7 +50,7 @@ type Proof struct {
 // Check returns nil unless the attestation is of a block after the tip.
 func (t Tip) Check(verifiers *route.Verifiers, source string, untrusted []byte) *Proof {
 	attested, err := verifiers.Attested(t.Root, untrusted)
-	if err != nil || attested.Height <= t.Height || attested.TimeMs < t.TimeMs {
+	if err != nil || attested.Height <= t.Height || attested.TimeMs < t.GenesisMs {
 		return nil
 	}
 	return &Proof{Height: attested.Height, Attestation: untrusted, Root: t.Root, Source: source}
@@ -92,4 +100,21 @@ func (t Tip) Search(
 	}
 	asking.Wait()
 	return highest, silent
+}
+
+// Pursue searches again among the sources that were silent, until each has answered or some minutes have passed.
+// The node may have gone past the tip by then, so found must compare each proof with where it is now.
+func (t Tip) Pursue(
+	ctx context.Context, verifiers *route.Verifiers, sources []Source, silent map[string]error, found func(*Proof),
+) {
+	for wait := firstRetry; len(silent) > 0 && wait <= lastRetry; wait *= 2 {
+		if wake.Sleep(ctx, wait); ctx.Err() != nil {
+			return
+		}
+		sources = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return silent[s.Name] == nil })
+		var proof *Proof
+		if proof, silent = t.Search(ctx, verifiers, sources); proof != nil {
+			found(proof)
+		}
+	}
 }

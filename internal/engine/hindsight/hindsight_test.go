@@ -27,7 +27,7 @@ func attestation(t *testing.T, key ed25519.PrivateKey, height uint64, timeMs int
 
 func TestOnlyALaterBlockOfTheTipsValidatorsIsProof(t *testing.T) {
 	key := identity.NewKey()
-	tip := Tip{Height: 8, TimeMs: 800, Root: rootOf(key)}
+	tip := Tip{Height: 8, GenesisMs: 800, Root: rootOf(key)}
 	for name, c := range map[string]struct {
 		shown []byte
 		want  bool

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
-	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/storage/store"
@@ -95,11 +93,8 @@ func (c *chain) open() (err error) {
 	return err
 }
 
-// start serves the last block, unless anyone has seen a later one or the context ends first.
-func (c *chain) start(ctx context.Context) error {
-	if err := c.checkNoneSawLater(ctx); err != nil || ctx.Err() != nil {
-		return err
-	}
+// start serves the last block.
+func (c *chain) start() error {
 	// No block binds anyone while its handlers run.
 	c.host.Attempting(new(host.Attempt))
 	if c.store.Height() == 0 {
@@ -124,24 +119,6 @@ func (c *chain) start(ctx context.Context) error {
 
 const advice = "going on would sign a second block at a height, and peers would freeze this ledger; put back its " +
 	"latest data directory"
-
-// checkNoneSawLater refuses data that the archive or a peer has seen past. The watermark may have gone back with it.
-func (c *chain) checkNoneSawLater(ctx context.Context) error {
-	tip := hindsight.Tip{Height: c.store.Height(), TimeMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root}
-	if tip.Height > 0 {
-		last, err := c.store.Block(tip.Height)
-		if err != nil {
-			return err
-		}
-		state := c.store.Final()
-		defer state.Release()
-		tip.TimeMs, tip.Root = max(tip.TimeMs, last.GetTimeUnixMs()), c.broker.View(state).Registry().Root
-	}
-	if proof, _ := tip.Search(ctx, c.Verifiers, c.Sources); proof != nil {
-		return fmt.Errorf("its data in %s is old: %s: %s", c.DataDir, proof.Explain(tip.Height), advice)
-	}
-	return nil
-}
 
 // checkWatermark refuses data that lacks the last block that the validators signed.
 func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {

@@ -102,7 +102,7 @@ func (f *fixture) open() (*chain, error) {
 	c := newChain(config)
 	err := c.open()
 	if err == nil {
-		err = c.start(context.Background())
+		err = c.start()
 	}
 	if err != nil {
 		_ = c.close()

@@ -138,7 +138,10 @@ func (c *chain) run(ctx context.Context) error {
 		return rpcserver.Serve(ctx, c.Listener, services, rpcserver.ServerConfig{Key: c.Key, Logger: c.Logger})
 	})
 	group.Go(func() error {
-		if err := catchFailure(func() error { return c.start(ctx) }); err != nil || !c.started {
+		if err := catchFailure(func() error { return c.lookBack(ctx, group) }); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := catchFailure(c.start); err != nil {
 			return err
 		}
 		if c.Ready != nil {

@@ -43,6 +43,8 @@ type Candidate struct {
 	sequence uint64
 	receiver route.Receiver
 	entry    entry
+	// forked says that a delivery is evidence against its source.
+	forked bool
 }
 
 // Raw is an accepted transaction as it waits, which for a delivery may be shorter than it came.
@@ -143,7 +145,7 @@ func (c *Candidate) Verify() {
 		_, err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)
 	} else if c.entry.tx != nil {
 		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
-			err = nil
+			c.forked, err = true, nil
 		}
 	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil &&
 		c.entry.tx.Steps() > c.config.MaxBatchOps() {

@@ -3,9 +3,9 @@ package mempool
 import "tidewater.example/ferry/internal/wire/route"
 
 // Attested returns the heading of a delivery that was accepted, and the root that attests it. Any other
-// candidate has no heading.
+// candidate has no heading, and nor has a fork, which says nothing of how far the true history has come.
 func (c *Candidate) Attested() (route.TrustRoot, *route.Heading) {
-	if c.Admission != Accepted || c.entry.tx == nil || c.entry.tx.Delivery == nil {
+	if c.Admission != Accepted || c.forked || c.entry.tx == nil || c.entry.tx.Delivery == nil {
 		return route.TrustRoot{}, nil
 	}
 	return c.receiver.Root, &c.entry.tx.Delivery.Heading

@@ -67,6 +67,19 @@ func TestForkEvidenceReachesABlock_R15(t *testing.T) {
 	}
 }
 
+// A source that goes back to its true data must not be shown its fork as a later block.
+func TestAForkIsNoSightingOfItsSource(t *testing.T) {
+	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
+	twin := a
+	if _, heading := l.Admit(a.deliver(t, calls(1, 1))).Attested(); heading == nil || heading.Seal.Head.Segment != 1 {
+		t.Errorf("a sound delivery gave %+v", heading)
+	}
+	fork := l.Admit(twin.deliver(t, calls(2, 1)))
+	if _, heading := fork.Attested(); fork.Admission != Accepted || heading != nil {
+		t.Errorf("a fork was %v, and gave %+v", fork.Admission, heading)
+	}
+}
+
 func TestAForkBehindTheCursorReachesABlock_R15(t *testing.T) {
 	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
 	restored := a

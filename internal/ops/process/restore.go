@@ -49,8 +49,8 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"put its node's latest data directory in place, and start it")
 	}
-	tip, err := comet.TipOf(network.Name, l.Name, from)
-	if err == nil && (tip.Height == 0 || tip.TimeMs < l.GenesisUnixMS) {
+	tip, err := comet.TipOf(from, network.Name, l.Name, l.GenesisUnixMS)
+	if err == nil && tip.Height == 0 {
 		err = fmt.Errorf("%s holds no block of ledger %s", from, l.Name)
 	}
 	if err != nil {
@@ -121,7 +121,7 @@ func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, done
 func checkNotPast(p *process, signed uint64, tip hindsight.Tip) error {
 	dir := p.Layout.NodeData(p.Name)
 	// Data that cannot be read is what a restore is for, and is kept.
-	if own, _ := comet.TipOf(p.Network.Name, p.Ledger.Name, dir); own.Height > tip.Height {
+	if own, _ := comet.TipOf(dir, p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS); own.Height > tip.Height {
 		return hint.Next(fmt.Errorf("%s has block %d, and this data ends at block %d", p.Name, own.Height, tip.Height),
 			"restore from %s instead", hint.Quote(dir))
 	}
