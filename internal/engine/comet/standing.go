@@ -180,7 +180,9 @@ func (s *standing) isFresh(height int64, round int32) bool {
 
 // lacksSigners reports whether the other validators are too few to decide a block.
 func (s *standing) lacksSigners() bool {
-	return !s.early && 3*s.count(isSigning) <= 2*len(s.validators)
+	size := len(s.validators)
+	allAreKnown := !s.early || s.reached == size
+	return allAreKnown && 3*s.count(isSigning) <= 2*size
 }
 
 // allSkip reports whether every peer would follow this node out of a round that it passes.
