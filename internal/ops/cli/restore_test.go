@@ -73,3 +73,28 @@ func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) 
 	o.Start("customs.node0")
 	o.Expect("ledger port.node0", 1, "node customs.node0 holds an attestation of block", "put back its latest data")
 }
+
+// The ledger has no peer, so only its archive remembers it.
+func TestALedgerThatLostEveryDiskMakesNoSecondGenesisBesideItsArchive(t *testing.T) {
+	t.Parallel()
+	o := clitest.New(t)
+	o.OK("init", "--engine", "comet", "--ledgers", "port", "--relays", "1", "--block-ms", "20")
+	archive := t.TempDir()
+	text, err := os.ReadFile(o.Layout.File)
+	o.Must(err)
+	edited := strings.Replace(string(text), "name = 'port'\n", "name = 'port'\narchive = '"+archive+"'\n", 1)
+	o.Must(os.WriteFile(o.Layout.File, []byte(edited), 0o600))
+	backup := filepath.Join(t.TempDir(), "keys")
+	copyDir(o, o.Layout.Keys, backup)
+	nodes := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	o.Start(nodes...)
+	for manifests := []string(nil); len(manifests) == 0; o.OK("status") {
+		manifests, err = filepath.Glob(filepath.Join(archive, "port", "*", "*.manifest"))
+		o.Must(err)
+	}
+	o.Stop(nodes...)
+	o.Must(os.RemoveAll(o.Layout.Data))
+	copyDir(o, backup, o.Layout.Keys)
+	o.Start(nodes...)
+	o.Eventually("doctor", "the archive holds an attestation of block 1, and this data is empty")
+}
