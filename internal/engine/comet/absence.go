@@ -12,11 +12,14 @@ type outlook struct {
 	absent map[address]bool
 }
 
-// misses is a validator's run of turns that were waited for and made no block.
+// doubtTurns is how long a validator is first passed over, and how long a miss is held against it.
+const doubtTurns = 16
+
+// misses is a validator's recent turns that were waited for and made no block.
 type misses struct {
 	count int
-	// until is the height up to which it is passed over.
-	until int64
+	// until is the height up to which it is passed over, and last that of its last miss.
+	until, last int64
 }
 
 // outlook finds the validators who will not propose, from half an interval before the slot. Their rounds are
@@ -41,19 +44,25 @@ func (n *node) outlook() *outlook {
 	return view
 }
 
-// judgeProposers notes the turns that were wasted before the round that decided the ballot. After two in a
-// row a validator that seems present is passed over for 16 turns, and twice as many after each further miss.
+// judgeProposers notes the turns that were wasted before the round that decided the ballot. After two a
+// validator that seems present is passed over, and for twice as long after each further miss. One good turn does not
+// clear it, or a faulty one could waste every other turn for good.
 func (n *node) judgeProposers(decided int32) {
 	b, e := n.ballot, n.chain.epoch
+	doubt := doubtTurns * int64(len(e.turns))
 	n.metrics.lostRounds.Add(float64(decided))
 	for round := range min(decided, int32(len(e.turns))) {
 		if proposer := e.proposer(b.height, round); b.joined && !b.skipped[proposer] {
 			missed := n.misses[proposer]
-			if missed.count++; missed.count >= 2 {
-				missed.until = b.height + int64(len(e.turns))*16<<min(missed.count-2, 6)
+			missed.count, missed.last = missed.count+1, b.height
+			if missed.count >= 2 {
+				missed.until = b.height + doubt<<min(missed.count-2, 6)
 			}
 			n.misses[proposer] = missed
 		}
 	}
-	delete(n.misses, e.proposer(b.height, decided))
+	proposer := e.proposer(b.height, decided)
+	if missed := n.misses[proposer]; b.height > max(missed.last, missed.until)+doubt {
+		delete(n.misses, proposer)
+	}
 }

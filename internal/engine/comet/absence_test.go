@@ -76,3 +76,24 @@ func TestSilentProposersAreSoonPassedOver(t *testing.T) {
 			len(n.misses))
 	}
 }
+
+// Validator b wastes every other turn that it is given, and later mends its ways.
+func TestAProposerCannotWasteEveryOtherTurn(t *testing.T) {
+	n, given, wasted := watcher(), 0, 0
+	for turn := range int64(200) {
+		n.moveTo(70 + 7*turn)
+		passedOver, wastes := n.outlook().absent["b"], turn < 100 && given%2 == 0
+		round := int32(0)
+		if passedOver || wastes {
+			round = 1
+		}
+		if !passedOver {
+			given, wasted = given+1, wasted+int(round)
+		}
+		n.judgeProposers(round)
+	}
+	// The second miss costs it 16 turns, the third 32 and the fourth 64.
+	if wasted != 4 || len(n.misses) != 0 {
+		t.Errorf("it wasted %d turns, and the validators in doubt are %v", wasted, n.misses)
+	}
+}
