@@ -1,9 +1,7 @@
 package liar
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -14,55 +12,74 @@ import (
 // spoilEvery is how often the liar looks for spans that are not its own.
 const spoilEvery = 250 * time.Millisecond
 
-// Spoil writes false spans to the ledger's archive whenever the liar lies, until ctx ends. It replaces each span
-// that it finds there by a forgery with the true proofs, and takes the place of the next before its time. Like a
-// node, it deletes nothing.
-func (l *Liar) Spoil(ctx context.Context, a *archive.Archive) {
-	// own has the manifests that it wrote, by their first heights. Those of spans that it made up are in squats too.
-	own, squats := map[uint64][]byte{}, map[uint64]bool{}
+// Spoil writes false spans to the archive of a ledger with so many nodes whenever the liar lies, until ctx ends. It
+// replaces every true manifest by that of a forgery, and takes the places of every other span before its time. Like
+// a node, it deletes nothing.
+func (l *Liar) Spoil(ctx context.Context, a *archive.Archive, nodes int) {
+	s := spoiler{Liar: l, archive: a, nodes: nodes, own: map[string]bool{}, archived: map[uint64]bool{}}
 	for sleep(ctx, spoilEvery) {
-		for first := uint64(1); l.lying(); first += history.SpanBlocks {
-			found, err := firstManifest(ctx, a, first)
-			missing := errors.Is(err, archive.ErrMissing)
-			if !bytes.Equal(found.Encode(), own[first]) && (err == nil || missing) {
-				if written, err := writeFalseSpan(ctx, a, first, found, missing); err == nil {
-					own[first], squats[first] = written.Encode(), missing
-					l.count(falseSpans)
-				}
-			}
-			if err != nil || squats[first] {
-				break
-			}
+		for span := uint64(0); l.lying() && (span == 0 || s.archived[span-1]); span++ {
+			_ = s.spoil(ctx, span) // It tries again in the next round.
 		}
 	}
 }
 
-func writeFalseSpan(
-	ctx context.Context, a *archive.Archive, first uint64, found archive.Manifest, missing bool,
-) (_ archive.Manifest, err error) {
-	writer := a.Begin(first)
+type spoiler struct {
+	*Liar
+	archive *archive.Archive
+	nodes   int
+	// own has the manifests that it wrote, and archived the spans of which it has seen another's.
+	own      map[string]bool
+	archived map[uint64]bool
+}
+
+func (s *spoiler) spoil(ctx context.Context, span uint64) error {
+	first, vacant := 1+span*history.SpanBlocks, true
+	for found, err := range s.archive.Manifests(ctx, first, first+history.SpanBlocks-1) {
+		vacant = false
+		if err != nil || s.own[string(found.Encode())] {
+			continue
+		}
+		s.archived[span] = true
+		return s.write(ctx, first, found.Note, func(height uint64) (*ledgerv1.Block, error) {
+			block, err := s.archive.Block(ctx, found, height)
+			if err == nil {
+				forgeBlock(block)
+			}
+			return block, err
+		})
+	}
+	if !vacant || span%2 == 1 {
+		return nil
+	}
+	return s.write(ctx, first, nil, func(height uint64) (*ledgerv1.Block, error) {
+		return &ledgerv1.Block{Height: height, TimeUnixMs: time.Now().UnixMilli()}, nil
+	})
+}
+
+// write puts a span in the place that all nodes share, and in each node's own.
+func (s *spoiler) write(
+	ctx context.Context, first uint64, note []byte, blockAt func(uint64) (*ledgerv1.Block, error),
+) error {
+	writer := s.archive.Begin(first)
 	for height := first; height < first+history.SpanBlocks; height++ {
-		block := &ledgerv1.Block{Height: height, TimeUnixMs: time.Now().UnixMilli()}
-		if !missing {
-			if block, err = a.Block(ctx, found, height); err != nil {
-				return found, err
-			}
-			forgeBlock(block)
+		block, err := blockAt(height)
+		if err == nil {
+			err = writer.Add(ctx, block)
 		}
-		if err := writer.Add(ctx, block); err != nil {
-			return found, err
+		if err != nil {
+			return err
 		}
 	}
-	if err := writer.Finish(ctx, found.Note); err != nil {
-		return found, err
+	if err := writer.Finish(ctx, note); err != nil {
+		return err
 	}
-	return writer.Manifest(), a.Put(ctx, writer.Manifest(), 0)
-}
-
-// firstManifest returns the one that every node tries first.
-func firstManifest(ctx context.Context, a *archive.Archive, first uint64) (archive.Manifest, error) {
-	for manifest, err := range a.Manifests(ctx, first, first+history.SpanBlocks-1) {
-		return manifest, err
+	s.own[string(writer.Manifest().Encode())] = true
+	s.count(falseSpans)
+	for slot := range s.nodes + 1 {
+		if err := s.archive.Put(ctx, writer.Manifest(), slot); err != nil {
+			return err
+		}
 	}
-	return archive.Manifest{}, archive.ErrMissing
+	return nil
 }

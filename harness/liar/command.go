@@ -46,7 +46,7 @@ func Command() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("open the archive of %s: %w", node.Name, err)
 				}
-				spoiling.Go(func() { l.Spoil(ctx, shared) })
+				spoiling.Go(func() { l.Spoil(ctx, shared, len(node.Ledger.Nodes)) })
 			}
 			command.Root().SetArgs(args[1:])
 			return command.Root().ExecuteContext(l.Wrap(ctx))
