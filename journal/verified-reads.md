@@ -50,6 +50,12 @@ did not build it: that finds a stuck route but not the culprit, and lets a liar'
 call lost 4 s; gateways restart in that window too. Relays shunned a node 12 times, all after the lying began, and once it was a sound one. So a liar
 costs a reader a few blocks once, and not the one that was wanted. Getting there would take a second stream on every link.
 
+A second run, on a busier machine, gave 265 ms against 155. In a lighter one, every move away from a liar came in the first 7 s of 38, yet a
+quarter of the calls missed a block. I put that down to the liar's turns as proposer, and did not measure it.
+
+The audit first knew only of ignored deliveries. A repeated test then left a lone relay stuck, twice in a few hundred runs: it had asked for the
+cursor, and delivers nothing until that comes. An ignored watch now counts too.
+
 ## The cost
 
 µs a call, on two ledgers of four validators at 5,000 calls/s, 30% to workers. The runs alternated, and the later build has other changes too.
