@@ -29,11 +29,41 @@ const (
 	signatureMessage = 6
 )
 
-var errNotOwn = errors.New("the node only passes it on")
+// plot is what the liar does with a turn to propose.
+type plot int
 
-// tamper tells half of the peers another story than the rest. Which half changes with the height. At every
-// other turn to propose it tells them all, so that its empty block is decided.
-func (l *Liar) tamper(peer int, message []byte) []byte {
+const (
+	// split shows half of the peers an empty block, and censor shows it to all, so that it is decided.
+	split plot = iota
+	censor
+	// phantom proposes a transaction that nobody can have.
+	phantom
+	// silence sends the draft, which has the peers wait, and never the proposal.
+	silence
+)
+
+// plots are taken in order. Every other one makes a block, since a validator that only wastes its turns is soon
+// passed over.
+var plots = [...]plot{phantom, censor, split, censor, silence, censor}
+
+var (
+	errUnchanged = errors.New("the message goes as it is")
+	errSilent    = errors.New("the message is not sent")
+)
+
+// plotAt takes the next plot when the node first proposes at a height.
+func (l *Liar) plotAt(height int64) plot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if height > l.proposedAt {
+		l.proposedAt, l.proposals = height, l.proposals+1
+	}
+	return plots[l.proposals%len(plots)]
+}
+
+// Tamper tells half of the peers another story than the rest. Which half changes with the height. For some
+// of its turns to propose it has a plot that takes them all in.
+func (l *Liar) Tamper(peer int, message []byte) []byte {
 	r := codec.NewReader(message)
 	kind, height, body := r.Byte(), r.Uint(), r.Rest()
 	if l.config.ValidatorKeys == "" {
@@ -42,9 +72,8 @@ func (l *Liar) tamper(peer int, message []byte) []byte {
 	if kind == proposalMessage {
 		l.learnChain(body)
 	}
-	coins := rand.NewPCG(l.config.Seed, height).Uint64()
-	inOtherHalf, censors := (coins+uint64(peer))%2 == 0, kind == proposalMessage && coins&2 == 0
-	if !l.lying() || !inOtherHalf && !censors {
+	inOtherHalf := (rand.NewPCG(l.config.Seed, height).Uint64()+uint64(peer))%2 == 0
+	if !l.lying() || !inOtherHalf && kind != proposalMessage {
 		return message
 	}
 	var way Way
@@ -52,7 +81,10 @@ func (l *Liar) tamper(peer int, message []byte) []byte {
 	switch kind {
 	case proposalMessage:
 		way = twoProposals
-		body, err = l.secondProposal(body)
+		if body, err = l.secondProposal(body, inOtherHalf); errors.Is(err, errSilent) {
+			l.count(Withhold)
+			return nil
+		}
 	case voteMessage:
 		way = twoVotes
 		body, err = l.secondVote(body)
@@ -91,11 +123,11 @@ func (l *Liar) signerOf(signed, signature []byte) (cmted25519.PrivKey, error) {
 			return cmted25519.PrivKey(key), nil
 		}
 	}
-	return nil, errNotOwn
+	return nil, errUnchanged
 }
 
-// secondProposal is as valid as the first: a block with no transactions, cut a microsecond later.
-func (l *Liar) secondProposal(body []byte) ([]byte, error) {
+// secondProposal is as valid as the first: a block cut a microsecond later, with none of its transactions.
+func (l *Liar) secondProposal(body []byte, inOtherHalf bool) ([]byte, error) {
 	signed, encoded, manifest, err := readProposal(body)
 	if err != nil {
 		return nil, err
@@ -104,10 +136,20 @@ func (l *Liar) secondProposal(body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	chosen := l.plotAt(signed.Height)
+	switch {
+	case chosen == silence:
+		return nil, errSilent
+	case chosen == split && !inOtherHalf:
+		return nil, errUnchanged
+	}
 	r := codec.NewReader(manifest)
 	height, stampUs := r.Uint(), r.Uint()
 	choices := broker.ReadProposal(&r)
 	manifest = codec.AppendBytes(choices.Append(codec.AppendUints(nil, height, stampUs+1)), r.Bytes())
+	if chosen == phantom {
+		manifest = append(manifest, make([]byte, sha256.Size)...)
+	}
 	id := sha256.Sum256(manifest)
 	encoded.Data.Txs, encoded.Header.DataHash = [][]byte{id[:]}, types.Txs{id[:]}.Hash()
 	block, err := types.BlockFromProto(&encoded)
@@ -131,7 +173,7 @@ func (l *Liar) secondVote(body []byte) ([]byte, error) {
 	var vote cmtproto.Vote
 	chainID := l.chainID.Load()
 	if err := vote.Unmarshal(body); err != nil || chainID == nil {
-		return nil, errNotOwn
+		return nil, errUnchanged
 	}
 	key, err := l.signerOf(types.VoteSignBytes(*chainID, &vote), vote.Signature)
 	if err != nil {

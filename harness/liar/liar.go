@@ -76,6 +76,9 @@ type Liar struct {
 	// dropped has the sequence after the last batch that it claimed to take, by session.
 	dropped map[txn.Session]uint64
 	open    map[*call]struct{}
+	// proposals counts the heights at which it has proposed while lying, of which proposedAt is the last.
+	proposals  int
+	proposedAt int64
 }
 
 // New returns a liar.
@@ -89,7 +92,7 @@ func New(config Config) *Liar {
 
 // Wrap returns the context in which to run the node, of any engine.
 func (l *Liar) Wrap(ctx context.Context) context.Context {
-	return mesh.WithTamper(rpcserver.WithWrap(ctx, l.serve), consensusLane, l.tamper)
+	return mesh.WithTamper(rpcserver.WithWrap(ctx, l.serve), consensusLane, l.Tamper)
 }
 
 // Set starts or stops the lying.
