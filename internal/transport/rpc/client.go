@@ -72,7 +72,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 		defer cancel()
-		secure := tls.Client(socket.Gather(socket.Quieten(raw)), tlsConfig)
+		secure := tls.Client(socket.Tune(raw), tlsConfig)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)
@@ -152,7 +152,7 @@ func (c *connections) dial(ctx context.Context, network, address string) (net.Co
 		_ = raw.Close()
 		return nil, net.ErrClosed
 	}
-	conn := &clientConn{socket.Gather(socket.Quieten(raw)), c}
+	conn := &clientConn{socket.Tune(raw), c}
 	c.open[conn] = struct{}{}
 	return conn, nil
 }

@@ -73,7 +73,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return &dozingConn{
-		Conn: socket.Gather(socket.Quieten(conn)), wakeAt: socket.LowWaterOf(conn), slot: conn.(*listen.Conn),
+		Conn: socket.Tune(conn), wakeAt: socket.LowWaterOf(conn), slot: conn.(*listen.Conn),
 	}, nil
 }
 

@@ -29,8 +29,8 @@ type gatheringConn struct {
 	failed error
 }
 
-// Gather returns a connection that writes a run of full TLS records in one system call.
-func Gather(conn net.Conn) net.Conn {
+// gather returns a connection that writes a run of full TLS records in one system call.
+func gather(conn net.Conn) net.Conn {
 	c := &gatheringConn{Conn: conn}
 	c.timer = time.AfterFunc(time.Hour, func() {
 		c.mu.Lock()

@@ -49,7 +49,7 @@ func TestFullRecordsShareAWriteAndNoneIsLeftBehind(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var want []byte
 			socket := new(sink)
-			conn := Gather(socket)
+			conn := gather(socket)
 			for i, size := range c.records {
 				record := bytes.Repeat([]byte{byte(i)}, size)
 				want = append(want, record...)
@@ -73,7 +73,7 @@ func TestFullRecordsShareAWriteAndNoneIsLeftBehind(t *testing.T) {
 func TestNothingFollowsAHeldRecordThatWasLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket := &sink{broken: io.ErrClosedPipe}
-		conn := Gather(socket)
+		conn := gather(socket)
 		_, _ = conn.Write(make([]byte, recordBytes))
 		time.Sleep(time.Second)
 		if _, err := conn.Write([]byte("next")); !errors.Is(err, io.ErrClosedPipe) || len(socket.written()) != 1 {

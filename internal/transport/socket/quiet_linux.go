@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -15,46 +16,71 @@ import (
 // an otherwise idle process more than the message does.
 type quietConn struct {
 	net.Conn
-	raw syscall.RawConn
+	in, out direction
 }
 
-// Quieten returns a connection whose reads and writes are raw system calls.
-func Quieten(conn net.Conn) net.Conn {
-	raw, err := conn.(syscall.Conn).SyscallConn()
+// quieten returns a connection whose reads and writes are raw system calls, if it has a socket.
+func quieten(conn net.Conn) net.Conn {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return conn
+	}
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return conn
 	}
-	return &quietConn{conn, raw}
+	c := &quietConn{Conn: conn}
+	c.in = direction{name: "read", trap: syscall.SYS_READ, wait: raw.Read, try: c.in.call}
+	c.out = direction{name: "write", trap: syscall.SYS_WRITE, wait: raw.Write, try: c.out.call}
+	return c
 }
 
-// transfer makes one read or write, waiting in the network poller until the socket is ready.
-func (c *quietConn) transfer(
-	name string, trap uintptr, wait func(func(uintptr) bool) error, buffer []byte,
-) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	err := wait(func(fd uintptr) bool {
-		for errno = syscall.EINTR; errno == syscall.EINTR; {
-			count, _, errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-		}
-		return errno != syscall.EAGAIN
-	})
+// A direction holds the arguments and results of a read or a write, so that making one allocates nothing.
+type direction struct {
+	name string
+	trap uintptr
+	// wait calls try whenever the network poller finds the socket ready, until it returns true.
+	wait func(try func(fd uintptr) bool) error
+	try  func(fd uintptr) bool
+
+	mu     sync.Mutex
+	buffer []byte
+	count  uintptr
+	errno  syscall.Errno
+}
+
+func (d *direction) call(fd uintptr) (done bool) {
+	for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
+		d.count, _, d.errno = syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.buffer[0])),
+			uintptr(len(d.buffer)))
+	}
+	return d.errno != syscall.EAGAIN
+}
+
+// transfer makes one read or write.
+func (c *quietConn) transfer(d *direction, buffer []byte) (int, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.buffer = buffer
+	err := d.wait(d.try)
+	d.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
-	case errno != 0:
+	case d.errno != 0:
 		return 0, &net.OpError{
-			Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, errno),
+			Op: d.name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(),
+			Err: os.NewSyscallError(d.name, d.errno),
 		}
 	}
-	return int(count), nil
+	return int(d.count), nil
 }
 
 func (c *quietConn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := c.transfer("read", syscall.SYS_READ, c.raw.Read, buffer)
+	count, err := c.transfer(&c.in, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -64,7 +90,7 @@ func (c *quietConn) Read(buffer []byte) (int, error) {
 func (c *quietConn) Write(buffer []byte) (written int, err error) {
 	for written < len(buffer) && err == nil {
 		var count int
-		count, err = c.transfer("write", syscall.SYS_WRITE, c.raw.Write, buffer[written:])
+		count, err = c.transfer(&c.out, buffer[written:])
 		written += count
 	}
 	return written, err

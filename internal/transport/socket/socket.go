@@ -11,3 +11,6 @@ const CutTimeout = 5 * time.Second
 
 // KeepAlive probes an idle connection, and gives up after CutTimeout.
 var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 2}
+
+// Tune returns the connection to put under TLS in place of a TCP one. It wakes fewer threads, at both ends.
+func Tune(conn net.Conn) net.Conn { return gather(quieten(conn)) }

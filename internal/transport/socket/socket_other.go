@@ -10,8 +10,8 @@ import (
 // BoundSilence has no socket option here; pings end a connection whose data goes unacknowledged.
 func BoundSilence(_, _ string, _ syscall.RawConn) error { return nil }
 
-// Quieten leaves the connection as it is: raw system calls are not a stable interface here.
-func Quieten(conn net.Conn) net.Conn { return conn }
+// quieten leaves the connection as it is: raw system calls are not a stable interface here.
+func quieten(conn net.Conn) net.Conn { return conn }
 
 // LowWaterOf changes nothing: only Linux is known to wake a waiting reader when the mark is lowered.
 func LowWaterOf(net.Conn) func(bytes int) { return func(int) {} }
