@@ -16,6 +16,9 @@ import (
 	"tidewater.example/ferry/internal/ops/launch"
 )
 
+// reports holds what a child of each name says in place of its address.
+var reports = map[string]func() string{}
+
 func TestMain(m *testing.M) {
 	if !launch.IsChild() {
 		os.Exit(m.Run())
@@ -35,6 +38,9 @@ func TestMain(m *testing.M) {
 			os.Exit(1)
 		}
 		report = strconv.Itoa(child.Pid())
+	}
+	if find := reports[os.Args[1]]; find != nil {
+		report = find()
 	}
 	launch.ReportReady(report)
 	<-ctx.Done()

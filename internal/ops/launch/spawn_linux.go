@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"tidewater.example/ferry/internal/ops/threads"
 )
 
 // spawner runs functions on one thread that lives as long as the process, because the kernel sends
@@ -13,6 +15,7 @@ var spawner = sync.OnceValue(func() chan<- func() {
 	work := make(chan func())
 	go func() {
 		runtime.LockOSThread()
+		threads.SlackenChildren()
 		for f := range work {
 			f()
 		}
