@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/overlay"
 	"tidewater.example/ferry/harness/report"
 )
 
@@ -18,25 +19,12 @@ func plant(t *testing.T, file, sound, broken string) (binary string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	source, err := os.ReadFile(path)
-	if err != nil || bytes.Count(source, []byte(sound)) != 1 {
-		t.Fatalf("%s does not have %q once: %v", file, sound, err)
-	}
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
-	binary = filepath.Join(dir, "ferry")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
+	edited, err := overlay.Write(t.TempDir(), []overlay.Edit{{File: path, Old: sound, New: broken}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, content := range map[string][]byte{
-		changed: bytes.Replace(source, []byte(sound), []byte(broken), 1), overlay: replacements,
-	} {
-		if err := os.WriteFile(name, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, "../../cmd/ferry")
+	binary = filepath.Join(t.TempDir(), "ferry")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", edited, "-o", binary, "../../cmd/ferry")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

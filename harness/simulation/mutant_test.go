@@ -1,14 +1,13 @@
 package simulation_test
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"tidewater.example/ferry/harness/overlay"
 )
 
 var allMutants = flag.Bool("mutants", false, "have TestMutants build every mutant, and not just the first three")
@@ -72,7 +71,7 @@ var mutants = []mutant{
 		"a call that will not run is offered", "broker/status.go", "v.offers(p, &call) {",
 		"v.offers(p, &call) || true {", "W3",
 	},
-	{"failed handler drops its outcome", "broker/settle.go", "; failed != nil {", "; failed != nil && false {", ""},
+	{"failed handler drops its outcome", "broker/settle.go", "else if failed != nil {", "else if false {", ""},
 	{"failed handler keeps its writes", "broker/handler.go", "\t\th.discard()", "\t\th.commit()", ""},
 	{
 		"failed handler keeps its slots", "broker/send.go",
@@ -116,25 +115,9 @@ func (m mutant) overlay(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	source, err := os.ReadFile(original)
+	edited, err := overlay.Write(t.TempDir(), []overlay.Edit{{File: original, Old: m.sound, New: m.broken}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if count := strings.Count(string(source), m.sound); count != 1 {
-		t.Fatalf("%s has %q %d times; bring this mutant up to date", m.file, m.sound, count)
-	}
-	dir := t.TempDir()
-	mutated, overlay := filepath.Join(dir, "mutated.go"), filepath.Join(dir, "overlay.json")
-	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for path, contents := range map[string][]byte{
-		mutated: []byte(strings.Replace(string(source), m.sound, m.broken, 1)), overlay: replacements,
-	} {
-		if err := os.WriteFile(path, contents, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlay
+	return edited
 }
