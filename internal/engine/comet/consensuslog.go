@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -27,6 +28,9 @@ type consensusLog struct {
 type logged struct {
 	*consensus.TimedWALMessage
 	vote *types.Vote
+	// round is one that the machine had reached, as a timeout or a proposal shows. ends says that the entry ended it.
+	round int32
+	ends  bool
 }
 
 // read returns what the log holds for one height.
@@ -53,9 +57,11 @@ func (l consensusLog) read(height int64) (entries []logged, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
-		of := encoded.GetTimeoutInfo().GetHeight()
+		timeout := encoded.GetTimeoutInfo()
+		of, round := timeout.GetHeight(), timeout.GetRound()
 		var vote *types.Vote
 		if info := encoded.GetMsgInfo(); info != nil {
+			round = info.Msg.GetProposal().GetProposal().Round
 			cast := info.Msg.GetVote().GetVote()
 			if of = max(cast.GetHeight(), info.Msg.GetProposal().GetProposal().Height,
 				info.Msg.GetBlockPart().GetHeight()); cast != nil {
@@ -63,7 +69,8 @@ func (l consensusLog) read(height int64) (entries []logged, err error) {
 			}
 		}
 		if of == height {
-			entries = append(entries, logged{entry, vote})
+			ends := timeout.GetStep() == uint32(cstypes.RoundStepPrecommitWait)
+			entries = append(entries, logged{entry, vote, round, ends})
 		}
 	}
 }
@@ -84,7 +91,8 @@ func (l consensusLog) rotated() (paths []string, err error) {
 // open leaves only one height's entries in the log, durably, and returns its writer.
 //
 // A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
-// its first is left out.
+// its first is left out. That one may have taken the machine to a round, so the end of each round is written out:
+// a replay that stayed behind would ignore the proposal that it had locked on.
 func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
 	entries, err := l.read(height)
 	if err != nil {
@@ -101,7 +109,14 @@ func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
 	if w.file, err = l.disk.Create(l.path+".new", vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
+	var round int32
 	for _, entry := range entries {
+		for ; round < entry.round; round++ {
+			err = errors.Join(err, w.Write(endOfRound(height, round)))
+		}
+		if entry.ends && entry.round == round {
+			round++
+		}
 		if entry.vote == nil || !votes.overruled(entry.vote) {
 			err = errors.Join(err, w.encoder.Encode(entry.TimedWALMessage))
 		}

@@ -107,6 +107,19 @@ func TestDerivedTurnsAreCometBFTsOwn(t *testing.T) {
 	}
 }
 
+func voteAt(t *testing.T, m *machine, at step) *types.Vote {
+	for output := range m.outputs {
+		if vote, is := output.(*types.Vote); is && seatOf(vote).step == at {
+			return vote
+		} else if err, is := output.(error); is {
+			t.Fatal(err)
+		} else if asked, is := output.(*doubt); is {
+			asked.answer <- true
+		}
+	}
+	return nil
+}
+
 // Whatever the log held before, as when the node has just copied its peers' state, a restart keeps the lock.
 func TestRestartKeepsTheLock(t *testing.T) {
 	for _, name := range []string{
@@ -126,19 +139,6 @@ func TestRestartKeepsTheLock(t *testing.T) {
 				file := consensusLog{vfs.Default, filepath.Join(dir, "log")}
 				return must(startMachine(log, file, c.epoch, key, height, parent, &outlook{patience: time.Hour}))
 			}
-			voteAt := func(m *machine, at step) *types.Vote {
-				for output := range m.outputs {
-					if vote, is := output.(*types.Vote); is && seatOf(vote).step == at {
-						return vote
-					} else if err, is := output.(error); is {
-						t.Fatal(err)
-					} else if asked, is := output.(*doubt); is {
-						asked.answer <- true
-					}
-				}
-				return nil
-			}
-
 			m, locked := start(), c.propose(0, parent, contentOf(height, []byte("first")).manifest)
 			m.giveProposal(locked)
 			contested := name == "by a faulty validator's second vote"
@@ -148,7 +148,7 @@ func TestRestartKeepsTheLock(t *testing.T) {
 			for i, other := range others[:2] {
 				m.giveVote(c.vote(other, step{height, 0, cmtproto.PrevoteType}, locked.blockID), contested && i == 0)
 			}
-			if vote := voteAt(m, step{height, 0, cmtproto.PrecommitType}); !vote.BlockID.Equals(locked.blockID) {
+			if vote := voteAt(t, m, step{height, 0, cmtproto.PrecommitType}); !vote.BlockID.Equals(locked.blockID) {
 				t.Fatalf("it precommitted %v", vote.BlockID)
 			}
 			m.stop()
@@ -160,10 +160,46 @@ func TestRestartKeepsTheLock(t *testing.T) {
 				m.giveVote(c.vote(other, step{height, 1, cmtproto.PrevoteType}, someBlock(fmt.Sprint(i))), false)
 			}
 			m.giveProposal(c.propose(1, parent, contentOf(height, []byte("second")).manifest))
-			if vote := voteAt(m, step{height, 1, cmtproto.PrevoteType}); !vote.BlockID.Equals(locked.blockID) {
+			if vote := voteAt(t, m, step{height, 1, cmtproto.PrevoteType}); !vote.BlockID.Equals(locked.blockID) {
 				t.Errorf("after a restart it prevoted for %v, having locked on %v", vote.BlockID, locked.blockID)
 			}
 		})
+	}
+}
+
+// A faulty validator's first prevote takes the machine to round 1, and its second completes the lock there.
+// The replay has only the second.
+func TestRestartKeepsALockInARoundThatAnOverruledVoteOpened(t *testing.T) {
+	const height = 40
+	c, dir := newCouncil(4), t.TempDir()
+	self := c.proposer(height, 3)
+	others := []address{c.proposer(height, 0), c.proposer(height, 1), c.proposer(height, 2)}
+	key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
+	start := func() *machine {
+		file := consensusLog{vfs.Default, filepath.Join(dir, "log")}
+		return must(startMachine(log, file, c.epoch, key, height, nil, &outlook{patience: time.Hour}))
+	}
+	m, locked := start(), c.propose(1, nil, contentOf(height, []byte("first")).manifest)
+	prevote := step{height, 1, cmtproto.PrevoteType}
+	for i, block := range []types.BlockID{{}, locked.blockID, {}} {
+		m.giveVote(c.vote(others[i], prevote, block), false)
+	}
+	m.giveProposal(locked)
+	voteAt(t, m, prevote)
+	m.giveVote(c.vote(others[0], prevote, locked.blockID), true)
+	if vote := voteAt(t, m, step{height, 1, cmtproto.PrecommitType}); !vote.BlockID.Equals(locked.blockID) {
+		t.Fatalf("it precommitted %v", vote.BlockID)
+	}
+	m.stop()
+
+	m, prevote = start(), step{height, 2, cmtproto.PrevoteType}
+	defer m.stop()
+	for i, other := range others {
+		m.giveVote(c.vote(other, prevote, someBlock(fmt.Sprint(i))), false)
+	}
+	m.giveProposal(c.propose(2, nil, contentOf(height, []byte("second")).manifest))
+	if vote := voteAt(t, m, prevote); !vote.BlockID.Equals(locked.blockID) {
+		t.Errorf("after a restart it prevoted for %v, having locked on %v", vote.BlockID, locked.blockID)
 	}
 }
 

@@ -11,6 +11,10 @@ import (
 // endRound fires the timeout that ends a round. CometBFT logs it like any other, precommits if it has not yet,
 // and enters the next round. It ignores the timeout of a round that it has left.
 func (m *machine) endRound(height int64, round int32) {
+	m.give(func(*consensus.State) { schedule(m.ticker.ScheduleTimeout, endOfRound(height, round)) })
+}
+
+func endOfRound(height int64, round int32) consensus.WALMessage {
 	timeout, err := consensus.WALFromProto(&cmtconsensus.WALMessage{Sum: &cmtconsensus.WALMessage_TimeoutInfo{
 		TimeoutInfo: &cmtconsensus.TimeoutInfo{
 			Height: height, Round: round, Step: uint32(cstypes.RoundStepPrecommitWait),
@@ -19,7 +23,7 @@ func (m *machine) endRound(height int64, round int32) {
 	if err != nil {
 		panic(fmt.Sprint("comet: a timeout does not decode: ", err))
 	}
-	m.give(func(*consensus.State) { schedule(m.ticker.ScheduleTimeout, timeout) })
+	return timeout
 }
 
 // schedule names the type of a timeout, which CometBFT does not export.
