@@ -2,8 +2,8 @@
 //
 // Its defaults keep Ferry's promises. Every call has a key and is only ever resent under it. A gateway
 // that fails or falls silent is left for the next, backpressure is waited out, and streams resume from
-// their cursors. A call is reported as refused only when no attempt can still save it; if that cannot
-// be established, the error matches ErrUnknown.
+// their cursors. No read is older than a call or an outcome that the client has returned. A call is reported as
+// refused only when no attempt can still save it; if that cannot be established, the error matches ErrUnknown.
 package client
 
 import (
@@ -50,6 +50,8 @@ type Client struct {
 	patience time.Duration
 	// turn counts failovers. The gateway in use is links[turn%len(links)].
 	turn atomic.Uint64
+	// heard is the last block that the app has been told of.
+	heard atomic.Uint64
 
 	// ctx ends when the client is closed.
 	ctx   context.Context

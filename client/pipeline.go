@@ -322,6 +322,7 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 		return
 	}
 	p.finished, p.saved, p.err = true, saved, err
+	l.client.hear(saved.Height)
 	close(p.done)
 	if p.share != nil {
 		l.room.giveBack(p.share, p.size())

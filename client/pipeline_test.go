@@ -12,7 +12,7 @@ func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
 		Fate: ferryv1.Fate_FATE_REFUSED, Failure: &ferryv1.Failure{Cause: ferryv1.Cause_CAUSE_WITHDRAWN},
 	}
 	for answer, want := range map[*ferryv1.Answer]string{{Fate: ferryv1.Fate_FATE_SAVED}: "", refused: "first"} {
-		l := newPipeline(nil)
+		l := newPipeline(new(Client))
 		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
 		for _, key := range []string{"first", "second", "third"} {
 			if _, err := sender.Send(t.Context(), Call{To: "bank/echo", Key: key}); err != nil {

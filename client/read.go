@@ -18,14 +18,12 @@ func (c *Client) Info(ctx context.Context) (*ferryv1.InfoResponse, error) {
 // Lookup returns the record of the call under a service's key. If there is none its stage says so,
 // which does not prove that an attempt in flight will fail: Withdraw does.
 func (c *Client) Lookup(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
-	res, err := ask(ctx, c, &ferryv1.LookupRequest{Service: from, Key: key}, service.Lookup)
-	return res.GetCall(), err
+	return c.lookup(ctx, &ferryv1.LookupRequest{Service: from, Key: key})
 }
 
 // LookupIndex returns the record of a pair's call with the given index.
 func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint64) (*ferryv1.CallStatus, error) {
-	res, err := ask(ctx, c, &ferryv1.LookupRequest{Pair: pair, Index: index}, service.Lookup)
-	return res.GetCall(), err
+	return c.lookup(ctx, &ferryv1.LookupRequest{Pair: pair, Index: index})
 }
 
 // Await returns a saved call's record once it is settled. To follow many calls, use Outcomes.
@@ -35,6 +33,7 @@ func (c *Client) Await(ctx context.Context, from string, call Saved) (status *fe
 		res, err := a.Lookup(ctx,
 			&ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: call.Height})
 		status = res.GetCall()
+		c.hear(res.GetHeight())
 		return err
 	})
 	return status, err
@@ -44,12 +43,14 @@ func (c *Client) Await(ctx context.Context, from string, call Saved) (status *fe
 // For a dated key that the ledger has forgotten, and whose call it cannot find, the error matches ErrUnknown.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
 	res, err := ask(ctx, c, &ferryv1.WithdrawRequest{Service: from, Key: key}, service.Withdraw)
+	c.hear(res.GetHeight())
 	return res.GetCall(), err
 }
 
 // Cancel asks the destination to roll a saved call back. Its outcome tells whether that came in time.
 func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
 	res, err := ask(ctx, c, &ferryv1.CancelRequest{Service: from, Key: key}, service.Cancel)
+	c.hear(res.GetHeight())
 	return res.GetCall(), err
 }
 
@@ -80,13 +81,13 @@ func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, 
 
 // Query runs the read-only handler of a service's contract on finalized state.
 func (c *Client) Query(ctx context.Context, name string, input []byte) ([]byte, error) {
-	res, err := ask(ctx, c, &ferryv1.QueryRequest{Service: name, Input: input}, service.Query)
+	res, err := read(ctx, c, &ferryv1.QueryRequest{Service: name, Input: input}, service.Query)
 	return res.GetOutput(), err
 }
 
 // Pairs returns this ledger's counters for each pair.
 func (c *Client) Pairs(ctx context.Context, pairs ...*ferryv1.Pair) ([]*ferryv1.PairStatus, error) {
-	res, err := ask(ctx, c, &ferryv1.PairsRequest{Pairs: pairs}, service.Pairs)
+	res, err := read(ctx, c, &ferryv1.PairsRequest{Pairs: pairs}, service.Pairs)
 	return res.GetPairs(), err
 }
 
@@ -104,6 +105,9 @@ func (c *Client) Outcomes(
 			}
 			return follow(ctx, a, rest, service.Outcomes, func(res *ferryv1.OutcomesResponse) error {
 				cursor, live = res.Cursor, false
+				if len(res.Outcomes) > 0 {
+					c.hear(res.Height)
+				}
 				if broke = !yield(res, nil); broke {
 					return context.Canceled
 				}
