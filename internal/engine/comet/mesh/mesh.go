@@ -22,6 +22,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/socket"
 )
 
 const (
@@ -95,7 +96,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			}
 		}
 	}
-	listener := netutil.LimitListener(cfg.Listener, len(cfg.Peers)*len(cfg.Lanes)+spareConnections)
+	listener := netutil.LimitListener(tunedListener{cfg.Listener}, len(cfg.Peers)*len(cfg.Lanes)+spareConnections)
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for ctx.Err() == nil {
 		if conn, err := listener.Accept(); err == nil {
@@ -105,6 +106,17 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 	}
 	return nil
+}
+
+// tunedListener goes beneath the limit, whose connections hide their sockets.
+type tunedListener struct{ net.Listener }
+
+func (l tunedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return socket.Tune(conn), nil
 }
 
 func rest(ctx context.Context) {
@@ -131,7 +143,7 @@ func (m *mesh) dial(ctx context.Context, client *tls.Config, peer, lane int) err
 	}
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	conn := tls.Client(raw, client)
+	conn := tls.Client(socket.Tune(raw), client)
 	if _, err := m.greet(conn, lane); err != nil {
 		return err
 	}
