@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -51,7 +53,9 @@ func (w *world) newApps() (apps []*app) {
 // keepBusy calls, resends and reads for as long as the storm lasts.
 func (a *app) keepBusy() {
 	for w := a.world; w.stormy; time.Sleep(spread(w.shape.interval/4, 4*w.shape.interval)) {
-		go func() { w.check(a.call(context.Background())) }()
+		for range 1 + rand.N(w.shape.burst) {
+			go func() { w.check(a.call(context.Background())) }()
+		}
 		go a.read(oneOf(a.calls[max(0, len(a.calls)-4):]...).Key)
 		if chance(0.2) {
 			go func() { w.check(a.send(context.Background(), oneOf(a.calls...))) }()
@@ -62,7 +66,8 @@ func (a *app) keepBusy() {
 func (a *app) call(ctx context.Context) error {
 	key := fmt.Sprint(a.name, "-", len(a.calls))
 	call := client.Call{
-		From: "count", To: "port/count", Lane: oneOf[uint8](0, 1), Key: key, Payload: []byte(key), Timeout: time.Hour,
+		From: "count", To: "port/count", Lane: oneOf[uint8](0, 1), Key: key, Timeout: time.Hour,
+		Payload: []byte(key + strings.Repeat(" ", rand.N(1+a.world.shape.padding))),
 	}
 	a.calls = append(a.calls, call)
 	a.world.calls.Send(key, uint32(call.Lane))
@@ -79,7 +84,17 @@ func (a *app) send(ctx context.Context, call client.Call) error {
 	a.world.say("%s is told %+v", a.name, saved)
 	a.world.count("a saved call")
 	a.world.check(a.world.calls.Saved(call.Key, saved.Index, saved.Height))
+	if chance(0.3) {
+		go a.confirm(call.Key)
+	}
 	return nil
+}
+
+// confirm looks up a saved call through the client, which must find it at whichever gateway it turns to.
+func (a *app) confirm(key string) {
+	status, err := a.client.Lookup(context.Background(), "count", key)
+	a.world.check(err)
+	a.world.check(a.world.calls.Saved(key, status.GetIndex(), status.GetSavedHeight()))
 }
 
 func (a *app) listen() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -29,7 +30,7 @@ func (w *world) found() {
 	plan := func(name string, validators int, emptyBlocks bool) netfile.LedgerPlan {
 		return netfile.LedgerPlan{ValidatorCount: validators, GatewayCount: 2, Ledger: netfile.Ledger{
 			Name: name, Engine: netfile.Comet, BlockMS: int(w.shape.interval.Milliseconds()), BlockMiB: 2,
-			EmptyBlocks: &emptyBlocks, Rules: broker.NewestRules,
+			BlockSteps: w.shape.blockSteps, EmptyBlocks: &emptyBlocks, Rules: broker.NewestRules,
 			Services: []netfile.Service{{Name: "count", Contract: "count", Callers: []string{"*"}}},
 		}}
 	}
@@ -96,14 +97,14 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 func (w *world) counter() contract.Contract {
 	return contract.Contract{
 		Send: func(contract.Context, contract.Call) error {
-			time.Sleep(w.shape.handlerTime)
+			time.Sleep(between(0, 2*w.shape.handlerTime))
 			return nil
 		},
 		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
 			lane := fmt.Sprint(call.Lane)
 			marks := append(ctx.Get(lane), 1)
 			ctx.Set(lane, marks)
-			return fmt.Appendf(nil, judge.ResultFormat, call.Payload, len(marks)), nil
+			return fmt.Appendf(nil, judge.ResultFormat, bytes.TrimSpace(call.Payload), len(marks)), nil
 		},
 	}
 }

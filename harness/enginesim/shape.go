@@ -10,6 +10,9 @@ type shape struct {
 	// latency is one way. handlerTime is that of each call's Send.
 	latency, syncTime, handlerTime time.Duration
 
+	// An app sends up to burst calls at once, with up to padding bytes in each.
+	burst, padding, blockSteps int
+
 	storm, faultEvery time.Duration
 	faults            []fault
 	// stalls is the chance that a link between validators stops for a while before a proposal or a vote.
@@ -24,7 +27,10 @@ func drawShape() shape {
 		emptyBlocks: chance(0.6),
 		latency:     spread(100*time.Microsecond, 40*time.Millisecond),
 		syncTime:    spread(100*time.Microsecond, 10*time.Millisecond),
-		handlerTime: oneOf(0, 0, time.Millisecond, 20*time.Millisecond),
+		handlerTime: oneOf(0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond),
+		burst:       oneOf(1, 1, 4),
+		padding:     oneOf(0, 0, 0, 0, 0, 0, 0, 1000, 1000, 200_000),
+		blockSteps:  oneOf(16, 20_000, 20_000),
 		stalls:      oneOf(0, 0, 0.03, 0.1, 0.3),
 	}
 	s.storm = between(4*time.Second, 8*time.Second) + 20*s.interval

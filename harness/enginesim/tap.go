@@ -18,6 +18,7 @@ const (
 	consensusLane = 0
 
 	reportMessage    = 1
+	draftMessage     = 2
 	proposalMessage  = 3
 	voteMessage      = 4
 	decisionMessage  = 5
@@ -43,9 +44,14 @@ func (v *validator) tap(peer int, message []byte) []byte {
 	}
 	for _, s := range signatures {
 		if s.Kind == judge.Proposal {
-			w.lastProposal = message
+			w.lastProposal, v.drafts = message, 0
 		}
 		v.witness(message[0], s)
+	}
+	if peer == 0 && len(message) > 0 && message[0] == draftMessage {
+		if v.drafts++; v.drafts == 2 {
+			w.count("a block in parts")
+		}
 	}
 	if v.lies != honest && w.lying {
 		return v.lie(peer, message)

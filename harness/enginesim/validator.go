@@ -30,6 +30,8 @@ type validator struct {
 	followed, floor uint64
 	// forgotten is the last height at which it may have voted before it lost its data.
 	forgotten uint64
+	// drafts counts those that it has sent to one peer since it last sent a proposal.
+	drafts int
 }
 
 func (w *world) newValidator(index int) *validator {
