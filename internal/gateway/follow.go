@@ -107,7 +107,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Context, g *gateway, minHeight uint64,
 	method func(context.Context, Request) (Response, error), req Request,
 ) (res Response, failure *ferryv1.Failure) {
-	minHeight = max(minHeight, g.feed.height())
+	minHeight = max(minHeight, g.feed.height(), g.lastRead.Load())
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
 	failure = g.unreachable()
@@ -115,6 +115,9 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 		res, err := method(ctx, req)
 		switch {
 		case err == nil && res.GetHeight() >= minHeight:
+			for last := g.lastRead.Load(); last < res.GetHeight(); last = g.lastRead.Load() {
+				g.lastRead.CompareAndSwap(last, res.GetHeight())
+			}
 			return res, nil
 		case err == nil:
 			failure = unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,

@@ -79,6 +79,8 @@ type gateway struct {
 	waiters           *waiters
 	lookups           *lookups
 	offering          offering
+	// lastRead is the latest block that a read has come from, which the feed may not have reached.
+	lastRead atomic.Uint64
 }
 
 // Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is
