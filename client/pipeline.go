@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -255,13 +256,14 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	}
 }
 
-// pause holds the chain back for the given time.
+// pause holds the chain back for the given time, and up to a quarter more. Calls that were refused together would
+// otherwise come back to one block each time, and leave the blocks between unused.
 func (l *pipeline) pause(c *chain, wait time.Duration) {
 	if c.paused {
 		return
 	}
 	c.paused = true
-	time.AfterFunc(wait, func() {
+	time.AfterFunc(wait+mathrand.N(1+wait/4), func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		c.paused = false

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
@@ -28,4 +31,33 @@ func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
 			t.Errorf("after %v, the client resends %v and %v", answer, second, third)
 		}
 	}
+}
+
+func TestCallsThatAreRefusedTogetherComeBackApartR8(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 100
+		l := newPipeline(new(Client))
+		for i := range calls {
+			sender := &Sender{calls: l, chains: map[pairName]*chain{}}
+			if _, err := sender.Send(t.Context(), Call{To: "bank/echo", Key: fmt.Sprint(i)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		refused, _ := l.take()
+		for _, f := range refused {
+			l.answer(f, &ferryv1.Answer{Fate: ferryv1.Fate_FATE_REFUSED, Failure: &ferryv1.Failure{
+				Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Retry: ferryv1.Retry_RETRY_SAME_KEY, RetryAfterMs: 800,
+			}})
+		}
+		after := func(wait time.Duration) int {
+			time.Sleep(wait) // on synctest's clock
+			synctest.Wait()
+			flights, _ := l.take()
+			return len(flights)
+		}
+		early, first, second := after(799*time.Millisecond), after(101*time.Millisecond), after(100*time.Millisecond)
+		if early != 0 || first == 0 || second == 0 || first+second != calls {
+			t.Errorf("%d came back early, %d by 900 ms, and %d by 1 s", early, first, second)
+		}
+	})
 }
