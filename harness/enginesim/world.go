@@ -97,7 +97,7 @@ func (w *world) run() {
 	for _, v := range w.validators {
 		if v.lies == honest {
 			w.until(v.name+" is level", func() bool { return v.followed >= top })
-			w.within(v.name+" gives its history", func(ctx context.Context) error { return v.follow(ctx, 1, top) })
+			w.until(v.name+" gives its history", func() bool { return v.follow(context.Background(), 1, top) == nil })
 		}
 	}
 	w.check(w.ballots.Justified())
