@@ -19,7 +19,7 @@ import (
 var errDiverged = errors.New("this node executed it differently from the other validators: " +
 	"give it the same program as they have, delete its data, and start it")
 
-// unattested is a stored block that is gathering validators' signatures.
+// unattested is a decided block that is gathering validators' signatures.
 type unattested struct {
 	record   *ledgerv1.Block
 	segments []broker.Sealed
@@ -48,7 +48,7 @@ func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
 
 func (u *unattested) height() int64 { return int64(u.header.Height) }
 
-// sign adds this node's signature if it has a key of the root. The block must be in the store and the watermark.
+// sign adds this node's signature if it has a key of the root. The block must be durable, and in the watermark.
 func (u *unattested) sign(keys *validatorKeys) {
 	for position, public := range quorum.Validators(u.root.Data) {
 		if key := keys.find(public); key != nil && u.own == nil && !u.barred {

@@ -18,6 +18,8 @@ type ballot struct {
 	last   *ledgerv1.Block
 	// unrunnable says what this program lacks for the height, if anything.
 	unrunnable error
+	// rules were in force after the last block.
+	rules uint32
 
 	// These are on the monotonic clock. The ballot is opened once the last block is attested, and is busy
 	// from the first sign that a block is needed.
@@ -29,6 +31,11 @@ type ballot struct {
 	// drafted says that a proposer has sent its manifest ahead. own is this node's, for the round in hand.
 	drafted bool
 	own     *manifest
+	// lastPart is the last partial manifest that a proposer has sent.
+	lastPart *manifest
+	// drafting is this node's block while it sends parts. It looks for another at nextLook.
+	drafting *drafting
+	nextLook time.Time
 	// joined says that the machine has had the votes so far, and begun that its wait in round 0 was ended.
 	joined, begun bool
 	// repeated says that the last votes of a machine that has stopped were cast again.
@@ -47,6 +54,8 @@ type ballot struct {
 	// longestHold is the longest that a prevote has waited for a trial.
 	longestHold time.Duration
 
+	// trying is held to give the trial a content.
+	trying sync.Mutex
 	trial  atomic.Pointer[trial]
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,7 +73,7 @@ func (n *node) newBallot() {
 	b := &ballot{
 		height: n.chain.height() + 1, last: n.chain.last, unrunnable: n.chain.mayRunNext(), slot: time.Now(),
 		votes: newTally(n.chain.epoch), proposals: map[int32]*offer{}, gatherings: map[hash]*gathering{},
-		skipped: map[address]bool{},
+		skipped: map[address]bool{}, rules: n.rules(),
 	}
 	if !n.pacer.next.IsZero() {
 		b.slot = n.clock.local(n.pacer.next)
@@ -84,7 +93,7 @@ func (b *ballot) close(decided hash) *executed {
 	if t == nil || t.block == nil {
 		return nil
 	}
-	if t.manifest.id != decided {
+	if t.manifest().id != decided {
 		t.block.draft.Abandon()
 		return nil
 	}
@@ -129,16 +138,24 @@ func (n *node) takeProposal(m message) {
 	b.proposals[round] = &offer{proposal: p, source: m.peer, timely: n.pacer.timely(p.stamp, arrived, round)}
 }
 
-// takeDraft starts on a manifest that the round's proposer has sent before signing it.
+// takeDraft starts on a manifest, or the first parts of one, that the round's proposer has sent before signing it.
 func (n *node) takeDraft(m message) {
 	b := n.ballot
 	sender := n.standing.peers[n.peers[m.peer].name]
 	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.proposer(b.height,
 		n.round())]
-	if draft, err := decodeManifest(m.height, m.body); err == nil && proposing && !b.drafted {
+	draft, err := decodeManifest(m.height, m.body)
+	switch {
+	case err != nil || !proposing || b.drafted:
+		return
+	case !draft.partial:
 		b.drafted = true
-		n.gather(draft, m.peer, nil)
+	case b.rules >= partsRules && (b.lastPart == nil || draft.extends(b.lastPart)):
+		b.lastPart = draft
+	default:
+		return
 	}
+	n.gather(draft, m.peer, nil)
 }
 
 // takeDecision takes a decision for this height, or for the last if the node lacks its precommits.
@@ -164,7 +181,7 @@ func (n *node) lacksParent() bool {
 	return n.disk.recent.decision(n.chain.height()) == nil && !n.chain.beginsEpoch()
 }
 
-// commit stores and signs the decided block, if all that it needs is here, and moves to the next height.
+// commit signs the decided block, if all that it needs is here, and moves to the next height.
 func (n *node) commit() (done bool, err error) {
 	b, d := n.ballot, n.ballot.decision
 	if b.opened.IsZero() || d == nil {
@@ -177,6 +194,9 @@ func (n *node) commit() (done bool, err error) {
 	cut := n.clock.local(d.stamp)
 	if n.answering {
 		n.metrics.decided.Observe(time.Since(cut).Seconds())
+	}
+	if err := n.disk.store.flush(); err != nil {
+		return false, err
 	}
 	if err := n.disk.recent.decide(d); err != nil {
 		return false, err
@@ -191,11 +211,13 @@ func (n *node) commit() (done bool, err error) {
 	n.judgeProposers(d.commit.Round)
 	stored, err := n.chain.commit(block)
 	if err != nil {
+		block.draft.Abandon()
 		return false, err
 	}
 	if stored.sign(n.keys); stored.own != nil {
 		n.broadcast(signatureMessage, b.height, stored.own)
 	}
+	block.draft.Seal()
 
 	if n.chain.started {
 		n.host.Executed(n.disk.store.Tip())

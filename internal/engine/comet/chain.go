@@ -14,7 +14,7 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// chain is the blocks in the store. It stores each decided block, and publishes it once it is attested.
+// chain is the decided blocks. It publishes each once it is attested.
 type chain struct {
 	cfg      *Config
 	disk     *disk
@@ -22,7 +22,7 @@ type chain struct {
 	executor executor
 	metrics  *metrics
 
-	// last is the last stored block, or nil. epoch decides the next.
+	// last is the last decided block, or nil. epoch decides the next.
 	last  *ledgerv1.Block
 	epoch *epoch
 	// unattested is the last block or none, unless a crash has lost the attestations of more.
@@ -118,15 +118,16 @@ func (c *chain) waiting(height int64) *unattested {
 	return nil
 }
 
-// commit stores a decided block. It returns once this node may sign it (R11).
+// commit takes a block whose decision is synced, and returns once this node may sign it (R11). The caller owes
+// its draft a Seal.
 func (c *chain) commit(block *executed) (*unattested, error) {
-	block.draft.Seal()
+	if err := c.disk.store.CheckPresent(); err != nil {
+		return nil, err
+	}
 	c.host.Took(block.record, block.took)
 	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.root.Encode()),
 		c.last.GetAttestation()...)
-	if err := c.disk.store.Commit(block.record); err != nil {
-		return nil, err
-	}
+	c.disk.store.owe(block.record)
 	stored := newUnattested(block.record, c.epoch.root)
 	stored.segments = block.out.Segments
 	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due,
@@ -163,12 +164,12 @@ func (c *chain) publish() error {
 		if err := c.mark(block); err != nil {
 			return err
 		}
-		if err := c.disk.store.Attest(block.record); err != nil {
+		if err := c.disk.store.attest(block.record); err != nil {
 			return err
 		}
 		if c.started {
 			publication, err := c.host.Prepare(host.Final{
-				Block: block.record, Segments: block.segments, State: c.disk.store.Final(),
+				Block: block.record, Segments: block.segments, State: c.disk.store.Tip(),
 			})
 			if err != nil {
 				return err
@@ -178,7 +179,7 @@ func (c *chain) publish() error {
 		}
 	}
 	if !c.started && c.last != nil && len(c.unattested) == 0 {
-		c.host.Start(host.Final{Block: c.last, State: c.disk.store.Final()}, c.disk.store.Tip())
+		c.host.Start(host.Final{Block: c.last, State: c.disk.store.Tip()}, c.disk.store.Tip())
 		c.started = true
 	}
 	return nil
@@ -189,7 +190,7 @@ func (c *chain) mayRunNext() error {
 	if c.last == nil {
 		return nil
 	}
-	state := c.disk.store.Final()
+	state := c.disk.store.Tip()
 	defer state.Release()
 	return c.executor.broker.MayRun(state, c.last.GetHeight()+1)
 }

@@ -2,11 +2,11 @@
 //
 // A transaction goes to every node as soon as one admits it. At a block's slot the proposer lists the hashes
 // of those that it takes, in a manifest, and CometBFT agrees on that manifest. Each node executes the block
-// while it is voted on. Once it is decided they store it, sign its commitment and swap signatures. A quorum of
-// those is the block's attestation, and only then is it shown to anyone.
+// as its parts arrive, mostly before the slot. Once it is decided they sign its commitment and swap signatures.
+// A quorum of those is the block's attestation, and only then is it shown to anyone.
 //
 // Invariants:
-//   - A published block was executed alike by a quorum, and is on each of their disks (R11).
+//   - A published block was executed alike by a quorum, and each of them has synced what makes it again (R11).
 //   - CometBFT sees no block whose transactions are not on this node's disk.
 //   - A validator prevotes only for a block whose handlers it has run, or that a quorum has backed (R23).
 //   - No node takes part in a height until the block before it is attested.

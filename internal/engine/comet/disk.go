@@ -13,10 +13,10 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// disk is all of a node's storage. The store has every decided block that this node has executed.
-// The recent blocks and CometBFT's log are needed only until then.
+// disk is all of a node's storage. The recent blocks and CometBFT's log are needed only until the store has
+// their block.
 type disk struct {
-	store      *store.Store
+	store      *blocks
 	recent     *recent
 	log        consensusLog
 	watermark  *watermark.File
@@ -34,18 +34,16 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 			err = errors.Join(err, d.close())
 		}
 	}()
-	d.store, err = store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{Logger: cfg.Logger, FS: cfg.Disk})
+	opened, err := store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{Logger: cfg.Logger, FS: cfg.Disk})
 	if err != nil {
 		return nil, err
 	}
-	d.closers = append(d.closers, d.store.Close)
-	if err := errors.Join(cfg.Disk.MkdirAll(dir, 0o700), syncDir(cfg.Disk, cfg.DataDir)); err != nil {
-		return nil, err
-	}
+	d.store, d.closers = &blocks{Store: opened}, append(d.closers, opened.Close)
 	if d.recent, err = openRecent(cfg.Disk, dir); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.recent.close)
+	d.store.signed.Store(d.recent.reach(d.store.Height()))
 
 	// Where there are peers, they stand in for a lost watermark.
 	alone := len(cfg.Nodes) == 1
@@ -53,7 +51,7 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
-	if signed := d.watermark.Mark().Height; alone && d.store.Height() < signed {
+	if signed := d.watermark.Mark().Height; alone && d.store.Signed() < signed {
 		return nil, fmt.Errorf("%w: it attested block %d, %s ends at block %d, and there is no other node to "+
 			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())

@@ -45,7 +45,7 @@ func (n *node) drive() (err error) {
 		case <-n.disk.store.Failed():
 			return n.disk.store.Err()
 		case <-n.ctx.Done():
-			return nil
+			return n.disk.store.flush()
 		}
 	}
 	return err
@@ -97,6 +97,9 @@ func (n *node) advance() error {
 		}
 	}
 	n.setAnswering()
+	if err := n.storeIfDue(); err != nil {
+		return err
+	}
 	if n.standing.tooFarBehind() {
 		n.level()
 		return nil
@@ -108,6 +111,20 @@ func (n *node) advance() error {
 	}
 	n.repair()
 	return nil
+}
+
+// storeIfDue writes the last block once it has had its moment to be published. It does not wait if the store is
+// about to be copied over, or must name new validators.
+func (n *node) storeIfDue() error {
+	store := n.disk.store
+	if store.owed == nil {
+		return nil
+	}
+	urgent := n.standing.tooFarBehind() || n.chain.beginsEpoch()
+	if !urgent && !n.due(store.owedSince.Add(min(storeAfter, n.cfg.Interval/4))) {
+		return nil
+	}
+	return store.flush()
 }
 
 // open lets the ballot go ahead, now that the last block is attested.

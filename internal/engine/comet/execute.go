@@ -50,48 +50,95 @@ type executed struct {
 	took    time.Duration
 }
 
-// execute runs a block after the given one, which is nil for the first. It trusts nothing about the
-// transactions of any block but the first. After an error the draft is abandoned.
-func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) (_ *executed, err error) {
+// execution is a block that is being run, perhaps a part at a time. It trusts nothing about the transactions of any
+// block but the first. After an error its draft is abandoned.
+type execution struct {
+	executor
+	draft *store.Draft
+	// last is the block before, or nil for the first.
+	last *ledgerv1.Block
+
+	block *broker.Block
+	time  time.Time
+	// So many parts and transactions have been run, and the batches among them have so many operations.
+	parts, txs, operations int
+	skipped                int
+	took                   time.Duration
+}
+
+// execute runs a whole block.
+func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) (*executed, error) {
+	return (&execution{executor: e, draft: draft, last: last}).advance(c)
+}
+
+// advance runs what a content adds to the one before, which it must extend. It returns no block for a partial one.
+func (x *execution) advance(c *content) (_ *executed, err error) {
 	defer func() {
 		if err != nil {
-			draft.Abandon()
+			x.draft.Abandon()
 			err = fmt.Errorf("execute block %d: %w", c.height, err)
 		}
 	}()
 	defer kv.Catch(&err)
-	began, height, txs := time.Now(), draft.Height(), c.bodies
-	if height == 1 {
-		if err := e.writeGenesis(draft, txs); err != nil {
+	began := time.Now()
+	if x.block == nil {
+		if err := x.begin(c); err != nil {
 			return nil, err
 		}
-		txs = nil
 	}
-	blockTime := time.UnixMilli(max(c.stamp.UnixMilli(), last.GetTimeUnixMs()+1))
-	block := e.broker.Begin(draft, broker.Env{
-		Height: height, Time: blockTime, Interval: e.cfg.Interval, Steps: e.cfg.BlockSteps, Bytes: e.cfg.BlockBytes,
-		Proposal: c.choices, Limits: c.limits, AfterRun: e.afterRun, AfterHandlers: e.afterHandlers,
+	for ; x.parts < len(c.parts); x.parts++ {
+		x.apply(c.bodies[x.txs:c.parts[x.parts]])
+		x.block.Work(aheadSteps(x.cfg.BlockSteps)-x.operations, x.cfg.BlockBytes/2)
+	}
+	if c.partial {
+		x.took += time.Since(began)
+		return nil, nil
+	}
+	x.apply(c.bodies[x.txs:])
+	out := x.block.End()
+
+	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
+	record := out.Record(x.draft.Height(), x.time, c.stamp)
+	record.Statements = append(record.Statements, catchup.StateStatement(x.cfg.Network, x.cfg.Ledger,
+		commitmentOf(x.last), record, x.draft.Digest(), c.choices.Seed))
+	return &executed{
+		draft: x.draft, record: record, out: out, skipped: x.skipped, took: x.took + time.Since(began),
+	}, nil
+}
+
+// aheadSteps is the most that a block's parts may take together. The rest is for what arrives last (R9).
+func aheadSteps(blockSteps int) int { return blockSteps * 7 / 8 }
+
+func (x *execution) begin(c *content) error {
+	height := x.draft.Height()
+	if height == 1 {
+		if err := x.writeGenesis(x.draft, c.bodies); err != nil {
+			return err
+		}
+		x.parts, x.txs = len(c.parts), len(c.txs)
+	}
+	x.time = time.UnixMilli(max(c.stamp.UnixMilli(), x.last.GetTimeUnixMs()+1))
+	x.block = x.broker.Begin(x.draft, broker.Env{
+		Height: height, Time: x.time, Interval: x.cfg.Interval, Steps: x.cfg.BlockSteps, Bytes: x.cfg.BlockBytes,
+		Proposal: c.choices, Limits: c.limits, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers,
 	})
-	skipped := len(txs)
-	// Deliveries go first whatever the proposer's order, so that they keep their claim on the block (R9).
-	// Each is parsed only in its turn, because that can take a hundred times its bytes.
+	return nil
+}
+
+// apply runs the deliveries first whatever the proposer's order, so that they keep their claim on the block (R9).
+// Each transaction is parsed only in its turn, because that can take a hundred times its bytes.
+func (x *execution) apply(txs [][]byte) {
+	x.txs, x.skipped = x.txs+len(txs), x.skipped+len(txs)
 	for _, tag := range []byte{route.DeliveryTag, route.AnnouncementTag, member.Tag, txn.BatchTag} {
 		for _, raw := range txs {
 			if len(raw) == 0 || raw[0] != tag {
 				continue
 			}
-			if tx, err := e.parse(raw); err == nil && block.Apply(tx) == nil {
-				skipped--
+			if tx, err := x.parse(raw); err == nil && x.block.Apply(tx) == nil {
+				x.skipped, x.operations = x.skipped-1, x.operations+tx.Steps()
 			}
 		}
 	}
-	out := block.End()
-
-	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
-	record := out.Record(height, blockTime, c.stamp)
-	record.Statements = append(record.Statements, catchup.StateStatement(e.cfg.Network, e.cfg.Ledger,
-		commitmentOf(last), record, draft.Digest(), c.choices.Seed))
-	return &executed{draft: draft, record: record, out: out, skipped: skipped, took: time.Since(began)}, nil
 }
 
 // commitmentOf is zero before the first block.

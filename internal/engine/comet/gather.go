@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,6 +50,9 @@ func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
 		var err error
 		if !kept {
 			err = n.disk.recent.keep(c)
+		}
+		if c.partial && err == nil {
+			return
 		}
 		batches := n.batchesOf(c)
 		n.post(b.ctx, func() error {
@@ -109,6 +113,9 @@ func (n *node) objection(c *content, batches []*txn.Tx) error {
 			return errors.New("its proposer has another genesis: give every node the same network file")
 		}
 		return nil
+	}
+	if len(c.parts) > 0 && n.ballot.rules < partsRules {
+		return fmt.Errorf("it has parts, which need rules %d", partsRules)
 	}
 	for _, tx := range batches {
 		if err := n.chain.executor.broker.MayAccept(tx); err != nil {

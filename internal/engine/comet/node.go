@@ -150,7 +150,7 @@ func (n *node) openHost() (err error) {
 	past := cfg.History
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
-	cfg.Stuck.Signed = n.disk.store.Height
+	cfg.Stuck.Signed = n.disk.store.Signed
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
@@ -174,7 +174,7 @@ func (n *node) openHost() (err error) {
 func (n *node) openCatchup() (err error) {
 	cfg := n.cfg
 	config := catchup.Config{
-		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store, Key: cfg.Key, Verifiers: cfg.Verifiers,
+		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store.Store, Key: cfg.Key, Verifiers: cfg.Verifiers,
 		GenesisRoot: cfg.Genesis.Root, Validators: cfg.MostValidators,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Logger: cfg.Logger,

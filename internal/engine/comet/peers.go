@@ -16,7 +16,7 @@ import (
 const (
 	// reportMessage has a report, as JSON.
 	reportMessage = iota + 1
-	// draftMessage has a manifest that is about to be proposed.
+	// draftMessage has a manifest that is about to be proposed, or a partial one.
 	draftMessage
 	proposalMessage
 	voteMessage

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,20 +22,24 @@ const (
 	// Memory holds this many heights and bytes for peers that fall behind, but never under recentFiles heights.
 	recentHeights = 16
 	recentBytes   = 64 << 20
+	// A partial content is written once it adds this much. Less adds little to the sync at the slot.
+	leastPartBytes = 256 << 10
 )
 
 // A record is its height, kind and length, then its bytes, then a checksum of both.
 const (
 	contentRecord  = 1
 	decisionRecord = 2
-	headerBytes    = 8 + 1 + 4
+	// extensionRecord is a content without the transactions of the last partial one, which it extends.
+	extensionRecord = 3
+	headerBytes     = 8 + 1 + 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // recent keeps the contents and decisions of the last few heights. A content is synced before CometBFT
 // sees its block, so a block that a quorum voted for can be executed after any crash. A decision is synced
-// before its block is stored, since the next block must carry its precommits.
+// before its block is signed, so that a start can run it again, and the next block can carry its precommits.
 //
 // Each file is overwritten in place, so that a sync seldom has to record a new size.
 type recent struct {
@@ -50,6 +55,8 @@ type recentFile struct {
 	vfs.File
 	// height is that of its records, which end at end.
 	height, end int64
+	// start is the last partial content among them, or nil.
+	start *content
 }
 
 type kept struct {
@@ -64,6 +71,9 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 			err = errors.Join(fmt.Errorf("open the recent blocks in %s: %w", dir, err), r.close())
 		}
 	}()
+	if err := errors.Join(disk.MkdirAll(dir, 0o700), syncDir(disk, disk.PathDir(dir))); err != nil {
+		return nil, err
+	}
 	for i := range r.files {
 		path := filepath.Join(dir, fmt.Sprint("recent-", i))
 		if r.files[i].File, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
@@ -94,12 +104,7 @@ func (r *recent) load(file *recentFile, written []byte) error {
 		if record := written[headerBytes:end]; kind == decisionRecord {
 			r.at(height).decision, err = decodeDecision(height, record)
 		} else {
-			parts, c := codec.NewReader(record), new(content)
-			c.manifest, err = decodeManifest(height, parts.Bytes())
-			for range c.txs {
-				c.bodies = append(c.bodies, parts.Bytes())
-			}
-			r.at(height).contents[c.id], err = c, errors.Join(err, parts.Done())
+			err = r.loadContent(file, height, record, kind == extensionRecord)
 		}
 		if err != nil {
 			return err
@@ -109,6 +114,26 @@ func (r *recent) load(file *recentFile, written []byte) error {
 	return nil
 }
 
+func (r *recent) loadContent(file *recentFile, height int64, record []byte, extension bool) (err error) {
+	in, c := codec.NewReader(record), new(content)
+	if c.manifest, err = decodeManifest(height, in.Bytes()); err != nil {
+		return err
+	}
+	if extension {
+		if file.start == nil || !c.extends(file.start.manifest) {
+			return fmt.Errorf("block %d lacks its first part", height)
+		}
+		c.bodies = slices.Clone(file.start.bodies)
+	}
+	for len(c.bodies) < len(c.txs) {
+		c.bodies = append(c.bodies, in.Bytes())
+	}
+	if r.at(height).contents[c.id] = c; c.partial {
+		file.start = c
+	}
+	return in.Done()
+}
+
 func (r *recent) at(height int64) *kept {
 	if r.heights[height] == nil {
 		r.heights[height] = &kept{contents: map[hash]*content{}}
@@ -116,18 +141,19 @@ func (r *recent) at(height int64) *kept {
 	return r.heights[height]
 }
 
-// write appends a record to its height's file, and syncs it.
-func (r *recent) write(height int64, kind byte, parts ...[]byte) error {
-	r.writing.Lock()
-	defer r.writing.Unlock()
+// fileOf returns the file for a height's records, and needs the writing lock.
+func (r *recent) fileOf(height int64) *recentFile {
 	file := &r.files[height%recentFiles]
 	if file.height != height {
-		file.height, file.end = height, 0
+		file.height, file.end, file.start = height, 0, nil
 	}
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
+	return file
+}
+
+// write appends a record, and syncs it.
+func (file *recentFile) write(kind byte, parts ...[]byte) error {
+	height := file.height
+	size := sizeOf(parts)
 	sum, out := crc32.New(castagnoli), bufio.NewWriterSize(io.NewOffsetWriter(file, file.end), min(size+64, 256<<10))
 	both := io.MultiWriter(sum, out)
 	// The buffer keeps its first error for Flush.
@@ -144,13 +170,11 @@ func (r *recent) write(height int64, kind byte, parts ...[]byte) error {
 	return nil
 }
 
-// keep returns once the content is on the disk.
+// keep returns once the content is on the disk, unless it is partial.
 func (r *recent) keep(c *content) error {
-	parts := [][]byte{codec.AppendBytes(nil, c.encoded)}
-	for _, body := range c.bodies {
-		parts = append(parts, codec.AppendUints(nil, uint64(len(body))), body)
-	}
-	if err := r.write(c.height, contentRecord, parts...); err != nil {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := r.fileOf(c.height).writeContent(c); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -159,9 +183,30 @@ func (r *recent) keep(c *content) error {
 	return nil
 }
 
+func (file *recentFile) writeContent(c *content) error {
+	kind, bodies := byte(contentRecord), c.bodies
+	if file.start != nil && c.extends(file.start.manifest) {
+		kind, bodies = extensionRecord, bodies[len(file.start.bodies):]
+	}
+	overtaken := file.start != nil && kind == contentRecord
+	if c.partial && (overtaken || sizeOf(bodies) < leastPartBytes) {
+		return nil
+	}
+	parts := [][]byte{codec.AppendBytes(nil, c.encoded)}
+	for _, body := range bodies {
+		parts = append(parts, codec.AppendUints(nil, uint64(len(body))), body)
+	}
+	if c.partial {
+		file.start = c
+	}
+	return file.write(kind, parts...)
+}
+
 // decide returns once the decision is on the disk. It forgets the contents that lost, and the oldest heights.
 func (r *recent) decide(d *decision) error {
-	if err := r.write(d.height, decisionRecord, d.encode()); err != nil {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := r.fileOf(d.height).write(decisionRecord, d.encode()); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -176,7 +221,7 @@ func (r *recent) decide(d *decision) error {
 	oldest, size := d.height, 0
 	for ; r.heights[oldest-1] != nil && d.height-oldest+1 < recentHeights; oldest-- {
 		for _, c := range r.heights[oldest].contents {
-			size += c.bytes()
+			size += sizeOf(c.bodies)
 		}
 		if size > recentBytes && d.height-oldest+1 >= recentFiles {
 			break
@@ -190,7 +235,7 @@ func (r *recent) decide(d *decision) error {
 	return nil
 }
 
-// content returns nil unless the content is on the disk, or was.
+// content returns nil unless the content has been kept.
 func (r *recent) content(height int64, id hash) *content {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -207,6 +252,14 @@ func (r *recent) decision(height int64) *decision {
 		return k.decision
 	}
 	return nil
+}
+
+// reach returns the last block that a start can run, on a store that ends at a height.
+func (r *recent) reach(stored uint64) uint64 {
+	if next := int64(stored) + 1; r.oldest(next) <= next {
+		return stored + 1
+	}
+	return stored
 }
 
 // oldest returns the first of the unbroken run of whole blocks that ends at a height.

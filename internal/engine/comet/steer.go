@@ -1,14 +1,11 @@
 package comet
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // round is the one that this node's machine has reached, or 0.
@@ -60,6 +57,7 @@ func (n *node) steer() (err error) {
 		b.joined = true
 		n.giveVotes()
 	}
+	n.cutAhead()
 	n.giveProposal()
 	n.skipRounds()
 	if !b.begun && !b.busy.IsZero() && n.due(n.beginning(view)) {
@@ -175,7 +173,7 @@ func (n *node) beginning(view *outlook) time.Time {
 		return b.slot
 	case view.absent[proposer], b.trialFailed():
 		return time.Time{}
-	case len(b.gatherings) > 0:
+	case b.drafted || len(b.proposals) > 0:
 		return b.expected().Add(3 * view.patience) // its transactions are on their way
 	}
 	return b.expected().Add(view.patience)
@@ -209,32 +207,4 @@ func (n *node) propose() {
 		n.wanted.answer <- b.own.id
 		n.wanted, b.own = nil, nil
 	}
-}
-
-// cut takes a block from the mempool, which keeps the transactions until a decided block has run them.
-func (n *node) cut() (_ *manifest, bodies [][]byte) {
-	var ids []hash
-	if n.ballot.height == 1 {
-		genesis := n.cfg.Genesis.Encode()
-		bodies, ids = [][]byte{genesis}, []hash{sha256.Sum256(genesis)}
-	}
-	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
-	room := n.cfg.BlockSteps - int(min(n.chain.backlog, uint64(n.cfg.BlockSteps/2)))
-	stamp, spread := n.clock.now(), n.forwarder.spread(len(n.cfg.Nodes))
-	n.host.Fill(n.injector.Drop(func(tx *txn.Tx) host.Fate {
-		if tx.Steps() > room || len(ids) == maxBlockTransactions {
-			return host.NoRoom
-		}
-		id := sha256.Sum256(tx.Raw)
-		if n.forwarder.bodies.get(id).position > spread {
-			return host.NoRoom
-		}
-		if err := n.checkRotations(tx); err != nil {
-			n.cfg.Logger.Warn("leaving a rotation out of this block", "reason", err)
-			return host.Failed
-		}
-		bodies, ids, room = append(bodies, tx.Raw), append(ids, id), room-tx.Steps()
-		return host.Taken
-	}))
-	return newManifest(n.ballot.height, stamp, n.host.Proposal(), n.host.Limits(), ids), bodies
 }

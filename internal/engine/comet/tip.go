@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/storage/store"
@@ -50,5 +52,10 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 	state := blocks.Final()
 	defer state.Release()
 	root := broker.New(broker.Config{Network: network, Ledger: ledger}).View(state).Registry().Root
-	return hindsight.Tip{Height: last.GetHeight(), GenesisMs: genesisMs, Root: root}, nil
+	recent, err := openRecent(vfs.Default, filepath.Join(dataDir, "consensus"))
+	if err != nil {
+		return hindsight.Tip{}, err
+	}
+	defer func() { err = errors.Join(err, recent.close()) }()
+	return hindsight.Tip{Height: recent.reach(last.GetHeight()), GenesisMs: genesisMs, Root: root}, nil
 }

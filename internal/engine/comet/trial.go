@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -25,13 +27,16 @@ var errAbandoned = errors.New("another block took its place")
 // the handlers overrun, the node prevotes for nothing. The next round's proposer has seen the same, and limits them.
 type trial struct {
 	host.Attempt
-	manifest *manifest
+	// latest is the last content that it was given. While that is partial, the next may follow through more.
+	latest atomic.Pointer[content]
+	more   chan *content
 	// began is set once the trial before has ended, since a node runs one block at a time.
 	began atomic.Pointer[time.Time]
 	// passed is set once no handler is left to run, and failed if the node must not vote for the block.
 	passed, failed atomic.Bool
-	// abandoned stops the run after the handler in hand.
+	// abandoned stops the run after the handler in hand, and quit ends its wait for another part.
 	abandoned atomic.Bool
+	quit      wake.Signal
 	// block may be read once ended is closed. It is nil after an error, which comes again if the block is decided.
 	block *executed
 	ended chan struct{}
@@ -50,12 +55,33 @@ type doubt struct {
 	answer   chan bool
 }
 
-// try starts the height's first trial, unless it has had one. Any goroutine may call it.
-func (n *node) try(b *ballot, c *content) { n.tryAfter(b, nil, c) }
+func (t *trial) manifest() *manifest { return t.latest.Load().manifest }
+
+func (t *trial) abandon() {
+	t.abandoned.Store(true)
+	wake.Raise(t.quit)
+}
+
+// try starts the height's first trial or goes on with it, until it has had a whole content. Any goroutine may call it.
+func (n *node) try(b *ballot, c *content) {
+	b.trying.Lock()
+	defer b.trying.Unlock()
+	switch t := b.trial.Load(); {
+	case t != nil && c.extends(t.manifest()):
+		t.latest.Store(c)
+		t.more <- c
+	case t == nil || t.manifest().partial && !c.partial:
+		n.tryAfter(b, t, c)
+	}
+}
 
 // tryAfter starts a trial in place of another, if that is still the ballot's.
 func (n *node) tryAfter(b *ballot, before *trial, c *content) {
-	t := &trial{Attempt: host.Attempt{Refusable: true}, manifest: c.manifest, ended: make(chan struct{})}
+	t := &trial{
+		Attempt: host.Attempt{Refusable: true}, more: make(chan *content, maxParts), quit: wake.NewSignal(),
+		ended: make(chan struct{}),
+	}
+	t.latest.Store(c)
 	t.before.Store(before)
 	if b.unrunnable != nil || !b.trial.CompareAndSwap(before, t) {
 		return
@@ -64,7 +90,7 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 	b.jobs.Go(func() {
 		defer close(t.ended)
 		if before != nil {
-			before.abandoned.Store(true)
+			before.abandon()
 			<-before.ended
 			t.before.Store(nil)
 			if before.block != nil {
@@ -89,7 +115,7 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 			wakeDriver()
 		})
 		var err error
-		t.block, err = e.execute(n.disk.store.Begin(), b.last, c)
+		t.block, err = t.run(b.ctx, &execution{executor: e, draft: n.disk.store.Begin(), last: b.last}, c)
 		if errors.Is(err, host.ErrOrdered) || errors.Is(err, errAbandoned) {
 			t.failed.Store(true)
 		}
@@ -97,14 +123,34 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 	})
 }
 
+// run executes a content, and each that extends it, until one is whole.
+func (t *trial) run(ctx context.Context, x *execution, c *content) (*executed, error) {
+	for {
+		if block, err := x.advance(c); err != nil || !c.partial {
+			return block, err
+		}
+		select {
+		case c = <-t.more:
+			continue
+		case <-t.quit:
+		case <-ctx.Done():
+		}
+		// A ballot ends as soon as it is decided, which may be with its last content still waiting here.
+		if c = t.latest.Load(); c.partial || t.abandoned.Load() {
+			x.draft.Abandon()
+			return nil, errAbandoned
+		}
+	}
+}
+
 // conclude tells a ballot's trials which manifest was decided, if any. A handler that is stuck in another costs the
 // node its process.
 func (t *trial) conclude(decided hash) {
 	for ; t != nil; t = t.before.Load() {
-		if t.manifest.id == decided {
+		if t.manifest().id == decided {
 			t.Needed.Store(true)
 		} else {
-			t.abandoned.Store(true)
+			t.abandon()
 			t.Dropped.Store(true)
 		}
 	}
@@ -122,7 +168,7 @@ func (n *node) judgeTrial(tolerated time.Duration) {
 	if began == nil || !n.due(began.Add(tolerated)) {
 		return
 	}
-	services := n.host.Overrun(uint64(b.height), t.manifest.limits, tolerated)
+	services := n.host.Overrun(uint64(b.height), t.manifest().limits, tolerated)
 	if len(services) == 0 {
 		n.due(time.Now().Add(judgeEvery))
 		return
@@ -153,7 +199,7 @@ func (n *node) settleDoubt() {
 func (n *node) verdict(d *doubt) (accepted, known bool) {
 	b := n.ballot
 	t := b.trial.Load()
-	onTrial := t != nil && t.manifest.id == d.manifest
+	onTrial := t != nil && t.manifest().id == d.manifest
 	if b.votes.backed(d.blockID) {
 		if onTrial {
 			t.Needed.Store(true)

@@ -136,7 +136,7 @@ func (n *node) signers(set []ed25519.PublicKey) int {
 	}
 	seat(func(key ed25519.PublicKey) bool { return n.keys.find(key) != nil })
 	// Under earlier rules a peer's program may give no proofs.
-	takesWord := n.rules() < registry.PossessionRules
+	takesWord := n.ballot.rules < registry.PossessionRules
 	for _, other := range n.cfg.others() {
 		p := n.standing.peers[other.Name]
 		if p == nil || !p.connected {
@@ -154,7 +154,7 @@ func (n *node) rules() uint32 {
 	if n.chain.last == nil {
 		return n.cfg.Genesis.InForce().Rules
 	}
-	state := n.disk.store.Final()
+	state := n.disk.store.Tip()
 	defer state.Release()
 	return n.chain.executor.broker.View(state).Registry().InForce().Rules
 }

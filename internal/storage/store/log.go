@@ -76,7 +76,10 @@ func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) 
 	return plain, l.checkPresent()
 }
 
-// checkPresent fails if a restart would not find the block that was just synced. Writes to a file that has
+// CheckPresent fails if a restart would not find the committed blocks. It belongs to the goroutine that commits.
+func (s *Store) CheckPresent() error { return s.log.checkPresent() }
+
+// checkPresent fails if a restart would not find the blocks that were synced. Writes to a file that has
 // been deleted, or replaced by a copy, go on succeeding.
 func (l *blockLog) checkPresent() error {
 	for _, name := range []string{formatName, tablesName} {

@@ -1,0 +1,130 @@
+package comet_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// onSend has a node tell of each run of a call's Send handler.
+func onSend(cfg *comet.Config, rules uint32, tell func(key string)) {
+	cfg.Contracts = map[string]contract.Contract{"told": {Send: func(_ contract.Context, call contract.Call) error {
+		tell(call.Key)
+		return nil
+	}}}
+	cfg.Genesis.Services = []registry.Service{{Name: "pay", Contract: "told"}}
+	cfg.Genesis.Versions = registry.Versions{Rules: rules, Contracts: map[string]uint32{"told": 1}}
+}
+
+// costly makes each call take long enough to be worth a part, and counts the runs of each node.
+func costly(rules uint32, runs *[4]atomic.Int64) func(int, *comet.Config) {
+	return func(node int, cfg *comet.Config) {
+		onSend(cfg, rules, func(string) {
+			runs[node].Add(1)
+			time.Sleep(3 * time.Millisecond)
+		})
+	}
+}
+
+func TestPartsRunBeforeTheirBlockAndANodeThatMissesThemAgrees(t *testing.T) {
+	var runs [4]atomic.Int64
+	s := newSwitchboard(t, 4, costly(3, &runs))
+	s.settle()
+	// Node 3 sees no part. ranAhead counts the blocks for which another had run a call before the whole draft came.
+	ranAhead, runsAtPart := 0, map[[2]int64]int64{}
+	s.drop(func(p *comet.Packet) bool {
+		if p.Kind() != "draft" {
+			return false
+		}
+		place := [2]int64{p.Height(), int64(p.To)}
+		_, partial := p.Parts()
+		if before, hadPart := runsAtPart[place]; partial && !hadPart {
+			runsAtPart[place] = runs[p.To].Load()
+		} else if !partial && hadPart && p.To != 3 && runs[p.To].Load() > before {
+			ranAhead++
+		}
+		return partial && p.To == 3
+	})
+	for enough := false; !enough; s.locked(func() { enough = ranAhead >= 8 }) {
+		s.save(0)
+	}
+	last := s.save(3)
+	for _, node := range s.all() {
+		s.audit(node, last)
+	}
+}
+
+func TestNoBlockHasPartsUnderRules2(t *testing.T) {
+	s := newSwitchboard(t, 4, costly(2, new([4]atomic.Int64)))
+	s.drop(func(p *comet.Packet) bool {
+		if p.Kind() == "draft" {
+			if parts, _ := p.Parts(); parts > 0 {
+				t.Errorf("block %d has %d parts, which an earlier release cannot read", p.Height(), parts)
+			}
+		}
+		return false
+	})
+	for range 20 {
+		s.save(0)
+	}
+}
+
+// R11: a block is shown before the stores have it, so the recent blocks must be enough to make it again.
+func TestAShownBlockThatNoStoreHadIsMadeAgain(t *testing.T) {
+	for name, validators := range map[string]int{"alone": 1, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			// The stores take no block from the moment that the second call is run.
+			var doomed, failing atomic.Bool
+			errDisk := errors.New("the disk has failed")
+			c := newCluster(t, validators, func(_ int, cfg *comet.Config) {
+				cfg.EmptyBlocks, cfg.Interval = false, time.Second
+				onSend(cfg, 3, func(key string) {
+					if key == "call-2" && doomed.CompareAndSwap(false, true) {
+						failing.Store(true)
+					}
+				})
+				cfg.Disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if failing.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "ledger/log-") {
+						return errDisk
+					}
+					return nil
+				}))
+			})
+			c.settle()
+			stored := c.firstAnswer(0)
+
+			var caller sync.WaitGroup
+			ctx, giveUp := context.WithCancel(c.ctx)
+			client, call := c.gateway(0), c.nextCall()
+			caller.Go(func() { _, _, _ = client.Transact(ctx, call) })
+			for _, node := range c.all() {
+				c.until("the node fails", c.ended[node].Load)
+				if err := c.tryStop(node); !errors.Is(err, errDisk) {
+					t.Errorf("node %d ended with %v", node, err)
+				}
+			}
+			giveUp()
+			caller.Wait()
+
+			failing.Store(false)
+			c.start(c.all()...)
+			for _, node := range c.all() {
+				if got := c.firstAnswer(node); got <= stored {
+					t.Fatalf("node %d answers from block %d, though it signed a later one", node, got)
+				}
+			}
+			c.audit(0, c.save(0)) // Its index shows that the second call is there.
+		})
+	}
+}
