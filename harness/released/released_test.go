@@ -1,5 +1,6 @@
 // Package released_test starts this build on networks that a released build left in the middle of their work.
-// testdata/make.sh made the archives, and says what is in them.
+// testdata/make.sh made the archives, and says what is in them. It also upgrades a network of the last release while
+// that runs.
 package released_test
 
 import (

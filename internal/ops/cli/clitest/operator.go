@@ -4,6 +4,7 @@ package clitest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,6 +60,8 @@ type Operator struct {
 	*testing.T
 	Layout netfile.Layout
 	Group  launch.Group
+	// Binary runs the commands, in place of the test's own if it is set.
+	Binary string
 }
 
 // New returns an operator with an empty directory, whose processes stop with the test.
@@ -87,7 +90,7 @@ func Running(t *testing.T, flags ...string) *Operator {
 
 // Command returns ferry with these arguments, not yet started.
 func (o *Operator) Command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, os.Args[0], args...)
+	cmd := exec.CommandContext(ctx, cmp.Or(o.Binary, os.Args[0]), args...)
 	cmd.Env = append(os.Environ(), asFerry+"=1", "FERRY_DIR="+o.Layout.Dir, "FERRY_TOKEN=")
 	return cmd
 }

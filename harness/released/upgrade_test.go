@@ -1,0 +1,214 @@
+package released_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/ops/launch"
+)
+
+// lastRelease is the commit whose networks must upgrade while they run.
+const lastRelease = "7ef977a92d4b4e1dbc50234ec592dce9f3891460"
+
+// Port and bank run on CometBFT, and carrier is simulated.
+var members = []string{"port", "bank", "carrier"}
+
+// The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.
+func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
+	t.Parallel()
+	n := foundOnLastRelease(t)
+	load := n.startLoad()
+	load.leaveCallsOpen()
+	load.exportProofs(n.old)
+	for _, member := range members {
+		n.old.OK("admin", "rotate", member, "--replace", "1")
+	}
+	n.awaitArchivedSpans(4) // by then the nodes have deleted their copies of the first
+	load.exportProofs(n.old)
+
+	t.Log("bank tries this build, and puts the old one back")
+	tried := []string{"bank.relay-0", "bank.gateway0", "bank.node0", "bank.node1", "bank.node2"}
+	load.replace(n.Operator, crash, tried...)
+	n.Eventually("admin upgrade bank", "bank.node3 lacks rules")
+	load.exportProofs(n.Operator)
+	load.replace(n.old, shutDown, tried[:3]...)
+	load.replace(n.old, crash, tried[3:]...)
+
+	t.Log("port upgrades, and loses a disk on the way")
+	load.replace(n.Operator, shutDown, "port.relay-0", "port.gateway0", "port.node0")
+	load.replace(n.Operator, wipe, "port.node1")
+	n.OK("admin", "reencrypt", "port")
+	load.replace(n.Operator, crash, "port.node2", "port.node3")
+	n.raiseRules("port")
+	load.exportProofs(n.Operator)
+	load.review()
+
+	t.Log("carrier upgrades at its second try, and then bank")
+	load.replace(n.Operator, crash, "carrier.node0")
+	load.replace(n.old, crash, "carrier.node0")
+	load.replace(n.Operator, shutDown, "carrier.gateway0", "carrier.node0")
+	n.raiseRules("carrier")
+	load.replace(n.Operator, crash, append(tried, "bank.node3", "bank.gateway1")...)
+	n.raiseRules("bank")
+
+	t.Log("port changes its keys, and every disk")
+	n.OK("admin", "rotate", "port", "--replace", "1")
+	load.replace(n.Operator, wipe, "port.node0", "port.node1", "port.node2", "port.node3")
+	load.finishOpenCalls()
+	load.exportProofs(n.Operator)
+	load.stop()
+	load.review()
+	load.checkDestinations()
+	load.verifyProofs()
+	n.Eventually("doctor", "Found 0 problems")
+}
+
+// upgrading is a running network. Its operator has this build, and old is the same operator with the last release.
+type upgrading struct {
+	*clitest.Operator
+	old     *clitest.Operator
+	ctx     context.Context
+	clients map[string]*client.Client
+}
+
+// buildLastRelease compiles the release from the repository's history, with the contracts that this test has.
+func buildLastRelease(t *testing.T) string {
+	dir := t.TempDir()
+	for _, command := range [][]string{
+		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), lastRelease},
+		{"tar", "--extract", "--directory", dir, "--file", filepath.Join(dir, "source.tar")},
+		{"go", "-C", dir, "build", "-o", "ferry", "./examples/trade/ferry-trade"},
+	} {
+		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%q: %v\n%s", command, err, output)
+		}
+	}
+	return filepath.Join(dir, "ferry")
+}
+
+func foundOnLastRelease(t *testing.T) *upgrading {
+	released := buildLastRelease(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+	t.Cleanup(cancel)
+	n := &upgrading{Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n.old = &clitest.Operator{T: t, Layout: n.Layout, Binary: released}
+	t.Cleanup(n.LogOnFailure)
+
+	assemble := []string{"member", "assemble"}
+	for member, flags := range map[string]string{
+		"port":    "--engine comet --relays 1 --service gate=echo --service clearance=customs --service desk=worker",
+		"bank":    "--engine comet --relays 1 --gateways 2 --service payments=bank --service later=worker",
+		"carrier": "--engine sim --relays 0 --service cargo=carrier --service desk=worker",
+	} {
+		n.old.OK(slices.Concat([]string{"member", "init", member}, clitest.Quick, strings.Fields(flags))...)
+		assemble = append(assemble, filepath.Join(n.Layout.Dir, member+".member.toml"))
+	}
+	n.old.OK(assemble...)
+	file, err := os.ReadFile(n.Layout.File)
+	n.Must(err)
+	withArchives := strings.ReplaceAll(string(file), "[[ledgers]]\n", "[[ledgers]]\narchive = 'archive'\n")
+	n.Must(os.WriteFile(n.Layout.File, []byte(withArchives), 0o600))
+	n.Must(os.Mkdir(filepath.Join(n.Layout.Dir, "archive"), 0o700))
+
+	specs := launch.Specs(n.Layout, n.Network().Processes())
+	for i := range specs {
+		specs[i].Binary = released
+	}
+	n.Must(n.Group.StartAll(ctx, specs))
+	for _, service := range []string{"port/clearance", "port/desk", "bank/later", "carrier/cargo", "carrier/desk"} {
+		n.old.OK("admin", "caller", "add", service, "*")
+		n.old.OK("admin", "service", "set", service, "--stall-limit", "1h")
+	}
+	for _, member := range members {
+		token, err := identity.LoadToken(n.Layout.Token(member, netfile.AppToken))
+		n.Must(err)
+		n.clients[member], err = client.Open(n.Layout.File, member, token)
+		n.Must(err)
+		t.Cleanup(n.clients[member].Close)
+	}
+	return n
+}
+
+func (n *upgrading) clientOf(service string) *client.Client {
+	ledger, _, _ := strings.Cut(service, "/")
+	return n.clients[ledger]
+}
+
+// until waits for a condition.
+func (n *upgrading) until(what string, holds func() bool) {
+	n.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) || n.Failed() {
+			n.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (n *upgrading) awaitArchivedSpans(spans int) {
+	for span := range spans {
+		for _, member := range members {
+			n.until(fmt.Sprint(member, " has archived span ", span), func() bool {
+				found, _ := filepath.Glob(filepath.Join(n.Layout.Dir, "archive", member, "*", "*.manifest"))
+				return len(found) > span
+			})
+		}
+	}
+}
+
+// An ending is how a process goes before another build takes its place.
+type ending func(*upgrading, *launch.Process)
+
+func shutDown(n *upgrading, p *launch.Process) { n.Must(p.Stop()) }
+
+func crash(_ *upgrading, p *launch.Process) { p.Kill() }
+
+func wipe(n *upgrading, p *launch.Process) {
+	p.Kill()
+	n.Must(os.RemoveAll(n.Layout.NodeData(p.Name)))
+}
+
+// restart ends a process, and runs it again with an operator's build.
+func (n *upgrading) restart(build *clitest.Operator, end ending, name string) {
+	n.Helper()
+	before := n.Group.Process(name)
+	if before.State() != nil {
+		n.Fatal(before.Failure())
+	}
+	end(n, before)
+	spec := before.Spec
+	spec.Binary = build.Binary
+	after, err := n.Group.Start(spec)
+	n.Must(err)
+	n.Must(after.WaitReady(n.ctx))
+	n.until(name+" is ready", func() bool { return isReady(n.ctx, after) })
+}
+
+func isReady(ctx context.Context, p *launch.Process) bool {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Telemetry()+"/readyz", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func (n *upgrading) raiseRules(member string) {
+	n.Helper()
+	n.Expect("admin show "+member, 0, "in force rules 2")
+	n.Expect("admin upgrade "+member, 0)
+	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
+}
