@@ -21,10 +21,11 @@ const (
 	fadeParts = 128
 )
 
-// Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the
-// environment turns it off.
+// Limit adjusts the collector after each collection, for the rest of the process, and puts the heap in huge
+// pages. A GOGC in the environment turns both off.
 var Limit = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
+		useHugePages()
 		adjust(0)
 	}
 })
