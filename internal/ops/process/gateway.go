@@ -15,7 +15,7 @@ import (
 
 func runGateway(ctx context.Context, p *process) error {
 	headroom.Fix(200)
-	go threads.Fit(ctx)
+	defer threads.Fit()()
 	l := p.Ledger
 	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
 		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)

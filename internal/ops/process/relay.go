@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/headroom"
+	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/relay"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -14,6 +15,7 @@ import (
 func runRelay(ctx context.Context, p *process) error {
 	// A relay allocates little, so a small heap costs it few collections and saves it page faults.
 	headroom.Fix(50)
+	defer threads.Fit()()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancel(ctx)

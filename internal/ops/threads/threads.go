@@ -9,13 +9,17 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 )
 
 const (
-	// period is how long a burst can be kept to one thread.
-	period = 50 * time.Millisecond
+	// period is how long a burst can be kept to one thread. A look wakes two threads, which a process under
+	// idleCores would notice in its cost, so that one looks only once in idlePeriod.
+	period     = 50 * time.Millisecond
+	idlePeriod = 250 * time.Millisecond
+	idleCores  = 0.1
 	// One thread is too few once it is this busy, or this many goroutines wait for it. The second
 	// shows on a machine too busy to give the thread a whole core.
 	busyCores = 0.8
@@ -44,15 +48,34 @@ func (g *governor) observe(cores float64, waiting uint64) {
 	}
 }
 
-// Fit moves the process between one thread and as many as it has now, until ctx ends.
-func Fit(ctx context.Context) {
+// pause is the time until the next look, after a period that used so many cores.
+func (g *governor) pause(cores float64) time.Duration {
+	if !g.all && cores < idleCores {
+		return idlePeriod
+	}
+	return period
+}
+
+// Fit moves the process between one thread and as many as it has now. When stop returns it has them all again,
+// so a later Fit finds them.
+func Fit() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { govern(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func govern(ctx context.Context) {
 	most := runtime.GOMAXPROCS(0)
 	if most == 1 {
 		return
 	}
 	defer runtime.GOMAXPROCS(most)
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
+	timer := time.NewTimer(period)
+	defer timer.Stop()
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	var g governor
 	for began, used := time.Now(), cpuTime(); ; {
@@ -64,11 +87,13 @@ func Fit(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		now, total := time.Now(), cpuTime()
 		metrics.Read(waiting)
-		g.observe(float64(total-used)/float64(now.Sub(began)), waiting[0].Value.Uint64())
+		cores := float64(total-used) / float64(now.Sub(began))
+		g.observe(cores, waiting[0].Value.Uint64())
+		timer.Reset(g.pause(cores))
 		began, used = now, total
 	}
 }

@@ -32,6 +32,14 @@ func TestGovernorRisesAtOnceAndFallsSlowly(t *testing.T) {
 	}
 }
 
+func TestOnlyAnIdleProcessOnOneThreadLooksSeldom(t *testing.T) {
+	one, all := governor{}, governor{all: true}
+	if idle, working, wide := one.pause(0.02), one.pause(0.3), all.pause(0.02); idle != idlePeriod ||
+		working != period || wide != period {
+		t.Errorf("it pauses for %v when idle, %v at work and %v on all threads", idle, working, wide)
+	}
+}
+
 func TestFitFollowsTheWorkAndRestoresTheThreads(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	patience, giveUp := context.WithTimeout(t.Context(), time.Minute)
@@ -44,8 +52,8 @@ func TestFitFollowsTheWorkAndRestoresTheThreads(t *testing.T) {
 		}
 	}
 	var running sync.WaitGroup
-	fitting, stop := context.WithCancel(patience)
-	running.Go(func() { Fit(fitting) })
+	defer running.Wait()
+	stop := Fit()
 	await(1)
 	working, rest := context.WithCancel(patience)
 	for range 2 * longQueue {
@@ -59,7 +67,7 @@ func TestFitFollowsTheWorkAndRestoresTheThreads(t *testing.T) {
 	rest()
 	await(1)
 	stop()
-	if running.Wait(); runtime.GOMAXPROCS(0) != 3 {
+	if runtime.GOMAXPROCS(0) != 3 {
 		t.Errorf("it left %d threads", runtime.GOMAXPROCS(0))
 	}
 }
