@@ -215,6 +215,7 @@ func (n *node) report() {
 	}
 	n.reported, n.reportedAt = now, time.Now()
 	now.Signed, now.ClockUs = n.disk.lastSigned.number(), n.clock.own().UnixMicro()
+	now.Decided = max(n.chain.height(), n.standing.marked)
 	encoded, _ := json.Marshal(now) // every field has a type that marshals
 	n.broadcast(reportMessage, now.Height, encoded)
 }

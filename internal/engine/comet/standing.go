@@ -11,6 +11,8 @@ type report struct {
 	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
 	Height int64 `json:"height"`
 	Oldest int64 `json:"oldest"`
+	// Decided is the last block that it has run. Another node may have shown that one already.
+	Decided int64 `json:"decided"`
 	// Witness is false while the node knows that it may lack blocks that were shown to someone.
 	Witness bool `json:"witness"`
 	// OneShort says that the only such block is the next, which it has signed.
@@ -73,6 +75,8 @@ type standing struct {
 	// cleared is set once it has caught up. It may have signed heights up to doubtful before it started.
 	cleared  bool
 	doubtful int64
+	// current is set once it has every block that anyone can have shown before it started.
+	current bool
 	// informed is set once every other validator has said which of those signatures it holds.
 	informed bool
 	lagging  bool
@@ -137,6 +141,7 @@ func (s *standing) judge() {
 	if !s.cleared && vouchedFor && s.proven <= s.height {
 		s.cleared, s.doubtful = true, s.height+2
 	}
+	s.current = s.current || s.quorumTestifies(func(r *report) bool { return r.Decided <= s.height })
 	s.informed = s.informed || everyone && !s.unsure
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
@@ -248,7 +253,8 @@ func (s *standing) maySign(height int64, inFreshRound bool) bool {
 // Nothing is published before block 1, which holds the registry.
 func (s *standing) mayAnswer() bool {
 	size := len(s.validators)
-	return s.cleared && !s.forgetful() && !s.lagging && 3*(size-s.reached) <= 2*size && s.height > 0
+	caughtUp := s.cleared && s.current && !s.forgetful() && !s.lagging
+	return caughtUp && 3*(size-s.reached) <= 2*size && s.height > 0
 }
 
 // isPast reports whether a peer has gone on, and can no longer give the next block whole.

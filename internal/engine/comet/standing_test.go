@@ -75,6 +75,24 @@ func TestStanding(t *testing.T) {
 	}
 }
 
+// Nodes b and c have signed block 10 and lack its attestation. Node d, which is not heard, may have shown it.
+func TestAStartingNodeDoesNotAnswerFromBeforeABlockThatItsWitnessesSigned(t *testing.T) {
+	s := newStanding(0, 2)
+	s.advance(9, fourValidators, []address{"a"})
+	for _, peer := range []string{"b", "c"} {
+		r := from(peer, 9, true)
+		r.Decided = 10
+		s.hear(peer, r)
+	}
+	if s.mayAnswer() || !s.maySign(10, true) {
+		t.Errorf("at block 9 it answers: %v; it helps: %v", s.mayAnswer(), s.maySign(10, true))
+	}
+	s.advance(10, fourValidators, []address{"a"})
+	if !s.mayAnswer() {
+		t.Error("it does not answer at block 10")
+	}
+}
+
 func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 	s := newStanding(0, 2)
 	advance := func(height int64) { s.advance(height, fourValidators, []address{"a"}) }
