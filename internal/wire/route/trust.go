@@ -2,7 +2,6 @@ package route
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -130,23 +129,30 @@ func (v *Verifiers) Attested(root TrustRoot, attestation []byte) (Attested, erro
 	if !known || len(attestation) > MaxAttestationBytes {
 		return Attested{}, errors.New("unknown kind of trust root, or oversized attestation")
 	}
-	input := make([]byte, 0, 1024) // on the stack, for the usual few validators
-	input = append(codec.AppendBytes(codec.AppendBytes(input, root.Kind), root.Data), attestation...)
-	key := sha256.Sum256(input)
+	key := Credential{root, attestation}.digest()
 
 	v.mu.Lock()
-	answer := v.recent[key]
+	answer := v.recall(key)
 	if answer == nil {
-		answer = v.older[key]
-	}
-	if answer == nil {
-		if v.recent == nil || len(v.recent) >= rememberedHeaders {
-			v.recent, v.older = map[Hash]func() (Attested, error){}, v.recent
-		}
 		// OnceValues drops the function once it has run, and with it the delivery's memory.
 		answer = sync.OnceValues(func() (Attested, error) { return verifier.Verify(root.Data, attestation) })
-		v.recent[key] = answer
+		v.remember(key, answer)
 	}
 	v.mu.Unlock()
 	return answer()
+}
+
+// recall and remember need the lock.
+func (v *Verifiers) recall(key Hash) func() (Attested, error) {
+	if answer := v.recent[key]; answer != nil {
+		return answer
+	}
+	return v.older[key]
+}
+
+func (v *Verifiers) remember(key Hash, answer func() (Attested, error)) {
+	if v.recent == nil || len(v.recent) >= rememberedHeaders {
+		v.recent, v.older = map[Hash]func() (Attested, error){}, v.recent
+	}
+	v.recent[key] = answer
 }

@@ -76,3 +76,15 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 	}
 	return verifyHeader(trustedRoot, untrustedAttestation)
 }
+
+// VerifyAll implements route.BatchVerifier. It leaves the older form to Verify.
+func (Verifier) VerifyAll(untrusted []route.Credential) []route.Attested {
+	joined := make([]route.Credential, len(untrusted))
+	for i, c := range untrusted {
+		if len(c.Attestation) == 0 || IsHeader(c.Attestation) {
+			return nil
+		}
+		joined[i] = route.Credential{Root: c.Root, Attestation: c.Attestation[1:]}
+	}
+	return quorum.Verifier{}.VerifyAll(joined)
+}

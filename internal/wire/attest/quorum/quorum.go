@@ -135,6 +135,39 @@ func (Verifier) CheckRoot(root []byte) error {
 
 // Verify needs exactly Threshold signatures, by validators in ascending order, all of them valid.
 func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
+	// A batch takes half the time. Its equation is cofactored, so the random weights that it draws
+	// change the answer with a chance of 2^-128, and all validators agree on it.
+	batch := voi.NewBatchVerifierWithCapacity(signaturesOf(trustedRoot))
+	claimed, err := addSignatures(batch, trustedRoot, untrustedAttestation)
+	if err == nil && !batch.VerifyBatchOnly(nil) {
+		return route.Attested{}, fmt.Errorf("a signature on block %d is not its validator's", claimed.Height)
+	}
+	return claimed, err
+}
+
+// VerifyAll implements route.BatchVerifier, with the same equation as Verify.
+func (Verifier) VerifyAll(untrusted []route.Credential) []route.Attested {
+	signatures := 0
+	for _, c := range untrusted {
+		signatures += signaturesOf(c.Root.Data)
+	}
+	batch, claimed := voi.NewBatchVerifierWithCapacity(signatures), make([]route.Attested, len(untrusted))
+	for i, c := range untrusted {
+		var err error
+		if claimed[i], err = addSignatures(batch, c.Root.Data, c.Attestation); err != nil {
+			return nil
+		}
+	}
+	if !batch.VerifyBatchOnly(nil) {
+		return nil
+	}
+	return claimed
+}
+
+func signaturesOf(root []byte) int { return Threshold(len(root) / ed25519.PublicKeySize) }
+
+// addSignatures returns what an attestation proves if the batch holds.
+func addSignatures(batch *voi.BatchVerifier, trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
 	validators := Validators(trustedRoot)
 	r := codec.NewReader(untrustedAttestation)
 	header := Header{Height: r.Uint(), TimeMs: r.Int(), Commitment: r.Hash()}
@@ -153,14 +186,8 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 		return route.Attested{}, fmt.Errorf("attestation: %w", err)
 	}
 	signed := header.signedBytes(trustedRoot)
-	// A batch takes half the time. Its equation is cofactored, so the random weights that it draws
-	// change the answer with a chance of 2^-128, and all validators agree on it.
-	batch := voi.NewBatchVerifierWithCapacity(len(votes))
 	for _, vote := range votes {
 		expandedKeys.Add(batch, vote.key, signed, vote.signature)
-	}
-	if !batch.VerifyBatchOnly(nil) {
-		return route.Attested{}, fmt.Errorf("a signature on block %d is not its validator's", header.Height)
 	}
 	return route.Attested{Height: header.Height, TimeMs: header.TimeMs, Commitment: header.Commitment}, nil
 }
