@@ -153,8 +153,8 @@ func (t *track) step() {
 		t.ask(t.destination, func() { t.destination.setWatch(t, decide.Unchanged) })
 	}
 	for _, sibling := range t.tracks {
-		if effects.Vouch && sibling != t && sibling.unit() == t.unit() {
-			t.after(0, func() { sibling.handle(func() { sibling.core.Vouched(t.now) }) })
+		if effects.Vouch != 0 && sibling != t && sibling.unit() == t.unit() {
+			t.after(0, func() { sibling.handle(func() { sibling.core.Vouched(effects.Vouch) }) })
 		}
 	}
 	if effects.Fetch {
@@ -188,7 +188,7 @@ func (r *relay) sweep() {
 			continue
 		}
 		for _, lag := range round.Add(l.name, l.survey()) {
-			r.after(sweep.Grace(decide.Wait(4*r.delay, 0)), func() {
+			r.after(sweep.Waits*decide.Wait(4*r.delay, 0), func() {
 				if destination := r.ledger(lag.Destination); r.reaches(destination) &&
 					lag.Neglected(destination.survey()) {
 					t := r.track(r.ledger(lag.Source), destination)

@@ -61,7 +61,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		for response, shed := c.outbox.next(); response != nil; response, shed = c.outbox.next() {
 			s.counts.shed.Add(uint64(shed))
 			if response.GetEcho() != 0 {
-				response.CutsInUs = s.cutsInMicros()
+				response.CutsInUs, response.HoldIntervalUs = s.cutsInMicros(), s.holdInterval().Microseconds()
 			}
 			if err := link.Send(response); err != nil {
 				return err

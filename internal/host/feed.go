@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
@@ -38,6 +39,8 @@ type feed struct {
 	mu       sync.Mutex
 	watchers watchers
 	heads    map[string]*ledgerv1.Head
+	// pushed is when each peer's head was published.
+	pushed map[string]time.Time
 	// upcoming are the previews of the blocks that have run and are not yet published, in order.
 	upcoming []upcoming
 }
@@ -63,12 +66,31 @@ func (f *feed) publish(height uint64, heads map[string]*ledgerv1.Head, pushes []
 	defer f.mu.Unlock()
 	f.heads = heads
 	f.upcoming = slices.DeleteFunc(f.upcoming, func(u upcoming) bool { return u.height <= height })
+	now := time.Now()
 	for _, push := range pushes {
+		f.pushed[push.bare.GetPeer()] = now
 		for _, w := range f.watchers[push.bare.GetPeer()] {
 			w.outbox.addHead(push.to(w))
 		}
 	}
 	f.wake(pushes)
+}
+
+// carried reports whether a relay takes a route's deliveries from this node.
+func (f *feed) carried(peer string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.watchers[peer], func(w watcher) bool { return w.deliveries })
+}
+
+// head returns a route's head, which may be nil, and its age as a brief gives it.
+func (f *feed) head(peer string) (head *ledgerv1.Head, ageMs uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if pushed, known := f.pushed[peer]; known {
+		ageMs = uint64(time.Since(pushed).Milliseconds()) + 1
+	}
+	return f.heads[peer], ageMs
 }
 
 // wake comes last, so that a relay gets the whole block in one write. Carriers are served before

@@ -71,8 +71,8 @@ type Config struct {
 	// Cuts, if set, returns when the next few blocks will be cut.
 	Cuts func(now time.Time) []time.Time
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
-	// the relay's name if it is a delivery. It must not block or call the host.
-	Gossip func(raw []byte, carrier string)
+	// the relay's name if it is a delivery, and how soon the other nodes need it. It must not block or call the host.
+	Gossip func(raw []byte, carrier string, within time.Duration)
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
@@ -145,9 +145,9 @@ func New(config Config) (*Host, error) {
 			BatchBytes: config.MaxBatchBytes,
 		},
 		started: time.Now(),
-		feed:    feed{watchers: watchers{}},
+		feed:    feed{watchers: watchers{}, pushed: map[string]time.Time{}},
 		intake: intake{
-			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]string{},
+			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]carrier{},
 			expected: map[string]forecast{}, arrived: make(chan struct{}, 1),
 		},
 		streams:   streams{open: map[*stream]struct{}{}},

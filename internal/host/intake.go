@@ -33,7 +33,7 @@ type intake struct {
 	watchers watchers
 	// told is what watchers last heard of each route, and carriers the last relay to move each.
 	told     map[string]mempool.Route
-	carriers map[string]string
+	carriers map[string]carrier
 	// expected is the last forecast of each route.
 	expected map[string]forecast
 	arrived  chan struct{}
@@ -176,7 +176,7 @@ func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Ca
 	decide := func(pool *mempool.Pool) {
 		pool.Add(c)
 		if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
-			h.config.Gossip(c.Raw(), from.carrier)
+			h.config.Gossip(c.Raw(), from.carrier, h.holdFor(c, from.carrier))
 		}
 		in.report(c, from)
 	}
@@ -204,8 +204,8 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 		if offered && from.carrier != "" {
 			notice.Carrier, notice.Offered = from.carrier, c.Offered
 		}
-		if c.Admission == mempool.Accepted && c.Offered > 0 {
-			in.carriers[c.Peer] = from.carrier
+		if offered && c.Offered > 0 {
+			in.carriers[c.Peer] = in.carriers[c.Peer].after(from.carrier, c.Admission)
 		}
 		if changed || notice.Carrier != "" {
 			in.tell(notice, from.submitter)

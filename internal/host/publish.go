@@ -37,20 +37,28 @@ type Publication struct {
 
 // A push is one new segment, as relays that carry its route and relays that only watch get it.
 type push struct {
-	bare     *ledgerv1.Head
-	delivery []byte
+	bare *ledgerv1.Head
+	// delivery encrypts the segment when first called. Most nodes of a ledger have no relay to give it to.
+	delivery func() []byte
 	// attestation is set if delivery is only the preview.
 	attestation []byte
 }
 
 func (h *Host) newPush(segment broker.Sealed, proof route.Proof, preview []byte) push {
-	seal, p := segment.Seal, push{delivery: preview, attestation: proof.Attestation}
+	seal, bodies := segment.Seal, [][]byte{segment.Body}
+	p := push{delivery: func() []byte { return preview }, attestation: proof.Attestation}
 	if preview == nil {
-		p = push{delivery: h.encrypt(seal.Destination, segment.Previous, [][]byte{segment.Body}, proof)}
+		p = push{delivery: sync.OnceValue(func() []byte {
+			return h.encrypt(seal.Destination, segment.Previous, bodies, proof)
+		})}
+	}
+	size := route.MaxDeliverySize(bodies, proof)
+	if preview != nil || h.feed.carried(seal.Destination) {
+		size = len(p.delivery())
 	}
 	p.bare = &ledgerv1.Head{
 		Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]),
-		Bytes: uint32(len(p.delivery)),
+		Bytes: uint32(size),
 	}
 	return p
 }
@@ -62,11 +70,11 @@ func (p push) to(w watcher) *ledgerv1.Head {
 	head := &ledgerv1.Head{Peer: p.bare.Peer, Segment: p.bare.Segment, Link: p.bare.Link, Bytes: p.bare.Bytes}
 	switch {
 	case p.attestation == nil:
-		head.Delivery = p.delivery
+		head.Delivery = p.delivery()
 	case w.previews:
 		head.Attestation = p.attestation
 	default:
-		head.Delivery = complete(p.delivery, p.attestation)
+		head.Delivery = complete(p.delivery(), p.attestation)
 	}
 	return head
 }

@@ -27,7 +27,7 @@ func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*
 		s.intake.with(func(pool *mempool.Pool) {
 			for _, now := range pool.Routes() {
 				cursor := cursorOf(now)
-				cursor.Carrier = s.intake.carriers[now.Peer]
+				cursor.Carrier = s.intake.carriers[now.Peer].name
 				response.Cursors = append(response.Cursors, cursor)
 			}
 		})
@@ -40,13 +40,15 @@ func (h *Host) brief(p *Publication) *ledgerv1.Brief {
 	list := func() []uint64 { return make([]uint64, len(peers)) }
 	brief := &ledgerv1.Brief{
 		Heads: list(), HeadLinks: list(), Cursors: list(), CursorLinks: list(), Open: make([]bool, len(peers)),
+		HeadAgesMs: list(),
 	}
 	var names strings.Builder
 	for i := range peers {
 		names.WriteString(peers[i].Name)
 		names.WriteByte(' ')
 		var link route.Hash
-		head := p.heads[peers[i].Name]
+		head, ageMs := h.feed.head(peers[i].Name)
+		brief.HeadAgesMs[i] = ageMs
 		copy(link[:], head.GetLink())
 		brief.Heads[i], brief.HeadLinks[i] = head.GetSegment(), sweep.ShortLink(link)
 	}

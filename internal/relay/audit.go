@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/hold"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
 
@@ -75,7 +77,8 @@ func (t *track) suspect() {
 	if a.from == nil || a.to == nil {
 		return
 	}
-	if !a.Dozing && a.unevenAt != 0 && now-a.unevenAt > max(t.source.skew(), t.destination.skew()) {
+	levelBy := decide.Due(a.to.timetable(), a.unevenAt, max(t.source.skew(), t.destination.skew()), 1)
+	if !a.Dozing && a.unevenAt != 0 && now > levelBy {
 		t.source.auditIfRested(now)
 		t.destination.auditIfRested(now)
 	}
@@ -112,7 +115,12 @@ func (l *link) audit() bool {
 	}
 	l.relay.workers.Go(func() {
 		defer l.auditing.Store(false)
-		if fault := l.findFault(s); fault != "" && l.stream.Load() == s {
+		// Only a destination holds, so a false source is found without waiting for a release.
+		fault, ofSource := l.findFault(s, hold.Timetable{})
+		if timetable := s.timetable(); fault != "" && !ofSource && timetable.Interval > 0 {
+			fault, _ = l.findFault(s, timetable)
+		}
+		if fault != "" && l.stream.Load() == s {
 			l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
 				"node", l.client.Node().Name, "fault", fault)
 			l.client.Shun()
@@ -123,15 +131,19 @@ func (l *link) audit() bool {
 
 // findFault surveys the nodes between two accounts of each route. What the node in use said before, others must
 // have by then, and what others have then, it must have said after.
-func (l *link) findFault(s *stream) string {
+func (l *link) findFault(s *stream, timetable hold.Timetable) (fault string, ofSource bool) {
+	settle := func(skew time.Duration) bool {
+		now := l.relay.now()
+		return wake.Sleep(s.ctx, decide.Due(timetable, now, skew, 1)-now)
+	}
 	before := map[*track]account{}
 	for _, t := range l.relay.allTracks() {
 		if t.source == l || t.destination == l {
 			before[t] = t.account()
 		}
 	}
-	if len(before) == 0 || !wake.Sleep(s.ctx, l.skew()) {
-		return ""
+	if len(before) == 0 || !settle(l.skew()) {
+		return "", false
 	}
 	asked := time.Now()
 	panel := panel{witnesses: l.client.Witnesses()}
@@ -140,21 +152,19 @@ func (l *link) findFault(s *stream) string {
 			panel.surveys = append(panel.surveys, survey)
 		}
 	}
-	if len(panel.surveys) <= panel.witnesses || !wake.Sleep(s.ctx, l.skew()+time.Since(asked)) {
-		return ""
+	if len(panel.surveys) <= panel.witnesses || !settle(l.skew()+time.Since(asked)) {
+		return "", false
 	}
 	for t, first := range before {
-		fault := ""
 		if last := t.account(); first.from == s && last.from == s && !last.closed {
-			fault = panel.ofSource(t.destination.name, first, last)
+			if found := panel.ofSource(t.destination.name, first, last); found != "" {
+				return found, true
+			}
 		} else if first.to == s && last.to == s && !last.closed {
-			fault = panel.ofDestination(t.source.name, first, last)
-		}
-		if fault != "" {
-			return fault
+			fault = cmp.Or(fault, panel.ofDestination(t.source.name, first, last))
 		}
 	}
-	return ""
+	return fault, false
 }
 
 // A panel is the surveys of a ledger's nodes, of which so many include a sound one.

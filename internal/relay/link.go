@@ -144,6 +144,7 @@ func (l *link) serve(reached func()) error {
 		}
 		echo := time.Duration(response.GetEcho())
 		s.heard(echo, response.GetCutsInUs())
+		s.learnTimetable(response)
 		if now := l.relay.now(); echo > 0 && echo <= now {
 			l.delay.set(now, now-echo-s.shortestTrip())
 		}

@@ -65,6 +65,7 @@ type stream struct {
 	measured atomic.Int64
 	// announced is the ledger's last announcement of its encryption key.
 	announced atomic.Pointer[[]byte]
+	reading   atomic.Pointer[reading]
 
 	mu sync.Mutex
 	// Only the last interest in each peer matters, which bounds these.

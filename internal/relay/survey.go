@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -161,14 +162,12 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 		for len(queue) > 0 {
 			batch = append(batch, <-queue)
 		}
-		var farthest time.Duration
-		for _, lag := range batch {
-			farthest = max(farthest, v.links[lag.Source].roundTrip()+v.links[lag.Source].spread())
+		batch, grace := r.overdue(v, destination, batch, began)
+		if len(batch) == 0 {
+			continue
 		}
 		// On an overloaded machine the surveys are late, and so is every owner.
-		late := min(r.now()-began, maxLateness)
-		wait := max(decide.Wait(farthest+destination.roundTrip()+destination.spread(), 0), r.allowance(r.now()))
-		if !wake.Sleep(ctx, sweep.Grace(wait+decide.WaitStrains*r.strained(r.now()))+2*late) {
+		if late := min(r.now()-began, maxLateness); !wake.Sleep(ctx, grace+2*late) {
 			return
 		}
 		survey, _, ok := destination.survey()
@@ -178,6 +177,25 @@ func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <
 			}
 		}
 	}
+}
+
+// overdue returns the lags that are worth a second survey, and how long their watchers have yet to act. One whose
+// delivery may still have been held or on its way when the round began is left to a later round.
+func (r *relay) overdue(
+	v *view, destination *link, lags []*sweep.Lag, began time.Duration,
+) (overdue []*sweep.Lag, grace time.Duration) {
+	now, timetable := r.now(), destination.stream.Load().timetable()
+	for _, lag := range lags {
+		source := v.links[lag.Source]
+		way := source.roundTrip() + source.spread() + destination.roundTrip() + destination.spread()
+		wait := max(decide.Wait(way, 0), r.allowance(now)) + decide.WaitStrains*r.strained(now)
+		age := lag.Age(source.stream.Load().timetable().Interval)
+		if age > 0 && decide.Due(timetable, began-age, wait, 1) > began {
+			continue
+		}
+		overdue, grace = append(overdue, lag), max(grace, wait, decide.Due(timetable, now-age, wait, sweep.Waits)-now)
+	}
+	return overdue, grace
 }
 
 func (r *relay) adopt(e ends, head uint64) {
@@ -221,10 +239,14 @@ func readBrief(brief *ledgerv1.Brief) (sweep.Survey, error) {
 	for i := range count {
 		var peer string
 		peer, peers, _ = strings.Cut(peers, " ")
-		survey[peer] = sweep.Ends{
+		ends := sweep.Ends{
 			Head: brief.Heads[i], HeadLink: brief.HeadLinks[i], Cursor: brief.Cursors[i],
 			CursorLink: brief.CursorLinks[i], Open: brief.Open[i],
 		}
+		if i < len(brief.HeadAgesMs) {
+			ends.HeadAge = time.Duration(min(brief.HeadAgesMs[i], math.MaxUint32)) * time.Millisecond
+		}
+		survey[peer] = ends
 	}
 	return survey, nil
 }

@@ -46,7 +46,7 @@ type track struct {
 	// previews were passed on over the present streams, and await their attestations.
 	previews []preview
 	// vouch is owed to the siblings, once the lock is released.
-	vouch bool
+	vouch time.Duration
 	// The timer rings at ringAt, or not at all if that is zero.
 	timer      *time.Timer
 	ringAt     time.Duration
@@ -70,12 +70,12 @@ func (t *track) step(event func(now time.Duration)) bool {
 		t.advance(event)
 	}
 	vouch := t.vouch
-	t.vouch = false
+	t.vouch = 0
 	t.mu.Unlock()
-	if vouch {
+	if vouch != 0 {
 		for _, sibling := range t.relay.siblings(t.unit) {
 			if sibling != t {
-				sibling.step(sibling.core.Vouched)
+				sibling.step(func(time.Duration) { sibling.core.Vouched(vouch) })
 			}
 		}
 	}
@@ -97,6 +97,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	}
 	t.announce()
 	t.core.SetRoundTrips(t.from.roundTrip() + t.to.roundTrip())
+	t.core.SetTimetable(t.to.timetable())
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
 	t.core.SetStrain(t.relay.strained(now))
@@ -143,7 +144,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.DoubtSource {
 		t.source.doubt()
 	}
-	t.vouch = t.vouch || fx.Vouch
+	t.vouch = max(t.vouch, fx.Vouch)
 	// A read that outlasts the core's patience is left to finish: on a very
 	// slow link, starting again would never end.
 	if from := t.from; fx.Fetch && t.fetching != from {

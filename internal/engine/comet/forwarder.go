@@ -30,6 +30,11 @@ const (
 	// fetchMessage has a height, a manifest's hash and places in it. bodyMessage answers with one transaction.
 	fetchMessage
 	bodyMessage
+	// runMessage is a forwardMessage that another follows at once.
+	runMessage
+	// clockMessage has the sender's clock, in microseconds. lagMessage answers with how much later it came.
+	clockMessage
+	lagMessage
 )
 
 const (
@@ -42,7 +47,7 @@ const (
 	maxListed = 16 << 10
 )
 
-// forwarder sends each transaction that a client gives this node straight to every other node, so that
+// forwarder sends each transaction that a client gives this node to every other node, so that
 // whoever proposes next has it, and so that a block need carry only its hash.
 //
 // Mempools admit only in order, so a node that missed one transaction would refuse the rest of its
@@ -58,31 +63,22 @@ type forwarder struct {
 	// position counts the bytes forwarded.
 	position uint64
 	feeds    map[int]*feed
+	// held waits for the alarm. holding says that the host allowed some of it to wait.
+	held    run
+	holding bool
+	alarm   *time.Timer
+	// The peers were last asked for their lag at measured, after a run of measuredBytes.
+	measured      time.Time
+	measuredBytes int
 }
 
 // feed is one peer's link. Its fields are guarded by the forwarder's lock.
 type feed struct {
 	*mesh.Link
 	received uint64
+	lag      time.Duration
 	// asked is the time of the last request for its mempool, which may be in the future.
 	asked time.Time
-}
-
-// forward never blocks.
-func (f *forwarder) forward(raw []byte, carrier string) {
-	f.mu.Lock()
-	f.position += uint64(len(raw))
-	position := f.position
-	head := forwardHead(position, carrier)
-	for _, to := range f.feeds {
-		to.Send(head, raw)
-	}
-	f.mu.Unlock()
-	f.bodies.add(raw, position)
-}
-
-func forwardHead(position uint64, carrier string) []byte {
-	return codec.AppendBytes(codec.AppendUints([]byte{forwardMessage}, position), carrier)
 }
 
 // spread returns the position up to which forwarded transactions have reached a quorum, or soon will.
@@ -90,6 +86,7 @@ func forwardHead(position uint64, carrier string) []byte {
 func (f *forwarder) spread(nodes int) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.release() // a block that is cut off the timetable may name what is held
 	received := []uint64{f.position}
 	for _, from := range f.feeds {
 		received = append(received, from.received)
@@ -140,13 +137,14 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		f.ask(from)
 	}
 
+	var arrived run
 	for told := uint64(0); ; {
 		message, err := link.Receive()
 		if err != nil {
 			return err
 		}
 		switch r := codec.NewReader(message[1:]); message[0] {
-		case forwardMessage:
+		case forwardMessage, runMessage:
 			position, carrier, raw := r.Uint(), string(r.Bytes()), r.Rest()
 			if len(carrier) > route.MaxNameBytes {
 				continue // the transaction would keep the whole message in memory
@@ -156,7 +154,18 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 				link.Send(codec.AppendUints([]byte{receivedMessage}, position), nil)
 			}
 			f.bodies.add(raw, 0)
-			f.offer(from, raw, carrier)
+			arrived.add(forwarded{raw: raw, carrier: carrier})
+			if message[0] == forwardMessage || arrived.full() {
+				f.take(from, arrived.txs)
+				arrived = run{}
+			}
+		case clockMessage:
+			lag := max(time.Now().UnixMicro()-r.Int(), 0)
+			link.Send(codec.AppendUints([]byte{lagMessage}, uint64(lag)), nil)
+		case lagMessage:
+			f.mu.Lock()
+			from.lag = time.Duration(min(r.Int(), time.Hour.Microseconds())) * time.Microsecond
+			f.mu.Unlock()
 		case receivedMessage:
 			f.mu.Lock()
 			from.received = r.UpTo(f.position)
@@ -198,7 +207,7 @@ func (f *forwarder) resend(link *mesh.Link, listed []byte) {
 		if id := sha256.Sum256(tx.Raw); has[id] {
 			link.Send([]byte{againMessage}, id[:])
 		} else {
-			link.Send(forwardHead(0, ""), tx.Raw)
+			link.Send(forwarded{}.head(forwardMessage), tx.Raw)
 		}
 	}
 }

@@ -100,17 +100,17 @@ func TestForwarderRepairsWhatAPeerMissed(t *testing.T) {
 		}
 		return raw
 	}
-	first.forwarder.forward(admit(1), "")
+	first.forwarder.forward(admit(1), "", 0)
 
 	second := p.start(1)
 	has := func(batches int) func() bool { return func() bool { return len(second.host.Pending()) == batches } }
 	await(t, "the peer has the batch from before it connected", has(1))
 
-	first.forwarder.forward(admit(2), "")
+	first.forwarder.forward(admit(2), "", 0)
 	await(t, "the peer has a forwarded batch", has(2))
 
 	admit(3)
-	first.forwarder.forward(admit(4), "")
+	first.forwarder.forward(admit(4), "", 0)
 	await(t, "the peer has filled a gap", has(4))
 
 	second.forwarder.setOpen(false)
@@ -185,8 +185,8 @@ func TestAPeerCannotHoldMuchMemoryWithFewBytes(t *testing.T) {
 	p := newPair(t)
 	first, second := p.start(0), p.start(1)
 	await(t, "they connect", func() bool { return len(first.forwarder.connected()) > 0 })
-	first.forwarder.forward([]byte("padded"), strings.Repeat("x", 1<<20))
-	first.forwarder.forward([]byte("plain"), "relay-0")
+	first.forwarder.forward([]byte("padded"), strings.Repeat("x", 1<<20), 0)
+	first.forwarder.forward([]byte("plain"), "relay-0", 0)
 	await(t, "both have arrived", func() bool {
 		return second.forwarder.bodies.get(sha256.Sum256([]byte("plain"))).raw != nil
 	})

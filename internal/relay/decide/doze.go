@@ -10,35 +10,42 @@ import "time"
 // is left to the sweep.
 type doze struct {
 	asleep bool
-	// vouchedAt is when a sibling last saw a higher-ranked relay deliver; 0 for never.
+	// roused means that the last wait ran out while the route was asleep.
+	roused bool
+	// vouchedAt is when the relay heard of the last block that a sibling saw a higher-ranked relay deliver; 0 for never.
 	vouchedAt time.Duration
 	// seconded counts this route's own notices in a row that told nothing new.
 	seconded int
-	// vouch means that the siblings are owed word.
-	vouch bool
+	// vouch, if not zero, is owed to the siblings.
+	vouch time.Duration
 }
 
-// Vouched reports that another route of the same unit returned Effects.Vouch.
-func (r *Route) Vouched(now time.Duration) { r.doze.vouchedAt = now }
+// Vouched reports the Effects.Vouch of another route of the same unit.
+func (r *Route) Vouched(heardAt time.Duration) { r.doze.vouchedAt = max(r.doze.vouchedAt, heardAt) }
 
-func (d *doze) vouchedWithin(now, span time.Duration) bool {
-	return d.vouchedAt != 0 && now-d.vouchedAt <= span
+// vouchedFor knows a block by when the relay heard of it, since its deliveries may be held for different times.
+func (d *doze) vouchedFor(heardAt, span time.Duration) bool {
+	return d.vouchedAt != 0 && heardAt-d.vouchedAt <= span
 }
 
 // sawProgress notes that a higher-ranked relay moved this route's cursor.
 func (r *Route) sawProgress(now time.Duration) {
+	heardAt := r.headAt
+	if r.cursor.Pending > r.head.Segment {
+		heardAt = now
+	}
 	switch d := &r.doze; {
-	case d.asleep:
-	case d.vouchedWithin(now, Wait(r.roundTrips, 0)+r.spread):
+	case d.asleep || r.cursor.Pending < r.head.Segment:
+	case d.vouchedFor(heardAt, Wait(r.roundTrips, 0)+r.spread):
 		d.seconded++
 	default:
-		d.seconded, d.vouch = 0, true
+		d.seconded, d.vouch = 0, heardAt
 	}
 }
 
-func (r *Route) dozeOrWake(now time.Duration, fx *Effects) {
+func (r *Route) dozeOrWake(fx *Effects) {
 	d := &r.doze
-	fx.Vouch, d.vouch = d.vouch, false
+	fx.Vouch, d.vouch = d.vouch, 0
 	// A busy route is always watched: its notices are a small part of its cost.
 	mayDoze := !r.role.carrying && !r.steppingIn && r.head.Size < dozeBytes && r.cursorKnown() && !r.cursor.Blocked
 	switch {
@@ -47,7 +54,7 @@ func (r *Route) dozeOrWake(now time.Duration, fx *Effects) {
 		d.asleep, d.seconded = false, 0
 	case !d.asleep && d.seconded >= secondedToDoze:
 		d.asleep, fx.UnwatchDestination = true, true
-	case d.asleep && r.head.Segment > r.cursor.Pending && d.vouchedWithin(now, baseWait+r.spread):
+	case d.asleep && r.head.Segment > r.cursor.Pending && d.vouchedFor(r.headAt, baseWait+r.spread):
 		r.cursor = Cursor{Pending: r.head.Segment}
 	}
 }

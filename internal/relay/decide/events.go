@@ -86,9 +86,9 @@ type Effects struct {
 	WatchDestination bool
 	// UnwatchDestination ends that, until the next WatchDestination.
 	UnwatchDestination bool
-	// Vouch asks for a call of [Route.Vouched] on the other routes of the unit.
+	// Vouch, if not zero, is for [Route.Vouched] on the other routes of the unit.
 	// It only saves notices, so it may be ignored.
-	Vouch bool
+	Vouch time.Duration
 	// Late, if not zero, is by how much a higher-ranked relay's delivery took longer than its distance
 	// and size explain. It is for [Lateness.Observe].
 	Late time.Duration
@@ -212,8 +212,10 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 			r.sawProgress(now)
 		}
 		// After one wait, a later standby may be seeing a takeover. Learning from that would lengthen the next one.
-		if cursor.Pending > old.Pending && waited && (r.role.turn() == 1 || now-r.behindAt < r.wait(now, r.head.Size)) {
-			r.late = now - r.behindAt - (Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) - baseWait)
+		wait := r.wait(now, r.head.Size)
+		mayBeTakeover := r.role.turn() > 1 && now >= Due(r.holding(r.head.Size), r.behindAt, wait, 1)
+		if cursor.Pending > old.Pending && waited && !mayBeTakeover {
+			r.late = now - r.owedAt(wait) - (Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) - baseWait)
 			r.late = max(r.late, 0)
 		}
 	case Lower:

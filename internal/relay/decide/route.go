@@ -3,6 +3,8 @@ package decide
 import (
 	"math"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/hold"
 )
 
 // A Route is one relay's state for one route. It is not safe for concurrent use.
@@ -13,6 +15,7 @@ type Route struct {
 	// spread is added to every wait, and no wait is shorter than allowance.
 	spread, allowance time.Duration
 	strain            time.Duration
+	timetable         hold.Timetable
 	// late is owed to the caller as Effects.Late.
 	late time.Duration
 
@@ -90,7 +93,7 @@ func (r *Route) Next(now time.Duration) Effects {
 	r.late = 0
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
-		r.dozeOrWake(now, &fx)
+		r.dozeOrWake(&fx)
 		r.watchPreviews(now, &fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
@@ -143,7 +146,8 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	}
 	lagging := r.head.Segment > r.cursor.Pending && !r.cursor.Blocked
 	overtaken := r.steppingIn && r.cursor.Pending > r.restingAt
-	if overtaken {
+	// A route that dozed has only asked. Its sibling's word may have been held for longer than its own delivery.
+	if overtaken && !r.doze.roused {
 		r.role.falseAlarm(now)
 	}
 	if !lagging || overtaken {
@@ -158,13 +162,14 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	if !r.behind {
 		r.behind, r.behindAt = true, now
 	}
-	if due := r.behindAt + r.role.turn()*r.wait(now, r.nextBytes()); now < due {
+	if due := Due(r.holding(r.head.Size), r.behindAt, r.wait(now, r.nextBytes()), r.role.turn()); now < due {
 		fx.wake(due)
 		return
 	}
 	// The question queues behind the owner's delivery, if there is one. So a
 	// busy destination, or a pause of this relay, makes no duplicate.
 	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
+	r.doze.roused = r.doze.asleep
 	if !r.doze.asleep {
 		r.fetchFrom(now, r.cursor.Pending, fx)
 	}

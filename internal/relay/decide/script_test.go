@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/wire/hold"
 )
 
 var update = flag.Bool("update", false, "rewrite the expected effects in testdata; read the diff")
@@ -80,6 +82,7 @@ func (s *script) play(words []string) string {
 		s.route.SetRoundTrips(time.Duration(s.number(options["trips"])) * time.Millisecond)
 		s.route.SetSpread(time.Duration(s.number(options["spread"])) * time.Millisecond)
 		s.route.SetStrain(time.Duration(s.number(options["strain"])) * time.Millisecond)
+		s.route.SetTimetable(hold.Timetable{Interval: time.Duration(s.number(options["cuts"])) * time.Millisecond})
 		s.lateness, s.learning = decide.Lateness{}, has("learning")
 		s.route.SourceConnected(true)
 		s.route.DestinationConnected(true)
@@ -122,7 +125,7 @@ func (s *script) play(words []string) string {
 	case "upcoming":
 		s.route.Upcoming(now, uint64(s.number(args[0])), s.number(options["kib"])<<10)
 	case "vouched":
-		s.route.Vouched(now)
+		s.route.Vouched(cmp.Or(time.Duration(s.number(options["for"]))*time.Millisecond, now))
 	case "tick":
 	default:
 		s.t.Fatalf("unknown event %q", verb)
@@ -163,7 +166,7 @@ func describe(fx decide.Effects) string {
 	add(fx.WatchSource == decide.Deliveries, "watch deliveries")
 	add(fx.WatchDestination, "ask cursor")
 	add(fx.UnwatchDestination, "doze")
-	add(fx.Vouch, "vouch")
+	add(fx.Vouch != 0, "vouch")
 	add(fx.DoubtSource, "doubt source")
 	add(fx.Fetch, "fetch after %d", fx.FetchAfter)
 	for _, parcel := range fx.Deliver {

@@ -33,6 +33,8 @@ import (
 type Memory struct {
 	// Now, if set, is the time of the blocks that it makes. Nodes that stand for one ledger must agree on it.
 	Now time.Time
+	// Configure, if set, edits the host's configuration at each Start.
+	Configure func(*host.Config)
 
 	Node    ledger.Node
 	Host    *host.Host
@@ -81,12 +83,16 @@ func NewMemory(t *testing.T, spec Spec) *Memory {
 // Start serves from the last final block, at the same address as before.
 func (m *Memory) Start() {
 	m.blocks, m.Metrics = m.blocks[:m.final+1], prometheus.NewRegistry()
-	var err error
-	m.Host, err = host.New(host.Config{
+	config := host.Config{
 		Network: m.spec.Network, Ledger: m.spec.Ledger, Engine: "memory", Broker: m.broker, Verifiers: m.spec.Verifiers,
 		BlockSteps: m.spec.BlockSteps, BlockBytes: m.spec.BlockBytes, Blocks: m, Metrics: m.Metrics, Keyring: m.keyring,
 		Reads: &m.Faults,
-	})
+	}
+	if m.Configure != nil {
+		m.Configure(&config)
+	}
+	var err error
+	m.Host, err = host.New(config)
 	must(m.t, err)
 	if genesis := &m.blocks[0]; genesis.record.GetAttestation() == nil {
 		genesis.record.Statements = m.broker.Begin(genesis.state, m.env(0, time.Now())).End().Statements

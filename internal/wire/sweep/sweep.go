@@ -45,6 +45,8 @@ type Survey map[string]Ends
 // Ends is a ledger's end of both routes with one peer.
 type Ends struct {
 	Head, Cursor uint64
+	// HeadAge is how long ago the head was published, or zero if that is not known.
+	HeadAge time.Duration
 	// The links are the first eight bytes of those of the same segments.
 	HeadLink, CursorLink uint64
 	// Open is false if the incoming route is frozen or its mempool is full: no relay could move it.
@@ -58,7 +60,21 @@ func ShortLink(link [32]byte) uint64 { return binary.BigEndian.Uint64(link[:]) }
 type Lag struct {
 	Source, Destination string
 	Head, Cursor        uint64
+	HeadAge             time.Duration
 }
+
+// Age returns about how long the cursor has been behind, given the time between the source's blocks. Either is zero
+// if it is not known.
+func (l Lag) Age(interval time.Duration) time.Duration {
+	older := time.Duration(min(l.Head-l.Cursor-1, maxCounted))
+	if l.HeadAge == 0 || older > 0 && interval == 0 {
+		return 0
+	}
+	return l.HeadAge + older*interval
+}
+
+// maxCounted keeps the age of a long backlog from overflowing.
+const maxCounted = 1000
 
 // A Round collects one survey of each ledger. The zero value is ready to use.
 type Round struct {
@@ -75,7 +91,7 @@ func (r *Round) Add(ledger string, survey Survey) []Lag {
 			return
 		}
 		if to.Cursor < from.Head {
-			lags = append(lags, Lag{Source: source, Destination: destination, Head: from.Head, Cursor: to.Cursor})
+			lags = append(lags, Lag{source, destination, from.Head, to.Cursor, from.HeadAge})
 		}
 		r.doubt(source, destination, from, to)
 	}
@@ -101,6 +117,6 @@ func (l Lag) Neglected(destination Survey) bool {
 	return ends.Open && ends.Cursor <= l.Cursor
 }
 
-// Grace returns how long to let pass before that later survey, given the first
-// standby's wait: two waits for the second standby, and two for its delivery.
-func Grace(wait time.Duration) time.Duration { return 4 * wait }
+// Waits is how many of the first standby's waits a lag must have lasted by that
+// later survey: two for the second standby, and two for its delivery.
+const Waits = 4

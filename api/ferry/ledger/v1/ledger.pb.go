@@ -514,9 +514,11 @@ type CarryResponse struct {
 	// No relay has surveyed this node for a while, and this one is asked to sweep.
 	Sweep bool `protobuf:"varint,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// The announcement of this ledger's encryption key, for the sources of its routes. Sent first, and when it changes.
-	Announcement  []byte `protobuf:"bytes,12,opt,name=announcement,proto3" json:"announcement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Announcement []byte `protobuf:"bytes,12,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// With each echo, if the nodes hold small deliveries until a release before each cut: the time between cuts.
+	HoldIntervalUs int64 `protobuf:"varint,13,opt,name=hold_interval_us,json=holdIntervalUs,proto3" json:"hold_interval_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CarryResponse) Reset() {
@@ -598,6 +600,13 @@ func (x *CarryResponse) GetAnnouncement() []byte {
 	return nil
 }
 
+func (x *CarryResponse) GetHoldIntervalUs() int64 {
+	if x != nil {
+		return x.HoldIntervalUs
+	}
+	return 0
+}
+
 // Head is the last attested segment of an outgoing route.
 type Head struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +615,7 @@ type Head struct {
 	Link    []byte                 `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	// The delivery of that one segment, if asked for and newly final.
 	Delivery []byte `protobuf:"bytes,4,opt,name=delivery,proto3" json:"delivery,omitempty"`
-	// The size of that delivery, on bare heads too; 0 if the node has not pushed it since it started.
+	// About the size of that delivery, on bare heads too; 0 if the node has not pushed it since it started.
 	Bytes uint32 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// If not zero, this is no head: it announces that segment, which is not final yet. `bytes` is
 	// its size, and `delivery` its preview.
@@ -1091,7 +1100,9 @@ type Brief struct {
 	Cursors     []uint64 `protobuf:"fixed64,4,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
 	CursorLinks []uint64 `protobuf:"fixed64,5,rep,packed,name=cursor_links,json=cursorLinks,proto3" json:"cursor_links,omitempty"`
 	// False if the incoming route is frozen or full.
-	Open          []bool `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	Open []bool `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	// How long ago this node published each head, rounded up; 0 if it has not since it started. It may be left out.
+	HeadAgesMs    []uint64 `protobuf:"varint,7,rep,packed,name=head_ages_ms,json=headAgesMs,proto3" json:"head_ages_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1175,13 @@ func (x *Brief) GetCursorLinks() []uint64 {
 func (x *Brief) GetOpen() []bool {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *Brief) GetHeadAgesMs() []uint64 {
+	if x != nil {
+		return x.HeadAgesMs
 	}
 	return nil
 }
@@ -3123,7 +3141,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vAttestation\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation\"\x94\x02\n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\"\xbe\x02\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
@@ -3132,7 +3150,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\bR\x05sweep\x12\"\n" +
-	"\fannouncement\x18\f \x01(\fR\fannouncement\"\xd1\x01\n" +
+	"\fannouncement\x18\f \x01(\fR\fannouncement\x12(\n" +
+	"\x10hold_interval_us\x18\r \x01(\x03R\x0eholdIntervalUs\"\xd1\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
@@ -3172,7 +3191,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12,\n" +
 	"\x05brief\x18\x03 \x01(\v2\x16.ferry.ledger.v1.BriefR\x05brief\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"\xa3\x01\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\xc5\x01\n" +
 	"\x05Brief\x12\x14\n" +
 	"\x05peers\x18\x01 \x01(\tR\x05peers\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\x06R\x05heads\x12\x1d\n" +
@@ -3180,7 +3199,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"head_links\x18\x03 \x03(\x06R\theadLinks\x12\x18\n" +
 	"\acursors\x18\x04 \x03(\x06R\acursors\x12!\n" +
 	"\fcursor_links\x18\x05 \x03(\x06R\vcursorLinks\x12\x12\n" +
-	"\x04open\x18\x06 \x03(\bR\x04open\"M\n" +
+	"\x04open\x18\x06 \x03(\bR\x04open\x12 \n" +
+	"\fhead_ages_ms\x18\a \x03(\x04R\n" +
+	"headAgesMs\"M\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x18\n" +
 	"\asession\x18\x02 \x01(\fR\asession\"\xd0\x01\n" +

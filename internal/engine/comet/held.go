@@ -1,0 +1,114 @@
+package comet
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/hold"
+)
+
+const (
+	// maxRun bounds the transactions whose headers are checked together, and so the work that a bad one wastes.
+	maxRun = 64
+	// lagEvery is how often a node that holds deliveries measures how far it lags behind its peers.
+	lagEvery = 5 * time.Second
+)
+
+// forwarded is a transaction on its way from the node that a client gave it to.
+type forwarded struct {
+	raw      []byte
+	carrier  string
+	position uint64
+}
+
+func (t forwarded) head(kind byte) []byte {
+	return codec.AppendBytes(codec.AppendUints([]byte{kind}, t.position), t.carrier)
+}
+
+// A run is transactions that travel together.
+type run struct {
+	txs   []forwarded
+	bytes int
+}
+
+func (r *run) add(t forwarded) { r.txs, r.bytes = append(r.txs, t), r.bytes+len(t.raw) }
+
+func (r *run) full() bool { return r.bytes >= hold.MaxBytes || len(r.txs) >= maxRun }
+
+// forward has a transaction reach the peers within a time, and after all that came before it. It never blocks.
+func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
+	f.mu.Lock()
+	f.position += uint64(len(raw))
+	position := f.position
+	f.held.add(forwarded{raw, carrier, position})
+	f.holding = f.holding || within > 0
+	wait := within - f.lag()
+	switch {
+	case wait <= 0 || f.held.full():
+		f.release()
+	case len(f.held.txs) == 1:
+		f.alarm = time.AfterFunc(wait, f.releaseNow)
+	}
+	f.mu.Unlock()
+	f.bodies.add(raw, position)
+}
+
+func (f *forwarder) releaseNow() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.release()
+}
+
+// release sends what is held. It needs the lock.
+func (f *forwarder) release() {
+	if f.alarm != nil {
+		f.alarm.Stop()
+	}
+	for i, t := range f.held.txs {
+		kind := byte(runMessage)
+		if i == len(f.held.txs)-1 {
+			kind = forwardMessage
+		}
+		head := t.head(kind)
+		for _, to := range f.feeds {
+			to.Send(head, t.raw)
+		}
+	}
+	larger := min(f.held.bytes, hold.MaxBytes) > 2*f.measuredBytes
+	if f.holding && (larger || time.Since(f.measured) > lagEvery) {
+		f.measureLag()
+	}
+	f.held, f.holding = run{}, false
+}
+
+// measureLag has each peer say how much later than this node's clock its own reads once it has taken a run. That is
+// how much sooner to send, for a long link, a narrow one, a slow peer and a fast clock alike. It needs the lock.
+func (f *forwarder) measureLag() {
+	f.measured, f.measuredBytes = time.Now(), f.held.bytes
+	head := codec.AppendUints([]byte{clockMessage}, uint64(f.measured.UnixMicro()))
+	for _, to := range f.feeds {
+		to.Send(head, nil)
+	}
+}
+
+// lag is the greatest of the peers'. One that lies can only make this node hold for less. It needs the lock.
+func (f *forwarder) lag() (greatest time.Duration) {
+	for _, to := range f.feeds {
+		greatest = max(greatest, to.lag)
+	}
+	return greatest
+}
+
+// take gives a peer's run to the mempool.
+func (f *forwarder) take(from *feed, txs []forwarded) {
+	if len(txs) > 1 && f.open.Load() {
+		raws := make([][]byte, len(txs))
+		for i, t := range txs {
+			raws[i] = t.raw
+		}
+		f.host.CheckTogether(raws)
+	}
+	for _, t := range txs {
+		f.offer(from, t.raw, t.carrier)
+	}
+}

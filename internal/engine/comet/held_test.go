@@ -1,0 +1,66 @@
+package comet
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/hold"
+)
+
+func TestHeldTransactionsLeaveInOrderWhenTheyMust(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	f := first.forwarder
+	await(t, "they connect", func() bool { return len(f.connected()) > 0 })
+	holds := func(want int) {
+		t.Helper()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if len(f.held.txs) != want {
+			t.Fatalf("%d transactions are held, want %d", len(f.held.txs), want)
+		}
+	}
+	sequence := 0
+	hand := func(within time.Duration) {
+		sequence++
+		f.forward(batchOf("bank", p.gateway, uint64(sequence), 1), "", within)
+	}
+	for _, test := range []struct {
+		cause   string
+		release func()
+	}{
+		{"an urgent one follows", func() { hand(0) }},
+		{"a block is cut", func() { f.spread(2) }},
+		{"they grow large", func() { f.forward(make([]byte, hold.MaxBytes), "", time.Hour) }},
+		{"a peer lags by more than their time", func() {
+			link := f.connected()[0]
+			await(t, "the peer has told its lag", func() bool {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				return link.lag > 0
+			})
+			hand(time.Nanosecond)
+		}},
+	} {
+		hand(time.Hour)
+		hand(time.Hour)
+		holds(2)
+		test.release()
+		holds(0)
+		await(t, "the peer has all once "+test.cause, func() bool { return len(second.host.Pending()) == sequence })
+	}
+}
+
+func TestHeldTransactionsLeaveByThemselves(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	await(t, "they connect", func() bool { return len(first.forwarder.connected()) > 0 })
+	for i := range 2*maxRun + 1 {
+		first.forwarder.forward(fmt.Append(nil, i), "", 50*time.Millisecond)
+	}
+	await(t, "the peer has the last", func() bool {
+		return second.forwarder.bodies.get(sha256.Sum256(fmt.Append(nil, 2*maxRun))).raw != nil
+	})
+}

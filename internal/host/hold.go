@@ -1,0 +1,79 @@
+package host
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/wire/hold"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// A block's parts may be cut from cutAhead and aheadWork times the last block's execution before its slot.
+	cutAhead  = 30 * time.Millisecond
+	aheadWork = 5
+	// steadyDeliveries is how many in a row one relay must have brought alone before its next is held. So relays
+	// that take a route over, or race for it, see each other at once.
+	steadyDeliveries = 2
+)
+
+// holdInterval is the interval of this ledger's timetable, or zero if its nodes hold nothing.
+func (h *Host) holdInterval() time.Duration {
+	latest := h.chain.latest.Load()
+	if h.config.Gossip == nil || h.config.Cuts == nil || latest == nil ||
+		latest.roles.registry.Versions.Rules < hold.Rules {
+		return 0
+	}
+	return h.config.Interval
+}
+
+// holdFor returns how soon the other nodes need a transaction that this one has just accepted. It needs the
+// intake's lock. Batches never wait, because their gateway has held them already.
+func (h *Host) holdFor(c *mempool.Candidate, carrier string) time.Duration {
+	interval, last := h.holdInterval(), h.intake.carriers[c.Peer]
+	if interval == 0 || c.Offered == 0 || last.name != carrier || last.alone < steadyDeliveries {
+		return 0
+	}
+	now := time.Now()
+	cut := h.config.Cuts(now)[0].Sub(now)
+	work := time.Duration(h.chain.latest.Load().block.GetBusyUs()) * time.Microsecond
+	return min(hold.Timetable{Cut: cut, Interval: interval}.Release(0), cut-cutAhead-aheadWork*work)
+}
+
+// carrier is the last relay to move a route.
+type carrier struct {
+	name string
+	// alone counts its deliveries since another relay offered one.
+	alone int
+}
+
+// after returns the carrier once a relay has offered a delivery, which was new or a duplicate.
+func (c carrier) after(relay string, admission mempool.Admission) carrier {
+	switch {
+	case admission == mempool.Accepted && relay == c.name:
+		c.alone++
+	case admission == mempool.Accepted:
+		c = carrier{relay, 1}
+	case relay != c.name && relay != "":
+		c.alone = 0
+	}
+	return c
+}
+
+// CheckTogether checks the headers of deliveries in one batch, which makes Offer quicker for each.
+func (h *Host) CheckTogether(raws [][]byte) {
+	var credentials []route.Credential
+	h.intake.with(func(pool *mempool.Pool) {
+		for _, raw := range raws {
+			delivery, err := route.DecodeDelivery(raw)
+			if err != nil {
+				continue
+			}
+			now, registered := pool.Route(delivery.Seal.Source)
+			if registered && delivery.Seal.Head.Segment > now.Pending.Segment {
+				credentials = append(credentials, route.Credential{Root: now.Root, Attestation: delivery.Proof.Attestation})
+			}
+		}
+	})
+	h.config.Verifiers.CheckTogether(credentials)
+}

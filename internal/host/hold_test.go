@@ -1,0 +1,68 @@
+package host_test
+
+import (
+	"testing"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+)
+
+// gossiping restarts the ledger as one of several nodes, whose next cut is always a second away.
+func (f *fixture) gossiping() <-chan time.Duration {
+	holds := make(chan time.Duration, 16)
+	f.Configure = func(config *host.Config) {
+		config.Interval = 2 * time.Second
+		config.Cuts = func(now time.Time) []time.Time { return []time.Time{now.Add(time.Second)} }
+		config.Gossip = func(_ []byte, _ string, within time.Duration) { holds <- within }
+	}
+	f.Stop()
+	f.Start()
+	return holds
+}
+
+func TestOnlyASteadyCarriersDeliveriesAreHeld(t *testing.T) {
+	f := newFixture(t)
+	holds, stream := f.gossiping(), f.watch(f.relay)
+	deliver := func(want time.Duration) []byte {
+		t.Helper()
+		f.calls++
+		delivery := f.peer.Call("echo", string(rune('a'+f.calls)))
+		f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.envelope(delivery)}})
+		if got := <-holds; got != want {
+			t.Fatalf("delivery %d may wait for %v, want %v", f.calls, got, want)
+		}
+		return delivery
+	}
+	const held = 600 * time.Millisecond
+	deliver(0)
+	deliver(0)
+	last := deliver(held)
+
+	f.Host.Offer(last, "") // as when a peer sends its whole mempool
+	deliver(held)
+
+	f.Host.Offer(last, "rival")
+	deliver(0)
+	deliver(0)
+	deliver(held)
+
+	f.Host.Offer(f.peer.Call("echo", "taken over"), "rival")
+	deliver(0)
+}
+
+func TestRelaysAreToldOfHoldingFromRules3(t *testing.T) {
+	for rules, want := range map[uint32]time.Duration{2: 0, 3: 2 * time.Second} {
+		f := newFixture(t)
+		f.world.Spec.Genesis.Versions.Rules = rules
+		f.Memory = ledgertest.NewMemory(t, f.world.Spec)
+		f.gossiping()
+		stream := f.watch(f.dial(f.world.Relays[peerName]))
+		f.must(stream.Send(&ledgerv1.CarryRequest{Echo: 1}))
+		response, err := stream.Receive()
+		if f.must(err); response.GetHoldIntervalUs() != want.Microseconds() {
+			t.Errorf("under rules %d the answer is %v", rules, response)
+		}
+	}
+}

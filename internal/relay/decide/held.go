@@ -1,0 +1,36 @@
+package decide
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/hold"
+)
+
+// SetTimetable reports when the destination's nodes pass on the deliveries that they hold.
+func (r *Route) SetTimetable(timetable hold.Timetable) { r.timetable = timetable }
+
+// Due returns when so many waits are over for a delivery that could have set out at since. Most of a wait is for its
+// way to one node. The rest is for its way to the others, which does not begin before that node's release.
+func Due(timetable hold.Timetable, since, wait, waits time.Duration) time.Duration {
+	onward := onwardPart(wait)
+	return max(since+waits*wait, timetable.Release(since+wait-onward)+waits*onward)
+}
+
+func onwardPart(wait time.Duration) time.Duration { return min(wait, max(NodeSpread, wait*2/5)) }
+
+// holding is the timetable that applies to a delivery of this size.
+func (r *Route) holding(bytes int) hold.Timetable {
+	if bytes >= dozeBytes || r.early.previewed > r.cursor.Pending {
+		return hold.Timetable{}
+	}
+	return r.timetable
+}
+
+// owedAt is the time from which the delivery that the cursor lacks counts as late: when its node may have let it go.
+func (r *Route) owedAt(wait time.Duration) time.Duration {
+	timetable, arrival := r.holding(r.head.Size), r.behindAt+wait-onwardPart(wait)
+	if release := timetable.Release(arrival); release > arrival {
+		return release
+	}
+	return timetable.Release(r.behindAt)
+}

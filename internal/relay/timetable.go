@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/hold"
+)
+
+// maxDrift is the part of its age by which a reading of another machine's clock may have gone wrong.
+const maxDrift = 1000
+
+// A reading is a ledger's timetable on the relay's clock, as one answer gave it.
+type reading struct {
+	hold.Timetable
+	// It came at a time, after a round trip that bounds its error.
+	at, trip time.Duration
+}
+
+// learnTimetable keeps the reading that is likely to be the most exact. Only the stream's receiver calls it.
+func (s *stream) learnTimetable(response *ledgerv1.CarryResponse) {
+	sent, now, cuts := time.Duration(response.GetEcho()), s.now(), response.GetCutsInUs()
+	if sent <= 0 || sent > now || len(cuts) == 0 {
+		return
+	}
+	next := reading{at: now, trip: now - sent}
+	// The node works its answer out last, so a slow one was mostly slow before that.
+	next.Cut = now - s.shortestTrip()/2 + time.Duration(cuts[0])*time.Microsecond
+	next.Interval = time.Duration(response.GetHoldIntervalUs()) * time.Microsecond
+	last := s.reading.Load()
+	if last == nil || next.Interval != last.Interval || next.trip <= last.trip+(now-last.at)/maxDrift {
+		s.reading.Store(&next)
+	}
+}
+
+// timetable holds nothing if the stream is nil, or its node has not said.
+func (s *stream) timetable() hold.Timetable {
+	if s == nil || s.reading.Load() == nil {
+		return hold.Timetable{}
+	}
+	return s.reading.Load().Timetable
+}

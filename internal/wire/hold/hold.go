@@ -1,0 +1,40 @@
+// Package hold is the timetable by which a ledger's nodes pass small deliveries on to each other.
+//
+// A delivery gains nothing by reaching the other mempools long before its block is cut. So the node that takes it
+// holds it until a release, when all that it holds travel in one write and have their headers checked together.
+// Relays know the timetable too, and so can tell a delivery that is held from one that nobody brought.
+//
+// The package has no clock. Time is a duration since any fixed origin.
+package hold
+
+import "time"
+
+const (
+	// Rules is the first version of the rules under which a ledger's nodes hold.
+	Rules = 3
+	// MaxBytes is the most that a node holds. A write of that size costs more for its bytes than for its wake-ups.
+	MaxBytes = 32 << 10
+
+	// The last release before a cut leaves both standbys the time to step in. The one before it does so on busy
+	// machines too, where their waits are longer.
+	lastLead, earlierLead = 100 * time.Millisecond, 400 * time.Millisecond
+	// longest spaces the releases before those two, so it bounds what a node's word can make a relay wait.
+	longest = time.Second
+)
+
+// Timetable is a ledger's grid of cuts: any one of them, and the time between two. The zero value holds nothing.
+type Timetable struct{ Cut, Interval time.Duration }
+
+// Release returns the latest time at which a node passes on a delivery that reaches it at arrival.
+func (t Timetable) Release(arrival time.Duration) time.Duration {
+	if t.Interval <= 0 {
+		return arrival
+	}
+	switch left := ((t.Cut-arrival)%t.Interval + t.Interval) % t.Interval; {
+	case left >= earlierLead:
+		return arrival + (left-earlierLead)%longest
+	case left >= lastLead:
+		return arrival + left - lastLead
+	}
+	return arrival
+}
