@@ -71,7 +71,8 @@ func (h *Host) CheckTogether(raws [][]byte) {
 			}
 			now, registered := pool.Route(delivery.Seal.Source)
 			if registered && delivery.Seal.Head.Segment > now.Pending.Segment {
-				credentials = append(credentials, route.Credential{Root: now.Root, Attestation: delivery.Proof.Attestation})
+				credential := route.Credential{Root: now.Root, Attestation: delivery.Proof.Attestation}
+				credentials = append(credentials, credential)
 			}
 		}
 	})

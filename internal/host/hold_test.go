@@ -55,7 +55,7 @@ func TestOnlyASteadyCarriersDeliveriesAreHeld(t *testing.T) {
 func TestRelaysAreToldOfHoldingFromRules3(t *testing.T) {
 	for rules, want := range map[uint32]time.Duration{2: 0, 3: 2 * time.Second} {
 		f := newFixture(t)
-		f.world.Spec.Genesis.Versions.Rules = rules
+		f.world.Genesis.Versions.Rules = rules
 		f.Memory = ledgertest.NewMemory(t, f.world.Spec)
 		f.gossiping()
 		stream := f.watch(f.dial(f.world.Relays[peerName]))

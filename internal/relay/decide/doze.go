@@ -12,7 +12,7 @@ type doze struct {
 	asleep bool
 	// roused means that the last wait ran out while the route was asleep.
 	roused bool
-	// vouchedAt is when the relay heard of the last block that a sibling saw a higher-ranked relay deliver; 0 for never.
+	// vouchedAt is when the relay heard of the last block that a sibling vouched for; 0 for never.
 	vouchedAt time.Duration
 	// seconded counts this route's own notices in a row that told nothing new.
 	seconded int

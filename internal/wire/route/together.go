@@ -14,7 +14,8 @@ type Credential struct {
 
 func (c Credential) digest() Hash {
 	input := make([]byte, 0, 1024) // on the stack, for the usual few validators
-	return sha256.Sum256(append(codec.AppendBytes(codec.AppendBytes(input, c.Root.Kind), c.Root.Data), c.Attestation...))
+	input = codec.AppendBytes(codec.AppendBytes(input, c.Root.Kind), c.Root.Data)
+	return sha256.Sum256(append(input, c.Attestation...))
 }
 
 // A BatchVerifier is a Verifier that checks many attestations faster than one by one.
