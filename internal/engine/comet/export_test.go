@@ -43,7 +43,8 @@ func (p *Packet) Kind() string {
 	case len(p.Raw) == 0:
 		return "ping"
 	case p.Lane == 1:
-		return []string{"forward", "received", "missed", "again", "fetch", "body"}[p.Raw[0]-1]
+		names := []string{"forward", "received", "missed", "again", "fetch", "body", "forward", "clock", "lag"}
+		return names[p.Raw[0]-1]
 	case p.Raw[0] != voteMessage:
 		return []string{"report", "draft", "proposal", "", "decision", "signature", "attestation", "ask"}[p.Raw[0]-1]
 	case p.vote().Type == cmtproto.PrevoteType:
