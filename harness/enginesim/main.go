@@ -9,15 +9,20 @@ package main
 
 import (
 	"os"
+	"slices"
 	"strconv"
 
 	"tidewater.example/ferry/harness/enginesim/seeded"
 )
 
-// The keys are written to the working directory, which must be empty.
+// Any arguments after the seed are the only kinds of fault to draw from. The keys are written to the working
+// directory, which must be empty.
 func main() {
 	seed, err := strconv.ParseUint(os.Args[1], 10, 64)
 	must(err)
+	if only := os.Args[2:]; len(only) > 0 {
+		faults = slices.DeleteFunc(faults, func(kind fault) bool { return !slices.Contains(only, string(kind)) })
+	}
 	w := newWorld()
 	defer w.finish()
 	seeded.Run(seed, w.network.dial, w.run)

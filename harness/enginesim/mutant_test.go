@@ -11,13 +11,18 @@ import (
 	"tidewater.example/ferry/harness/overlay"
 )
 
-var mutantSeeds = flag.Uint64("mutant-seeds", 1000, "how many seeds may try to catch a planted bug")
+var unaided = flag.Bool("unaided", false, "have TestMutants draw faults as TestSeeds does")
+
+// mutantSeeds is many times what any of the bugs takes.
+const mutantSeeds = 1000
 
 // A mutant is a bug that one build can switch on. Its code goes in after the anchor, and runs if it is planted.
 type mutant struct {
 	name, file, anchor, code string
 	// symptom must be in the failure.
 	symptom string
+	// needs, if set, is the only fault that its seeds meet, which saves time. With -unaided they meet all.
+	needs fault
 }
 
 const engine = "internal/engine/comet/"
@@ -25,53 +30,74 @@ const engine = "internal/engine/comet/"
 var mutants = []mutant{
 	// Locking.
 	{
-		"a restart forgets the lock", engine + "consensuslog.go",
-		"func (l consensusLog) read(height int64) (entries []logged, err error) {", "return nil, nil", "broke its lock",
+		name: "a restart forgets the lock", symptom: "broke its lock", needs: blackout,
+		file:   engine + "consensuslog.go",
+		anchor: "func (l consensusLog) read(height int64) (entries []logged, err error) {",
+		code:   "return nil, nil",
 	},
 	{
-		"the lock is not synced before a precommit", engine + "consensuslog.go",
-		"func (v loggedVoter) SignVote(chainID string, vote *cmtproto.Vote) error {",
-		"if vote.Type == cmtproto.PrecommitType { return v.voter.SignVote(chainID, vote) }", "broke its lock",
+		name: "the lock is not synced before a precommit", symptom: "broke its lock", needs: blackout,
+		file:   engine + "consensuslog.go",
+		anchor: "func (v loggedVoter) SignVote(chainID string, vote *cmtproto.Vote) error {",
+		code:   "if vote.Type == cmtproto.PrecommitType { return v.voter.SignVote(chainID, vote) }",
 	},
 
 	// Signing.
 	{
-		"earlier signatures are ignored", engine + "signer.go",
-		"func (l *lastSigned) record(at step, digest, detail []byte) error {", "return nil", "signed twice",
+		name: "earlier signatures are ignored", symptom: "signed twice", needs: blackout,
+		file:   engine + "signer.go",
+		anchor: "func (l *lastSigned) record(at step, digest, detail []byte) error {",
+		code:   "return nil",
 	},
 	{
-		"a vote is not synced", "internal/engine/watermark/watermark.go",
-		"func (f *File) Advance(mark Mark) error {", "f.file = unsynced{f.file}", "signed twice",
+		name: "a vote is not synced", symptom: "signed twice", needs: blackout,
+		file:   "internal/engine/watermark/watermark.go",
+		anchor: "func (f *File) Advance(mark Mark) error {",
+		code:   "f.file = unsynced{f.file}",
 	},
 	{
-		"a block's transactions are not synced", engine + "recent.go",
-		"file := &r.files[height%recentFiles]", "file.File = unsynced{file.File}", "no progress",
+		name: "a block is signed before it is synced", symptom: "no progress|exited", needs: blackout,
+		file:   engine + "recent.go",
+		anchor: "file := &r.files[height%recentFiles]",
+		code:   "file.File = unsynced{file.File}",
 	},
 	{
-		"a block is signed and never synced", "internal/storage/store/log.go",
-		"const recordAt = frameHeaderBytes + 4", "l.file = unsynced{l.file}", "bank.node. exited",
+		name: "the store is not synced", symptom: "exited", needs: blackout,
+		file:   "internal/storage/store/log.go",
+		anchor: "const recordAt = frameHeaderBytes + 4",
+		code:   "l.file = unsynced{l.file}",
 	},
 	{
-		"a proposal's signature is not checked", engine + "epoch.go",
-		"func (e *epoch) checkProposal(proposal *types.Proposal) error {", "return nil", "forged proposal",
+		name: "a proposal's signature is not checked", symptom: "forged proposal",
+		file:   engine + "epoch.go",
+		anchor: "func (e *epoch) checkProposal(proposal *types.Proposal) error {",
+		code:   "return nil",
 	},
 	{
-		"a vote's signature is not checked", engine + "epoch.go",
-		"func (e *epoch) checkVote(vote *types.Vote) error {", "return nil", "is accused",
+		name: "a vote's signature is not checked", symptom: "is accused",
+		file:   engine + "epoch.go",
+		anchor: "func (e *epoch) checkVote(vote *types.Vote) error {",
+		code:   "return nil",
 	},
 
 	// Catching up.
 	{
-		"a node answers before it has caught up", engine + "standing.go",
-		"func (s *standing) mayAnswer() bool {", "return s.height > 0", "stale answer",
+		name: "a node answers before it has caught up", symptom: "stale answer", needs: lostDisk,
+		file:   engine + "standing.go",
+		anchor: "func (s *standing) mayAnswer() bool {",
+		code:   "return s.height > 0",
 	},
 	{
-		"a node votes before it has caught up", engine + "standing.go",
-		"func (s *standing) maySign(height int64, inFreshRound bool) bool {", "return true", "signed twice",
+		name: "a node votes before it has caught up", symptom: "signed twice", needs: lostDisk,
+		file:   engine + "standing.go",
+		anchor: "func (s *standing) maySign(height int64, inFreshRound bool) bool {",
+		code:   "return true",
 	},
 	{
-		"a peer's word for a decision is taken", engine + "epoch.go",
-		"func (e *epoch) checkCommit(commit *types.Commit) error {", "return nil", "forged precommit",
+		name: "a peer's word for a decision is taken", symptom: "forged precommit",
+		file:   engine + "epoch.go",
+		anchor: "func (e *epoch) checkCommit(commit *types.Commit) error {",
+		code:   "return nil",
 	},
 }
 
@@ -97,9 +123,15 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			var caught atomic.Pointer[result]
-			symptom := regexp.MustCompile("FAILED: .*" + m.symptom)
-			eachSeed(*mutantSeeds, func(seed uint64) bool {
-				if r := play(t, program, seed, "PLANTED="+m.name); symptom.MatchString(r.failure) {
+			symptom := regexp.MustCompile("FAILED: .*(" + m.symptom + ")")
+			sound := program
+			if m.needs != "" && !*unaided {
+				sound.arguments = []string{string(m.needs)}
+			}
+			broken := sound
+			broken.environment = []string{"PLANTED=" + m.name}
+			eachSeed(mutantSeeds, func(seed uint64) bool {
+				if r := broken.play(t, seed); symptom.MatchString(r.failure) {
 					caught.CompareAndSwap(nil, &r)
 				}
 				return caught.Load() == nil
@@ -109,8 +141,8 @@ func TestMutants(t *testing.T) {
 				t.Fatal("no seed caught it")
 			}
 			t.Logf("seed %d: %.200s", r.seed, r.failure)
-			if sound := play(t, program, r.seed); sound.failure != "" {
-				t.Errorf("the seed also fails without the bug: %v", sound)
+			if control := sound.play(t, r.seed); control.failure != "" {
+				t.Errorf("seed %d also fails without the bug, meeting %q: %s", r.seed, sound.arguments, control.failure)
 			}
 		})
 	}

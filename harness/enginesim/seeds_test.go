@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,7 +39,7 @@ var wanted = []string{
 func TestSeeds(t *testing.T) {
 	program := build(t)
 	if *oneSeed != 0 {
-		r := play(t, program, *oneSeed)
+		r := program.play(t, *oneSeed)
 		fmt.Print(r.trace)
 		if r.failure != "" {
 			t.Fatal(r)
@@ -48,7 +49,7 @@ func TestSeeds(t *testing.T) {
 	var mu sync.Mutex
 	reached := map[string]int{}
 	eachSeed(*seeds, func(seed uint64) bool {
-		r := play(t, program, seed)
+		r := program.play(t, seed)
 		if r.failure != "" {
 			t.Error(r)
 		}
@@ -75,8 +76,8 @@ func TestSeeds(t *testing.T) {
 func TestASeedReplaysItsWholeTrace(t *testing.T) {
 	program := build(t)
 	eachSeed(*replays, func(seed uint64) bool {
-		once := strings.Split(play(t, program, seed).trace, "\n")
-		again := strings.Split(play(t, program, seed).trace, "\n")
+		once := strings.Split(program.play(t, seed).trace, "\n")
+		again := strings.Split(program.play(t, seed).trace, "\n")
 		for i := range min(len(once), len(again)) {
 			if once[i] != again[i] {
 				t.Errorf("seed %d differs at line %d:\n%s\n%s", seed, i+1, once[i], again[i])
@@ -87,8 +88,14 @@ func TestASeedReplaysItsWholeTrace(t *testing.T) {
 	})
 }
 
+// program is the simulation, with what it is given beside a seed.
+type program struct {
+	path                   string
+	arguments, environment []string
+}
+
 // build compiles the simulation on the seeded runtime, with any further edits.
-func build(t *testing.T, edits ...overlay.Edit) (program string) {
+func build(t *testing.T, edits ...overlay.Edit) program {
 	t.Helper()
 	goRoot, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
 	if err != nil {
@@ -99,14 +106,14 @@ func build(t *testing.T, edits ...overlay.Edit) (program string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	program = filepath.Join(dir, "enginesim")
-	command := exec.CommandContext(t.Context(), "go", "build", "-overlay", edited, "-o", program,
+	path := filepath.Join(dir, "enginesim")
+	command := exec.CommandContext(t.Context(), "go", "build", "-overlay", edited, "-o", path,
 		"-trimpath", "-gcflags=all=-dwarf=false", "-ldflags=-w", ".")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	return program
+	return program{path: path}
 }
 
 var module, _ = filepath.Abs(filepath.Join("..", ".."))
@@ -141,8 +148,8 @@ var (
 )
 
 // play gives each run a process of its own, so that nothing is left from another.
-func play(t *testing.T, program string, seed uint64, environment ...string) result {
-	dir, err := os.MkdirTemp(filepath.Dir(program), "keys")
+func (p program) play(t *testing.T, seed uint64) result {
+	dir, err := os.MkdirTemp(filepath.Dir(p.path), "keys")
 	if err != nil {
 		t.Error(err)
 	}
@@ -150,9 +157,9 @@ func play(t *testing.T, program string, seed uint64, environment ...string) resu
 	// A goroutine that spins without blocking stops the whole run. SIGQUIT makes it show where.
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	command := exec.CommandContext(ctx, program, fmt.Sprint(seed))
+	command := exec.CommandContext(ctx, p.path, append([]string{fmt.Sprint(seed)}, p.arguments...)...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
-	command.Dir, command.Env = dir, append(environment, seeded.Environment...)
+	command.Dir, command.Env = dir, slices.Concat(p.environment, seeded.Environment)
 	output, err := command.CombinedOutput()
 	r := result{seed: seed, trace: string(output)}
 	if err != nil {

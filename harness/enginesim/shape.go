@@ -35,7 +35,7 @@ func drawShape() shape {
 	}
 	s.storm = between(4*time.Second, 8*time.Second) + 20*s.interval
 	s.faultEvery = spread(200*time.Millisecond, 2*time.Second)
-	s.faults = shuffled(faults)[:oneOf(1, 2, 3, 5, len(faults))]
+	s.faults = shuffled(faults)[:min(oneOf(1, 2, 3, 5, 99), len(faults))]
 	if s.tolerated() > 0 && chance(0.4) {
 		s.lies = oneOf(twoFaced, forging, muddling)
 	}

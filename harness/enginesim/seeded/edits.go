@@ -31,6 +31,9 @@ func Edits(goRoot, module string) []overlay.Edit {
 		after("runtime/proc.go", "func findRunnable() (gp *g, inheritTime, tryWakeP bool) {",
 			"if next := seededNext(); next != nil { return next, false, false }"),
 		after("runtime/proc.go", "func retake(now int64) uint32 {", "return 0"),
+		after("runtime/chan.go", "chansend(c, elem, true, sys.GetCallerPC())", "seededDally()"),
+		after("runtime/select.go", "pc0 *uintptr, nsends, nrecvs int, block bool) (int, bool) {",
+			"if block { seededDally() }"),
 
 		// The order of maps. The hash has no random key, and depends on neither the processor nor an address.
 		replace("runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),

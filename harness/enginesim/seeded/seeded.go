@@ -1,7 +1,7 @@
 // Package seeded runs ordinary Go code so that a seed decides all that it does.
 //
 // It works only in a program that was built with Edits, which change Go's runtime for that one build. In a Run:
-//   - One goroutine runs at a time, until it blocks. The seed picks the next. So shared memory needs no locks.
+//   - One goroutine runs at a time, until it does something that can block. The seed picks the next.
 //   - The seed decides select, the order of maps, math/rand and crypto/rand. No key that is made here is secret.
 //   - Time is simulated. It jumps when every goroutine is blocked.
 //   - Each goroutine belongs to a Process, which can be stopped wherever it is, and has its own wall clock.

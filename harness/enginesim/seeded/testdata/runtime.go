@@ -8,6 +8,8 @@ const (
 	// that a goroutine takes.
 	seededLookNs = 100
 	seededTurnNs = 1000
+	// seededDallyNs is the longest that one goroutine falls behind the rest of its process.
+	seededDallyNs = 5_000_000
 )
 
 var seeded struct {
@@ -87,6 +89,19 @@ func seededNext() *g {
 		return gp
 	}
 	return nil
+}
+
+// seededDally stands in for preemption. It is called only where a goroutine might have blocked anyway.
+func seededDally() {
+	if getg().bubble == nil {
+		return
+	}
+	switch draw := seededRandom(); {
+	case draw%512 == 0:
+		timeSleep(int64(draw >> 32 % seededDallyNs))
+	case draw%8 == 0:
+		Gosched()
+	}
 }
 
 // seededNames numbers the addresses that have been hashed. Nothing is collected, so none is used again.
