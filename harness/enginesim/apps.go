@@ -22,10 +22,9 @@ type app struct {
 	client  *client.Client
 	gateway *client.Link
 	stream  *judge.Stream
-	// calls are those that it has sent, of which so many are unanswered.
-	calls      []client.Call
-	unanswered int
-	host       *machine
+	// calls are those that it has sent.
+	calls []client.Call
+	host  *machine
 	// said is the highest block that its own gateway has named, and saidBy the process that did.
 	said   uint64
 	saidBy seeded.Process
@@ -75,12 +74,12 @@ func (a *app) call(ctx context.Context) error {
 }
 
 func (a *app) send(ctx context.Context, call client.Call) error {
-	a.unanswered++
+	a.world.unanswered++
 	saved, err := a.client.Send(ctx, call)
 	if err != nil {
 		return err
 	}
-	a.unanswered--
+	a.world.unanswered--
 	a.world.say("%s is told %+v", a.name, saved)
 	a.world.count("a saved call")
 	a.world.check(a.world.calls.Saved(call.Key, saved.Index, saved.Height))

@@ -91,6 +91,7 @@ func (m *machine) end(kernelLives bool) {
 	m.process = 0
 	m.world.network.release(m, kernelLives)
 	m.disk.unlock()
+	m.world.ballots.LoseMemory()
 }
 
 // await returns when the process next reaches a moment, or a while later if it does not.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"time"
 )
@@ -35,6 +36,8 @@ func (w *world) check(broken error) {
 	if broken != nil {
 		w.say("FAILED: %v", broken)
 		w.finish()
+		// A node that hangs shows here. Those of processes that have crashed are "runnable".
+		must(pprof.Lookup("goroutine").WriteTo(os.Stdout, 2))
 		os.Exit(1)
 	}
 }

@@ -32,6 +32,8 @@ type world struct {
 	validators              []*validator
 	others                  []*machine
 	stormy, lying, rotating bool
+	// unanswered counts the calls that apps are sending.
+	unanswered int
 	// faulting has the faults that have not yet ended.
 	faulting sync.WaitGroup
 
@@ -88,8 +90,8 @@ func (w *world) run() {
 	w.say("the storm is over")
 
 	w.goOnWithoutSome(apps[0])
+	w.until("every call is saved", func() bool { return w.unanswered == 0 })
 	for _, app := range apps {
-		w.until("every call is saved", func() bool { return app.unanswered == 0 })
 		w.until("every outcome is heard", app.stream.Complete)
 		w.within("every call is looked up", app.lookUpAll)
 	}
@@ -128,12 +130,21 @@ func (w *world) faulty() int {
 }
 
 func (w *world) within(what string, do func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience+w.rationed())
 	defer cancel()
 	if err := do(ctx); err != nil {
 		w.check(fmt.Errorf("no progress: it never happens that %s: %w", what, err))
 	}
 	w.say("%s", what)
+}
+
+// rationed is how long the unanswered calls may take if their handler is so slow that a block has room for only one.
+// Each is then sent again about once a second.
+func (w *world) rationed() time.Duration {
+	if 2*w.shape.handlerTime < w.shape.interval/8 {
+		return 0
+	}
+	return time.Duration(w.unanswered) * time.Second
 }
 
 func (w *world) until(what string, holds func() bool) {

@@ -49,13 +49,15 @@ type Ballots struct {
 	cast    map[int64][]Vote
 	// unlocked has the precommits whose validator has lost its data since.
 	unlocked map[Vote]bool
+	// lost has the votes whose validator has lost its signatures since.
+	lost map[Vote]bool
 }
 
 // NewBallots is for a ledger with so many validators.
 func NewBallots(validators int) *Ballots {
 	return &Ballots{
 		validators: validators, liars: map[int]bool{}, binding: map[Place]Vote{}, cast: map[int64][]Vote{},
-		unlocked: map[Vote]bool{},
+		unlocked: map[Vote]bool{}, lost: map[Vote]bool{},
 	}
 }
 
@@ -76,10 +78,20 @@ func (b *Ballots) LoseData(validator int) {
 	}
 }
 
-// LoseSignatures frees a validator from its votes so far, until one is seen again, since they may have reached nobody.
-// Its signatures of blocks still bind it: only one block can be decided.
+// LoseSignatures leaves a validator's votes so far in the memories of the others alone, which they may not have reached.
+// Each binds it again once it is seen again. Its signatures of blocks always do: only one block can be decided.
 func (b *Ballots) LoseSignatures(validator int) {
-	maps.DeleteFunc(b.binding, func(at Place, _ Vote) bool { return at.Validator == validator && at.Kind != Signature })
+	for _, vote := range b.binding {
+		if vote.Validator == validator && vote.Kind != Signature {
+			b.lost[vote] = true
+		}
+	}
+	b.LoseMemory()
+}
+
+// LoseMemory is for the end of any node's process, which may have been the last to hold a lost vote.
+func (b *Ballots) LoseMemory() {
+	maps.DeleteFunc(b.binding, func(_ Place, vote Vote) bool { return b.lost[vote] })
 }
 
 // See takes a vote that is being sent, by its validator or by another.

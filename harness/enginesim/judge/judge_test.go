@@ -26,26 +26,28 @@ func expect(t *testing.T, err error, symptom string) {
 func TestBallots(t *testing.T) {
 	const locked = "012 prevote 0 A, 0 precommit 0 A, "
 	for script, symptom := range map[string]string{
-		"012 prevote 0 A, 012 precommit 0 A, 0123 signature 0 X":               "",
-		"0 prevote 0 A, 0 prevote 0 -":                                         "signed twice",
-		"0 proposal 1 A, 0 proposal 1 B":                                       "signed twice",
-		"3 lies 0 -, 3 prevote 0 A, 3 prevote 0 B, 3 precommit 0 B":            "",
-		"0 prevote 0 A, 0 forgets 0 -, 0 prevote 0 B":                          "",
-		"0 prevote 0 A, 0 forgets 0 -, 0 prevote 0 B, 0 prevote 0 A":           "signed twice",
-		"0 signature 0 X, 0 forgets 0 -, 0 signature 0 Y":                      "signed twice",
-		"0 signature 0 X, 1 signature 0 Y":                                     "two blocks",
-		"01 prevote 0 A, 2 prevote 1 A, 0 precommit 0 A":                       "no quorum of prevotes",
-		"12 prevote 0 A, 0 precommit 0 A":                                      "",
-		"12 prevote 0 A, 0 prevote 0 -, 0 precommit 0 A":                       "no quorum of prevotes",
-		"012 prevote 0 A, 01 precommit 0 A, 0 signature 0 X":                   "no quorum of precommits",
-		locked + "0 prevote 1 A":                                               "",
-		locked + "0 prevote 1 B":                                               "broke its lock",
-		locked + "0 prevote 1 -":                                               "broke its lock",
-		locked + "0 prevote 1 A, 123 prevote 1 -, 0 prevote 2 B":               "",
-		locked + "0 prevote 1 B, 123 prevote 2 B":                              "broke its lock",
-		locked + "0 loses 0 -, 0 prevote 1 B":                                  "",
-		"0 loses 0 -, " + locked + "0 prevote 1 B":                             "broke its lock",
-		locked + "0 prevote 1 A, 1 prevote 1 -, 23 prevote 1 B, 0 prevote 2 B": "broke its lock",
+		"012 prevote 0 A, 012 precommit 0 A, 0123 signature 0 X":                 "",
+		"0 prevote 0 A, 0 prevote 0 -":                                           "signed twice",
+		"0 proposal 1 A, 0 proposal 1 B":                                         "signed twice",
+		"3 lies 0 -, 3 prevote 0 A, 3 prevote 0 B, 3 precommit 0 B":              "",
+		"0 prevote 0 A, 0 forgets 0 -, 0 prevote 0 B":                            "",
+		"0 prevote 0 A, 0 forgets 0 -, 0 prevote 0 B, 0 prevote 0 A":             "signed twice",
+		"0 prevote 0 A, 1 ends 0 -, 0 prevote 0 B":                               "signed twice",
+		"0 prevote 0 A, 0 forgets 0 -, 0 prevote 0 A, 1 ends 0 -, 0 prevote 0 B": "",
+		"0 signature 0 X, 0 forgets 0 -, 0 signature 0 Y":                        "signed twice",
+		"0 signature 0 X, 1 signature 0 Y":                                       "two blocks",
+		"01 prevote 0 A, 2 prevote 1 A, 0 precommit 0 A":                         "no quorum of prevotes",
+		"12 prevote 0 A, 0 precommit 0 A":                                        "",
+		"12 prevote 0 A, 0 prevote 0 -, 0 precommit 0 A":                         "no quorum of prevotes",
+		"012 prevote 0 A, 01 precommit 0 A, 0 signature 0 X":                     "no quorum of precommits",
+		locked + "0 prevote 1 A":                                                 "",
+		locked + "0 prevote 1 B":                                                 "broke its lock",
+		locked + "0 prevote 1 -":                                                 "broke its lock",
+		locked + "0 prevote 1 A, 123 prevote 1 -, 0 prevote 2 B":                 "",
+		locked + "0 prevote 1 B, 123 prevote 2 B":                                "broke its lock",
+		locked + "0 loses 0 -, 0 prevote 1 B":                                    "",
+		"0 loses 0 -, " + locked + "0 prevote 1 B":                               "broke its lock",
+		locked + "0 prevote 1 A, 1 prevote 1 -, 23 prevote 1 B, 0 prevote 2 B":   "broke its lock",
 	} {
 		t.Run(script, func(t *testing.T) {
 			ballots := judge.NewBallots(4)
@@ -69,6 +71,8 @@ func perform(ballots *judge.Ballots, step []string) (broken error) {
 			ballots.LoseData(place.Validator)
 		case "forgets":
 			ballots.LoseSignatures(place.Validator)
+		case "ends":
+			ballots.LoseMemory()
 		default:
 			broken = errors.Join(broken, ballots.See(judge.Vote{Place: place, Block: strings.Trim(step[3], "-")}))
 		}
