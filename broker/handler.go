@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewater.example/ferry/contract"
@@ -117,6 +118,10 @@ func (h *handlerContext) run(handler func() error) *failure {
 
 func (h *handlerContext) commit() {
 	b := h.block
+	// An engine's digest may follow the order of writes, and a handler that ranges over a map must not change that.
+	if len(h.writes) > 1 && b.settings.versions.Rules >= 3 {
+		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
+	}
 	for _, w := range h.writes {
 		if key := b.keys.named(tagApp, h.service, w.key); len(w.value) == 0 {
 			b.store.Delete(key)

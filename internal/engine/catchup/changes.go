@@ -165,8 +165,7 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return err
 	}
-	if record.GetHeight() != draft.Height() ||
-		chained(record) && !bytes.HasSuffix(lastStatement(record), stateDigests(previous, record, draft.Digest())) {
+	if record.GetHeight() != draft.Height() || chained(record) && !states(previous, record, draft) {
 		return errors.New("its writes or events are not those of its state statement")
 	}
 	draft.Seal()

@@ -204,8 +204,10 @@ func (m *member) commit() *ledgerv1.Block {
 	draft := m.store.Begin()
 	record := m.chain.execute(draft, draft.Height())
 	if draft.Height() > m.chain.unchained {
+		// Blocks take turns, so that every test meets both kinds of digest.
+		writes := WritesDigest(draft, unsortedRules-uint32(draft.Height()%2))
 		record.Statements = append(record.Statements,
-			StateStatement("net", "bank", previous, record, draft.Digest(), route.Seed{1}))
+			StateStatement("net", "bank", previous, record, writes, route.Seed{1}))
 	}
 	draft.Seal()
 	must(m.t, m.store.Commit(record))

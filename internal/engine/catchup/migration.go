@@ -65,5 +65,5 @@ func (s *session) effectOf(change *catchupv1.Change) ([]byte, error) {
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return nil, err
 	}
-	return stateDigests(commitmentOf(change.GetRecord()), change.GetRecord(), draft.Digest()), nil
+	return stateDigests(commitmentOf(change.GetRecord()), change.GetRecord(), draft.SortedDigest()), nil
 }

@@ -1,9 +1,12 @@
 package catchup
 
 import (
+	"bytes"
+
 	"crypto/sha256"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -23,6 +26,26 @@ func StateStatement(
 	return route.Claim{
 		Topic: route.StateTopic, Network: network, Ledger: ledger, Height: record.GetHeight(), Value: value,
 	}.Statement()
+}
+
+// unsortedRules is the first version of the rules under which writes are digested in the order that they were made.
+const unsortedRules = 3
+
+// WritesDigest is what the state statement says of a draft, whose block ran under a version of the rules.
+func WritesDigest(draft *store.Draft, rules uint32) route.Hash {
+	if rules < unsortedRules {
+		return draft.SortedDigest()
+	}
+	return draft.Digest()
+}
+
+// states reports whether a block's state statement is that of its events and of a draft's writes. Each kind of digest
+// has its own prefix, so one cannot pass for the other, and the block's rules need not be known.
+func states(previous route.Hash, record *ledgerv1.Block, draft *store.Draft) bool {
+	report := reportDigest(previous, record)
+	rest, reported := bytes.CutSuffix(lastStatement(record), report[:])
+	wrote := func(digest route.Hash) bool { return bytes.HasSuffix(rest, digest[:]) }
+	return reported && (wrote(draft.Digest()) || wrote(draft.SortedDigest()))
 }
 
 // stateDigests is how a block's state statement ends.

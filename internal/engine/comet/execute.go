@@ -99,8 +99,9 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 
 	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
 	record := out.Record(x.draft.Height(), x.time, c.stamp)
+	writes := catchup.WritesDigest(x.draft, x.broker.View(x.draft).Registry().InForce().Rules)
 	record.Statements = append(record.Statements, catchup.StateStatement(x.cfg.Network, x.cfg.Ledger,
-		commitmentOf(x.last), record, x.draft.Digest(), c.choices.Seed))
+		commitmentOf(x.last), record, writes, c.choices.Seed))
 	return &executed{
 		draft: x.draft, record: record, out: out, skipped: x.skipped, took: x.took + time.Since(began),
 	}, nil

@@ -14,8 +14,8 @@ func (s *Store) drawTarget() {
 
 // fullness is 1 or more once the active generation should be closed.
 func (s *Store) fullness() float64 {
-	g := s.epoch.active
-	weight, blocks := float64(g.weight), float64(len(g.blocks))
+	g := s.epoch.memory
+	weight, blocks := float64(g.weight), float64(g.own())
 	return max(
 		min(weight/float64(s.target), blocks/minGenerationBlocks),
 		min(weight/float64(heavyGenerationFactor*s.options.GenerationBytes), blocks/minHeavyGenerationBlocks))
@@ -27,12 +27,11 @@ func (s *Store) rotateIfFull() error {
 	if s.fullness() < 1 {
 		return nil
 	}
-	full := s.epoch.active
+	full := s.epoch.memory
 	select {
 	case <-s.checkpointing:
 	default:
-		if full.weight < stallGenerationFactor*s.options.GenerationBytes ||
-			len(full.blocks) <= minHeavyGenerationBlocks {
+		if full.weight < stallGenerationFactor*s.options.GenerationBytes || full.own() <= minHeavyGenerationBlocks {
 			return nil
 		}
 		<-s.checkpointing
@@ -45,16 +44,16 @@ func (s *Store) rotateIfFull() error {
 	}
 	s.drawTarget()
 	s.unsaved = true
-	return s.beginEpoch(full.successor(), full, full.height())
+	return s.beginEpoch(full.successor(), full.height())
 }
 
-// beginEpoch needs everything before previous to be in the tables. The epoch can be read from a height on.
-func (s *Store) beginEpoch(active, previous *generation, height uint64) error {
+// beginEpoch needs everything before the generation to be in the tables. The epoch can be read from a height on.
+func (s *Store) beginEpoch(memory *generation, height uint64) error {
 	pinned, err := s.tables.pin()
 	if err != nil {
 		return err
 	}
-	next := &epoch{active: active, previous: previous, tables: pinned, earliest: height}
+	next := &epoch{memory: memory, tables: pinned, earliest: height}
 	s.mu.Lock()
 	ended := s.epoch
 	s.epoch, s.height = next.hold(), height
@@ -75,7 +74,7 @@ func (s *Store) checkpointIfDue() {
 	go func() {
 		defer close(done)
 		if err := s.checkpoint(e); err != nil {
-			_ = s.fail(fmt.Errorf("checkpoint at block %d: %w", e.previous.height(), err))
+			_ = s.fail(fmt.Errorf("checkpoint at block %d: %w", e.memory.start(), err))
 		}
 	}()
 }
@@ -84,7 +83,7 @@ func (s *Store) checkpointIfDue() {
 // hot records, and the segments of calls that have since settled. Nobody can miss those, because the
 // next generation is durable in the log, and stands in front of these tables for every reader.
 func (s *Store) checkpoint(e *epoch) error {
-	g, next := e.previous, e.active
+	height := e.memory.start()
 	attested, err := s.history.sync()
 	if err != nil {
 		return err
@@ -94,12 +93,13 @@ func (s *Store) checkpoint(e *epoch) error {
 		// A peer may need the state of the last attested block, even after a restart.
 		whole = min(whole, attested)
 	}
-	whole = max(whole, g.height())
+	whole = max(whole, height)
+	blocks, last := e.memory.unsuperseded(whole)
 	staged := s.tables.stage()
 	defer staged.abandon()
 	err = e.tables.read(func(c *cursor) {
 		writes := sieve{old: c, staged: staged}
-		for key, value := range g.sortedWithout(next, whole) {
+		for key, value := range blocks.sorted(last) {
 			writes.add(key, value)
 		}
 		writes.flush()
@@ -107,8 +107,8 @@ func (s *Store) checkpoint(e *epoch) error {
 	if err != nil {
 		return err
 	}
-	if err := staged.apply(mark{height: g.height(), whole: whole}); err != nil {
+	if err := staged.apply(mark{height: height, whole: whole}); err != nil {
 		return err
 	}
-	return s.log.trim(min(g.height(), attested), s.keptLogBytes())
+	return s.log.trim(min(height, attested), s.keptLogBytes())
 }

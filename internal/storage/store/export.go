@@ -51,14 +51,13 @@ func (e *Export) Release() {
 
 func (e *Export) sortRecent() []write {
 	var recent []write
-	for _, g := range [...]*generation{e.snapshot.epoch.active, e.snapshot.epoch.previous} {
-		g.mu.RLock()
-		blocks := g.blocks[:min(uint64(len(g.blocks)), e.Height()-g.base)]
-		g.mu.RUnlock()
-		for _, block := range slices.Backward(blocks) {
-			for key, value := range block.all() {
-				recent = append(recent, write{key, value})
-			}
+	g := e.snapshot.epoch.memory
+	g.mu.RLock()
+	blocks := g.blocks[:e.Height()-g.base]
+	g.mu.RUnlock()
+	for _, block := range slices.Backward(blocks) {
+		for key, value := range block.all() {
+			recent = append(recent, write{key, value})
 		}
 	}
 	slices.SortStableFunc(recent, func(a, b write) int { return bytes.Compare(a.key, b.key) })

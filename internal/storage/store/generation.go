@@ -5,18 +5,24 @@ import (
 	"sync"
 )
 
-// generation indexes the writes of a run of committed blocks. It keeps every version of a key, so
-// that a reader can stay at its own height while later blocks are added.
+// generation indexes the writes of a run of committed blocks, together with those of the generation before, so
+// that a look-up asks one table. It keeps every version of a key from its own blocks, so that a reader can stay at its
+// own height while later blocks are added.
 type generation struct {
-	base   uint64 // the height before its first block
-	weight int    // roughly its bytes in memory and in the log; for the writer alone
+	base uint64 // the height before its first block
+	// inherited counts the first blocks, which are those of the generation before. They are checkpointed while this
+	// one is open.
+	inherited int
+	weight    int // roughly the bytes of its own blocks in memory and in the log; for the writer alone
 
 	mu     sync.RWMutex
-	blocks []writes
+	blocks blocks
 	keys   int
 	slots  []version // the newest version of each key
 	older  []version
 }
+
+type blocks []writes
 
 // position locates a write in a generation.
 type position struct{ block, at uint32 }
@@ -31,21 +37,33 @@ func newGeneration(base uint64) *generation {
 	return &generation{base: base, slots: make([]version, 1)}
 }
 
-// successor returns the next generation, with room for as much as this one holds.
+// successor returns the next generation, which inherits this one's own blocks. It is for the writer.
 func (g *generation) successor() *generation {
-	return &generation{
-		base: g.height(), slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4),
+	next := &generation{
+		base: g.start(), inherited: g.own(), blocks: slices.Clone(g.blocks[g.inherited:]),
+		slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4),
 	}
+	for _, v := range g.slots {
+		if v.tag != 0 && int(v.block) >= g.inherited {
+			insert(next.slots, version{tag: v.tag, position: position{v.block - uint32(g.inherited), v.at}})
+			next.keys++
+		}
+	}
+	return next
 }
 
-// get reads a key as it was at a height, which is not below the base.
+// start returns the height before its own first block.
+func (g *generation) start() uint64 { return g.base + uint64(g.inherited) }
+
+// own counts its own blocks. It is for the writer.
+func (g *generation) own() int { return len(g.blocks) - g.inherited }
+
+// get reads a key as it was at a height, which is not below the start. It needs the lock.
 func (g *generation) get(tag uint32, key []byte, height uint64) (value []byte, found bool) {
-	g.mu.RLock()
 	p, found := g.asOf(*g.slot(tag, key), height)
 	if found {
-		_, value = g.write(p)
+		_, value = g.blocks.write(p)
 	}
-	g.mu.RUnlock()
 	return value, found
 }
 
@@ -67,7 +85,7 @@ func (g *generation) slot(tag uint32, key []byte) *version {
 			return v
 		}
 		if v.tag == tag {
-			if k, _ := g.write(v.position); string(k) == string(key) {
+			if k, _ := g.blocks.write(v.position); string(k) == string(key) {
 				return v
 			}
 		}
@@ -84,7 +102,7 @@ func (g *generation) tagged(tag uint32) *version {
 	return &g.slots[i]
 }
 
-func (g *generation) write(p position) (key, value []byte) { return g.blocks[p.block].at(p.at) }
+func (b blocks) write(p position) (key, value []byte) { return b[p.block].at(p.at) }
 
 // add takes in the next block. No reader is at that height yet, so it may go in piece by piece.
 func (g *generation) add(l *layer, loggedBytes int) {
@@ -96,59 +114,37 @@ func (g *generation) add(l *layer, loggedBytes int) {
 	g.blocks = append(g.blocks, l.writes)
 	g.mu.Unlock()
 
-	var m matcher
-	for piece := range slices.Chunk(l.slots, 2*groupKeys) {
-		for _, write := range piece {
-			m.add(write.tag, position{block, write.at})
-		}
-		g.mu.Lock()
-		m.match(g, g, func(tag uint32, write position, slot *version) {
-			newest := version{tag: tag, position: write}
-			if slot.tag == 0 {
-				g.keys++
-			} else {
-				g.older = append(g.older, *slot)
-				newest.previous = uint32(len(g.older))
+	tags := make([]uint32, 0, groupKeys)
+	for group := range slices.Chunk(l.places, groupKeys) {
+		tags = tags[:0]
+		for _, p := range group {
+			if p.tag != 0 {
+				tags = append(tags, p.tag)
 			}
-			*slot = newest
-		})
+		}
+		g.warm(tags)
+		l.warmPlaces(group)
+		g.mu.Lock()
+		for _, p := range group {
+			if p.tag != 0 {
+				g.supersede(version{tag: p.tag, position: position{block, p.at}})
+			}
+		}
 		g.mu.Unlock()
 	}
 }
 
-// matcher looks up a group of one generation's writes in the index of another, or of the same.
-type matcher struct {
-	tags           []uint32
-	writes, likely []position
-}
-
-// add ignores an empty slot.
-func (m *matcher) add(tag uint32, write position) {
-	if tag != 0 {
-		m.tags, m.writes = append(m.tags, tag), append(m.writes, write)
+// supersede makes a write the newest version of its key. It needs the lock.
+func (g *generation) supersede(newest version) {
+	key, _ := g.blocks.write(newest.position)
+	slot := g.slot(newest.tag, key)
+	if slot.tag == 0 {
+		g.keys++
+	} else {
+		g.older = append(g.older, *slot)
+		newest.previous = uint32(len(g.older))
 	}
-}
-
-// match empties the group, and visits each write with its key's slot, or the empty one that it would take.
-// A write's own bytes are read only if its tag is in the index.
-func (m *matcher) match(from, in *generation, visit func(tag uint32, write position, slot *version)) {
-	in.warm(m.tags)
-	m.likely = m.likely[:0]
-	for i, tag := range m.tags {
-		if in.tagged(tag).tag != 0 {
-			m.likely = append(m.likely, m.writes[i])
-		}
-	}
-	from.warmWrites(m.likely)
-	for i, tag := range m.tags {
-		slot := in.tagged(tag)
-		if slot.tag != 0 {
-			key, _ := from.write(m.writes[i])
-			slot = in.slot(tag, key)
-		}
-		visit(tag, m.writes[i], slot)
-	}
-	m.tags, m.writes = m.tags[:0], m.writes[:0]
+	*slot = newest
 }
 
 // slotsWithRoom returns the slots, or a larger copy if more keys would fill over three quarters of them.
@@ -157,38 +153,42 @@ func (g *generation) slotsWithRoom(more int) []version {
 		return g.slots
 	}
 	slots := make([]version, slotsFor(g.keys+more))
-	mask := uint32(len(slots) - 1)
 	for _, v := range g.slots {
-		if v.tag == 0 {
-			continue
+		if v.tag != 0 {
+			insert(slots, v)
 		}
-		i := v.tag & mask
-		for slots[i].tag != 0 {
-			i = (i + 1) & mask
-		}
-		slots[i] = v
 	}
 	return slots
 }
 
-// height returns the height of its last block. It is for the writer, or for a finished generation.
+// insert takes the version of a key that the slots do not have.
+func insert(slots []version, v version) {
+	mask := uint32(len(slots) - 1)
+	i := v.tag & mask
+	for slots[i].tag != 0 {
+		i = (i + 1) & mask
+	}
+	slots[i] = v
+}
+
+// height returns the height of its last block. It is for the writer.
 func (g *generation) height() uint64 { return g.base + uint64(len(g.blocks)) }
 
-// without returns the last write to each key of a finished generation that another has not written by a height.
-func (g *generation) without(other *generation, height uint64) []position {
-	writes := make([]position, 0, g.keys)
-	var m matcher
-	for piece := range slices.Chunk(g.slots, 2*groupKeys) {
+// unsuperseded returns the inherited blocks, and those of their writes that are still their keys' last at a height
+// that has been added.
+func (g *generation) unsuperseded(height uint64) (blocks blocks, last []position) {
+	g.mu.RLock()
+	// If the slots are outgrown meanwhile, these still have every version up to that height.
+	blocks, slots, last := g.blocks[:g.inherited], g.slots, make([]position, 0, g.keys/2)
+	g.mu.RUnlock()
+	for piece := range slices.Chunk(slots, 16*groupKeys) {
+		g.mu.RLock()
 		for _, v := range piece {
-			m.add(v.tag, v.position)
-		}
-		other.mu.RLock()
-		m.match(g, other, func(_ uint32, write position, slot *version) {
-			if _, found := other.asOf(*slot, height); !found {
-				writes = append(writes, write)
+			if p, found := g.asOf(v, height); found && int(p.block) < g.inherited {
+				last = append(last, p)
 			}
-		})
-		other.mu.RUnlock()
+		}
+		g.mu.RUnlock()
 	}
-	return writes
+	return blocks, last
 }

@@ -65,7 +65,7 @@ func (i *Import) Install() error {
 		err = s.finishInstall(i.mark)
 	}
 	if err == nil {
-		err = s.beginEpoch(newGeneration(height), newGeneration(height), height)
+		err = s.beginEpoch(newGeneration(height), height)
 	}
 	if err != nil {
 		return s.fail(fmt.Errorf("import block %d: %w", height, err))

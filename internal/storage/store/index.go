@@ -3,7 +3,6 @@ package store
 import (
 	"hash/maphash"
 	"math/bits"
-	"slices"
 )
 
 // The indexes hold no pointers, so the garbage collector never looks inside them.
@@ -21,50 +20,41 @@ func slotsFor(keys int) int { return 1 << bits.Len(uint(2*keys)) }
 type layer struct {
 	writes writes
 	keys   int
-	slots  []layerSlot
+	// slots are those of the block's workspace, and places has what became of each of its entries.
+	slots  []entrySlot
+	places []place
 }
 
-type layerSlot struct{ tag, at uint32 }
+// place is where a key's write is. Its tag is 0 if the key was only read.
+type place struct{ tag, at uint32 }
 
-func newLayer(packed []byte, keys int) *layer {
-	return &layer{writes: writes{packed: packed}, keys: keys, slots: make([]layerSlot, slotsFor(keys))}
-}
-
-// readLayer indexes writes that came back from the log.
+// readLayer takes writes that came back from the log. It has no slots, so it can only be added to a generation.
 func readLayer(packed []byte) *layer {
-	var found []layerSlot
+	var places []place
 	for at := uint32(0); int(at) < len(packed); {
 		key, _, next := writeAt(packed, at)
-		found = append(found, layerSlot{tagOf(key), at})
+		places = append(places, place{tagOf(key), at})
 		at = next
 	}
-	l := newLayer(packed, len(found))
-	for group := range slices.Chunk(found, groupKeys) {
-		l.insert(group)
-	}
-	return l
-}
-
-func (l *layer) insert(group []layerSlot) {
-	l.warmSlots(group)
-	mask := uint32(len(l.slots) - 1)
-	for _, slot := range group {
-		i := slot.tag & mask
-		for l.slots[i].tag != 0 {
-			i = (i + 1) & mask
-		}
-		l.slots[i] = slot
-	}
+	return &layer{writes: writes{packed: packed}, keys: len(places), places: places}
 }
 
 func (l *layer) get(tag uint32, key []byte) (value []byte, found bool) {
 	mask := uint32(len(l.slots) - 1)
 	for i := tag & mask; l.slots[i].tag != 0; i = (i + 1) & mask {
-		if l.slots[i].tag == tag {
-			if k, v := l.writes.at(l.slots[i].at); string(k) == string(key) {
+		if p := l.placeOf(l.slots[i], tag); p.tag != 0 {
+			if k, v := l.writes.at(p.at); string(k) == string(key) {
 				return v, true
 			}
 		}
 	}
 	return nil, false
+}
+
+// placeOf returns no place unless the slot has the tag. Keys that were first read after packing have none either.
+func (l *layer) placeOf(slot entrySlot, tag uint32) place {
+	if slot.tag != tag || int(slot.entry) >= len(l.places) {
+		return place{}
+	}
+	return l.places[slot.entry]
 }

@@ -28,7 +28,10 @@ const (
 	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
 	maxWritesBytes = 1<<32 - 1
 
-	// uncopiedBytes is the size from which a value, or a record's section, is referred to and not copied.
+	// largeValueBytes is the size from which a value is referred to and not copied. Such values come last in a
+	// block's writes, so this number is part of the digest's definition.
+	largeValueBytes = 1 << 10
+	// uncopiedBytes is the size from which a part of a frame is referred to and not copied.
 	uncopiedBytes = 64 << 10
 	// directBytes is the size from which a frame is written past the page cache, through a
 	// buffer of directBufferBytes. pageBytes is the largest page of the usual systems.

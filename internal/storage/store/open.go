@@ -29,7 +29,7 @@ func Open(path string, options Options) (*Store, error) {
 		options:       options,
 		lock:          lock,
 		log:           &blockLog{writer: writer{dir: dir}},
-		spare:         newWorkspace(0),
+		spare:         new(workspace),
 		checkpointing: make(chan struct{}),
 		failed:        make(chan struct{}),
 	}
@@ -82,12 +82,12 @@ func (s *Store) recover(dir directory) (err error) {
 		return fmt.Errorf("%w: block %d was attested, but the log ends at %d", ErrCorrupt, s.Attested(), s.height)
 	}
 
-	if err := s.beginEpoch(newGeneration(checkpoint), newGeneration(checkpoint), s.height); err != nil {
+	if err := s.beginEpoch(newGeneration(checkpoint), s.height); err != nil {
 		return err
 	}
 	s.epoch.earliest = min(m.whole, s.height)
 	for _, block := range blocks[checkpoint-trimmed:] {
-		s.epoch.active.add(readLayer(block.writes), len(block.record)+len(block.writes))
+		s.epoch.memory.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}
 	for _, block := range blocks[s.Attested()-trimmed:] {
 		record := new(ledgerv1.Block)

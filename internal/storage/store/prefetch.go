@@ -9,13 +9,9 @@ import (
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
-// wishes are the keys of one Prefetch.
+// wishes is the memory that Prefetch reuses.
 type wishes struct {
-	// The group that has not been looked up yet.
 	tags []uint32
-	list keyList
-	// unread are the tags of the group that the draft has no entry for.
-	unread []uint32
 	// cold are the entries that memory had no answer for.
 	cold []uint32
 	// permanent are the group of cold keys that the index of such keys is asked for.
@@ -24,68 +20,63 @@ type wishes struct {
 
 // Prefetch implements kv.Prefetcher. It panics with a kv.Failure if the disk cannot be read.
 func (d *Draft) Prefetch(keys iter.Seq[[]byte]) {
-	wished := &d.work.wished
+	w := d.work
+	first := len(w.entries)
 	for key := range keys {
-		wished.tags = append(wished.tags, tagOf(key))
-		if wished.list.add(key); len(wished.tags) == groupKeys {
-			d.readMemory()
-		}
+		w.find(key)
 	}
-	d.readMemory()
-	d.readTables()
+	w.wished.cold = w.wished.cold[:0]
+	for ; first < len(w.entries); first += groupKeys {
+		d.readMemory(first, min(first+groupKeys, len(w.entries)))
+	}
+	if len(w.wished.cold) > 0 {
+		d.readTables(w.wished.cold)
+	}
 }
 
-// readMemory gives each key of the group an entry.
-func (d *Draft) readMemory() {
-	w, wished := d.work, &d.work.wished
-	w.warm(wished.tags)
-	wished.unread = wished.unread[:0]
-	for _, tag := range wished.tags {
-		if !w.hasTag(tag) {
-			wished.unread = append(wished.unread, tag)
-		}
-	}
-	d.parent.warm(wished.unread)
-	for i, tag := range wished.tags {
-		key := wished.list.key(i)
-		if slot := w.slot(tag, key); slot.tag == 0 {
-			value, found := d.parent.fromMemory(tag, key)
-			if !found {
-				wished.cold = append(wished.cold, uint32(len(w.entries)))
-			}
-			w.insert(slot, key, entry{tag: tag, value: value, fresh: value == nil})
-		}
-	}
+// readMemory fills in a group of new entries, or notes that they are cold.
+func (d *Draft) readMemory(first, end int) {
+	w, wished, memory := d.work, &d.work.wished, d.parent.epoch.memory
 	wished.tags = wished.tags[:0]
-	wished.list.reset()
+	for at := first; at < end; at++ {
+		wished.tags = append(wished.tags, w.entries[at].tag)
+	}
+	for _, l := range d.parent.pending {
+		l.warm(wished.tags)
+	}
+	memory.mu.RLock()
+	defer memory.mu.RUnlock()
+	memory.warm(wished.tags)
+	for at := first; at < end; at++ {
+		e := &w.entries[at]
+		value, found := d.parent.fromMemory(e.tag, w.key(e))
+		if e.value = value; !found {
+			wished.cold = append(wished.cold, uint32(at))
+		}
+	}
 }
 
 // readTables fills in the cold entries. In key order, a reader opens each table once and not for each key.
-func (d *Draft) readTables() {
-	w, cold := d.work, d.work.wished.cold
-	if len(cold) == 0 {
-		return
-	}
-	w.wished.cold = cold[:0]
-	tables := d.parent.epoch.tables
-	// Permanent keys gain nothing from order, so they go first and as they come.
-	permanent := 0
-	for i, at := range cold {
-		if kv.Permanent(w.key(&w.entries[at])) {
-			cold[i], cold[permanent], permanent = cold[permanent], at, permanent+1
-		}
-	}
-	slices.SortFunc(cold[permanent:], func(a, b uint32) int {
-		return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b]))
-	})
+func (d *Draft) readTables(cold []uint32) {
+	w, tables := d.work, d.parent.epoch.tables
 	err := tables.read(func(c *cursor) {
+		cold = slices.DeleteFunc(cold, func(at uint32) bool { return c.inGap(w.key(&w.entries[at])) })
+		// Permanent keys gain nothing from order, so they go first and as they come.
+		permanent := 0
+		for i, at := range cold {
+			if kv.Permanent(w.key(&w.entries[at])) {
+				cold[i], cold[permanent], permanent = cold[permanent], at, permanent+1
+			}
+		}
+		slices.SortFunc(cold[permanent:], func(a, b uint32) int {
+			return bytes.Compare(w.key(&w.entries[a]), w.key(&w.entries[b]))
+		})
 		for i, at := range cold {
 			if i < permanent && i%groupKeys == 0 {
 				w.warmPermanent(tables.keys, cold[i:min(permanent, i+groupKeys)])
 			}
 			e := &w.entries[at]
 			e.value = c.get(w.key(e))
-			e.fresh = e.value == nil
 		}
 	})
 	if err != nil {

@@ -161,11 +161,11 @@ func filled(t *testing.T) (dir, lastLog string, height uint64) {
 	t.Helper()
 	dir = t.TempDir()
 	s := mustOpen(t, dir, Options{GenerationBytes: tiny})
-	for fill(t, s, 30); len(s.epoch.active.blocks) < 3; {
+	for fill(t, s, 30); s.epoch.memory.own() < 3; {
 		fill(t, s, s.Height()+1)
 	}
 	must(t, s.Close())
-	return dir, logName(s.epoch.active.base + 1), s.Height()
+	return dir, logName(s.epoch.memory.start() + 1), s.Height()
 }
 
 func edit(t *testing.T, path string, change func([]byte) []byte) {

@@ -12,41 +12,38 @@ import (
 type sieve struct {
 	old    *cursor
 	staged *staged
-	// deleted are neighbours in the old tables. The cursor stands at the key after them.
+	// placed says that the cursor stands at the first old key after the last deletion, or at the end.
+	placed bool
+	// deleted are neighbours in the old tables, with no other write between them.
 	deleted [][]byte
 }
 
 // add keeps the key until flush.
 func (s *sieve) add(key, value []byte) {
-	it := s.old.iterator
-	if value == nil && len(s.deleted) > 0 && it.Valid() && !kv.Permanent(key) {
-		switch bytes.Compare(key, it.Key()[1:]) {
-		case -1:
-			return
-		case 0:
-			s.deleted = append(s.deleted, key)
-			it.Next()
-			return
+	if value != nil || kv.Permanent(key) {
+		s.flush()
+		if value != nil || s.old.get(key) != nil {
+			s.staged.add(key, value)
 		}
+		return
 	}
-	switch s.flush(); {
-	case value == nil && s.old.get(key) == nil:
-	case value != nil || kv.Permanent(key):
-		s.staged.add(key, value)
-	default:
+	it := s.old.iterator
+	if s.old.err != nil {
+		return
+	}
+	if !s.placed || it.Valid() && bytes.Compare(it.Key()[1:], key) < 0 {
+		s.flush()
+		s.old.key, s.placed = append(s.old.key[:1], key...), true
+		it.SeekGE(s.old.key)
+	}
+	if it.Valid() && bytes.Equal(it.Key()[1:], key) {
 		s.deleted = append(s.deleted, key)
-		// The seek of get cannot go on to other keys.
-		_ = it.SeekGE(s.old.key) && it.Next()
+		it.Next()
 	}
+	s.old.err = it.Error()
 }
 
 func (s *sieve) flush() {
-	if len(s.deleted) == 0 {
-		return
-	}
-	if s.old.err == nil {
-		s.old.err = s.old.iterator.Error()
-	}
 	if len(s.deleted) >= minRangeKeys {
 		s.staged.deleteRange(s.deleted[0], s.deleted[len(s.deleted)-1])
 	} else {

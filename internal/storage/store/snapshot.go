@@ -9,10 +9,8 @@ import (
 // epoch is where committed state lies between two rotations, newest first. The tables are pinned
 // as they were when it began, so later checkpoints do not show through.
 type epoch struct {
-	active *generation
-	// previous is checkpointed during this epoch.
-	previous *generation
-	tables   *pinnedTables
+	memory *generation
+	tables *pinnedTables
 	// earliest is the first height whose state is whole here.
 	earliest uint64
 	holders  atomic.Int64
@@ -40,8 +38,13 @@ type Snapshot struct {
 func (s *Snapshot) Height() uint64 { return s.committed + uint64(len(s.pending)) }
 
 // Get implements kv.Reader. It panics with a kv.Failure if the disk cannot be read.
-func (s *Snapshot) Get(key []byte) []byte {
-	if value, found := s.fromMemory(tagOf(key), key); found {
+func (s *Snapshot) Get(key []byte) []byte { return s.get(tagOf(key), key) }
+
+func (s *Snapshot) get(tag uint32, key []byte) []byte {
+	s.epoch.memory.mu.RLock()
+	value, found := s.fromMemory(tag, key)
+	s.epoch.memory.mu.RUnlock()
+	if found {
 		return value
 	}
 	return s.fromTables(key)
@@ -53,17 +56,14 @@ func (s *Snapshot) Release() {
 	s.epoch, s.pending = nil, nil
 }
 
+// fromMemory needs the generation's lock.
 func (s *Snapshot) fromMemory(tag uint32, key []byte) (value []byte, found bool) {
 	for i := len(s.pending) - 1; i >= 0; i-- {
 		if value, found := s.pending[i].get(tag, key); found {
 			return value, true
 		}
 	}
-	active := s.epoch.active
-	if value, found := active.get(tag, key, s.committed); found {
-		return value, true
-	}
-	return s.epoch.previous.get(tag, key, active.base)
+	return s.epoch.memory.get(tag, key, s.committed)
 }
 
 func (s *Snapshot) fromTables(key []byte) (value []byte) {

@@ -8,28 +8,26 @@ import (
 	"slices"
 )
 
-// sortedWithout yields, in key order, the last write to each key of a finished generation that
-// another has not written by a height.
-func (g *generation) sortedWithout(other *generation, height uint64) iter.Seq2[[]byte, []byte] {
-	writes := g.without(other, height)
+// sorted yields writes to distinct keys, in key order.
+func (b blocks) sorted(writes []position) iter.Seq2[[]byte, []byte] {
 	// The keys are scattered over megabytes of values. Sorting looks at each many times, so they are copied together.
 	list := keyList{ends: make([]int, 0, len(writes)), keys: make([]byte, 0, len(writes)*usualKeyBytes)}
-	for key := range g.each(writes) {
+	for key := range b.each(writes) {
 		list.add(key)
 	}
 	sorted := make([]position, len(writes))
 	for to, from := range list.order() {
 		sorted[to] = writes[from]
 	}
-	return g.each(sorted)
+	return b.each(sorted)
 }
 
-func (g *generation) each(writes []position) iter.Seq2[[]byte, []byte] {
+func (b blocks) each(writes []position) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for group := range slices.Chunk(writes, groupKeys) {
-			g.warmWrites(group)
+			b.warm(group)
 			for _, p := range group {
-				if !yield(g.write(p)) {
+				if !yield(b.write(p)) {
 					return
 				}
 			}
@@ -44,14 +42,14 @@ type keyList struct {
 	keys []byte
 	ends []int
 	mask uint64
+	// spare is as long as the words that are being sorted.
+	spare []uint64
 }
 
 func (l *keyList) add(key []byte) {
 	l.keys = append(l.keys, key...)
 	l.ends = append(l.ends, len(l.keys))
 }
-
-func (l *keyList) reset() { l.keys, l.ends = l.keys[:0], l.ends[:0] }
 
 func (l *keyList) key(i int) []byte {
 	if i == 0 {
@@ -69,6 +67,7 @@ func (l *keyList) order() []uint64 {
 		words[i] = uint64(i)
 	}
 	l.mask = 1<<((bits.Len(uint(len(words)))+7)/8*8) - 1
+	l.spare = make([]uint64, len(words))
 	l.sort(words, 0)
 	for i := range words {
 		words[i] &= l.mask
@@ -84,14 +83,12 @@ func (l *keyList) sort(words []uint64, depth int) {
 		slices.SortFunc(words, func(a, b uint64) int { return bytes.Compare(l.keyOf(a), l.keyOf(b)) })
 		return
 	}
+	var differing uint64
 	for i, word := range words {
-		var next [8]byte
-		if key := l.keyOf(word); len(key) > depth {
-			copy(next[:], key[depth:])
-		}
-		words[i] = binary.BigEndian.Uint64(next[:])&^l.mask | word&l.mask
+		words[i] = wordAt(l.keyOf(word), depth)&^l.mask | word&l.mask
+		differing |= words[i] ^ words[0]
 	}
-	slices.Sort(words)
+	l.sortBy(words, differing&^l.mask)
 	for len(words) > 0 {
 		n := 1
 		for n < len(words) && words[n]&^l.mask == words[0]&^l.mask {
@@ -102,4 +99,42 @@ func (l *keyList) sort(words []uint64, depth int) {
 		}
 		words = words[n:]
 	}
+}
+
+// wordAt returns eight bytes of a key, or as many as it has and then zeros.
+func wordAt(key []byte, depth int) (word uint64) {
+	if len(key) >= depth+8 {
+		return binary.BigEndian.Uint64(key[depth:])
+	}
+	for i := depth; i < len(key); i++ {
+		word |= uint64(key[i]) << (56 - 8*(i-depth))
+	}
+	return word
+}
+
+// sortBy orders words by the only bits in which they differ, with a counting sort for each byte that has any.
+func (l *keyList) sortBy(words []uint64, differing uint64) {
+	const fewWords = 64
+	if len(words) < fewWords && differing != 0 {
+		slices.Sort(words)
+		return
+	}
+	from, to := words, l.spare[:len(words)]
+	for differing != 0 {
+		shift := bits.TrailingZeros64(differing)
+		var starts [256]uint32
+		for _, word := range from {
+			starts[byte(word>>shift)]++
+		}
+		var sum uint32
+		for i, count := range starts {
+			starts[i], sum = sum, sum+count
+		}
+		for _, word := range from {
+			to[starts[byte(word>>shift)]] = word
+			starts[byte(word>>shift)]++
+		}
+		from, to, differing = to, from, differing&^(0xff<<shift)
+	}
+	copy(words, from)
 }

@@ -119,7 +119,7 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	s.mu.Lock()
 	oldest := s.pending[0]
 	s.mu.Unlock()
-	s.epoch.active.add(oldest, s.ahead.bytes)
+	s.epoch.memory.add(oldest, s.ahead.bytes)
 	s.ahead = writtenAhead{}
 
 	s.mu.Lock()

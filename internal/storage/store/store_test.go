@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -126,10 +127,22 @@ func TestMemoryAndLogStayBoundedAsHistoryGrows(t *testing.T) {
 	fill(t, s, 1000)
 	files, err := s.log.dir.numbered(logPrefix)
 	must(t, err)
-	if weight := s.epoch.active.weight + s.epoch.previous.weight; weight > 3*tiny || len(files) > 2 {
+	if weight := s.epoch.memory.held(); weight > 3*tiny || len(files) > 2 {
 		t.Fatalf("%d bytes are cached and %d log files are kept", weight, len(files))
 	}
 	checkScripted(t, s, 1000)
+}
+
+// held is the weight of a generation's own blocks and those that it inherited.
+func (g *generation) held() int {
+	weight := g.weight
+	for _, block := range g.blocks[:g.inherited] {
+		weight += blockOverheadBytes + sizeOf(block.parts())
+		for range block.all() {
+			weight += writeOverheadBytes
+		}
+	}
+	return weight
 }
 
 func TestLargeBlockSpansSeveralTables(t *testing.T) {
@@ -164,6 +177,11 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 		prefix := make([]byte, rapid.SampledFrom([]int{0, 5, 16, 600}).Draw(t, "prefix"))
 		keys := rapid.SliceOfDistinct(rapid.SliceOfN(rapid.ByteRange(0, 1), 0, 20),
 			func(k []byte) string { return string(k) }).Draw(t, "keys")
+		// Only many keys with one beginning are sorted by counting.
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		for i := range rapid.SampledFrom([]int{0, 100, 1000}).Draw(t, "more") {
+			keys = append(keys, fmt.Appendf(nil, "%c%x/%d", 2+random.IntN(3), random.Uint64()>>random.IntN(64), i))
+		}
 		var writes []byte
 		var want, got []string
 		for _, key := range keys {
@@ -172,7 +190,8 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 		}
 		g := newGeneration(0)
 		g.add(readLayer(writes), 0)
-		for key := range g.sortedWithout(newGeneration(0), 0) {
+		blocks, last := g.successor().unsuperseded(1)
+		for key := range blocks.sorted(last) {
 			got = append(got, string(key))
 		}
 		if slices.Sort(want); !slices.Equal(got, want) {
@@ -181,14 +200,14 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 	})
 }
 
-func TestDigestDependsOnTheWritesAlone(t *testing.T) {
+func TestSortedDigestDependsOnTheWritesAlone(t *testing.T) {
 	s := mustOpen(t, "data", Options{FS: vfs.NewMem()})
 	defer s.Close()
 	digest := func(write func(d *Draft)) string {
 		d := s.Begin()
 		defer d.Abandon()
 		write(d)
-		sum := d.Digest()
+		sum := d.SortedDigest()
 		return hex.EncodeToString(sum[:])
 	}
 	a, b, c := []byte("a"), []byte("b"), []byte("c")

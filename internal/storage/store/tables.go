@@ -111,6 +111,8 @@ type cursor struct {
 	keys     pinnedKeys
 	key      []byte
 	err      error
+	// gaps has one for each kind of key that has been sought.
+	gaps [256]*gap
 }
 
 func (t *tables) pin() (*pinnedTables, error) {
@@ -137,7 +139,7 @@ func (p *pinnedTables) read(use func(*cursor)) error {
 }
 
 func (c *cursor) get(key []byte) (value []byte) {
-	if c.err != nil {
+	if c.err != nil || c.inGap(key) {
 		return nil
 	}
 	if kv.Permanent(key) {
@@ -149,6 +151,7 @@ func (c *cursor) get(key []byte) (value []byte) {
 		value = slices.Clone(c.iterator.Value())
 	}
 	c.err = c.iterator.Error()
+	c.noteSeek(value == nil)
 	return value
 }
 

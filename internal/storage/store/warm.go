@@ -20,19 +20,9 @@ func (w *writes) warm(at uint32) uint32 {
 }
 
 //go:noinline
-func (w *workspace) warm(tags []uint32) (sum uint32) {
-	mask := uint32(len(w.slots) - 1)
-	for _, tag := range tags {
-		sum += w.slots[tag&mask].tag
-	}
-	return sum
-}
-
-//go:noinline
-func (l *layer) warmSlots(group []layerSlot) (sum uint32) {
-	mask := uint32(len(l.slots) - 1)
-	for _, write := range group {
-		sum += l.slots[write.tag&mask].tag
+func (l *layer) warmPlaces(group []place) (sum uint32) { //nolint:unparam // see above
+	for _, p := range group {
+		sum += l.writes.warm(p.at)
 	}
 	return sum
 }
@@ -44,9 +34,7 @@ func (l *layer) warm(tags []uint32) (sum uint32) {
 		sum += l.slots[tag&mask].tag
 	}
 	for _, tag := range tags {
-		if slot := l.slots[tag&mask]; slot.tag == tag {
-			sum += l.writes.warm(slot.at)
-		}
+		sum += l.writes.warm(l.placeOf(l.slots[tag&mask], tag).at)
 	}
 	return sum
 }
@@ -68,20 +56,9 @@ func (g *generation) warm(tags []uint32) (sum uint32) { //nolint:unparam // see 
 }
 
 //go:noinline
-func (g *generation) warmWrites(group []position) (sum uint32) { //nolint:unparam // see above
+func (b blocks) warm(group []position) (sum uint32) { //nolint:unparam // see above
 	for _, p := range group {
-		sum += g.blocks[p.block].warm(p.at)
+		sum += b[p.block].warm(p.at)
 	}
 	return sum
-}
-
-func (s *Snapshot) warm(tags []uint32) {
-	for _, l := range s.pending {
-		l.warm(tags)
-	}
-	for _, g := range [...]*generation{s.epoch.active, s.epoch.previous} {
-		g.mu.RLock()
-		g.warm(tags)
-		g.mu.RUnlock()
-	}
 }
