@@ -67,6 +67,8 @@ type Ledger struct {
 	Keys []ed25519.PrivateKey
 	// Blocks are by height, from 1.
 	Blocks []Block
+	// PartOf, if set, has a block do its queued work after each so many transactions.
+	PartOf int
 
 	t         testing.TB
 	sequences map[txn.Session]uint64
@@ -156,6 +158,9 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 			err = making.Apply(tx)
 		}
 		block.Errors = append(block.Errors, err)
+		if l.PartOf > 0 && len(block.Errors)%l.PartOf == 0 {
+			making.Work(l.Env.Steps, l.Env.Bytes)
+		}
 	}
 	block.Output = making.End()
 	header := quorum.Header{
