@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -109,7 +108,7 @@ type Block struct {
 	worked int
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
-	// settledChild means that one of the block's outcomes has a parent.
+	// settledChild means that an outcome that is not hashed yet has a parent.
 	settledChild bool
 
 	handler handlerContext
@@ -265,19 +264,9 @@ func (b *Block) End() Output {
 		b.store.Delete(agendaKey)
 	}
 
-	seed := &b.env.Proposal.Seed
-	if outcomes := b.events.Outcomes; len(outcomes) > 0 {
-		if b.settledChild {
-			var err error
-			outcomes, err = event.ConcealParents(outcomes, seed)
-			mustDecode("outcome", err)
-		}
-		out.Statements = append(out.Statements, b.claimTree(route.OutcomesTopic, outcomes, seed.AppendOutcomeSalt))
-	}
-	if len(b.events.Verdicts) > 0 {
-		out.Statements = append(out.Statements,
-			b.claimTree(route.VerdictsTopic, b.events.Verdicts, seed.AppendVerdictSalt))
-	}
+	b.hashEvents()
+	b.claimTree(route.OutcomesTopic, &b.outcomes, &out)
+	b.claimTree(route.VerdictsTopic, &b.verdicts, &out)
 	if b.rotation != nil {
 		out.Statements = append(out.Statements, b.claim(route.RotationTopic, b.rotation.Encode()))
 	}
@@ -288,9 +277,9 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
-	out.Events, out.Stats = b.release(), b.stats
+	out.Events, out.Stats = b.takeEvents(), b.stats
 	if len(out.Events.Outcomes) > 0 || len(out.Events.Verdicts) > 0 {
-		out.Events.Seed = slices.Clone(seed[:])
+		out.Events.Seed = slices.Clone(b.env.Proposal.Seed[:])
 	}
 	b.broker.keepScratch(b.scratch, b.stats.Steps)
 	b.scratch = nil
@@ -302,12 +291,6 @@ func (b *Block) claim(topic route.Topic, value []byte) []byte {
 	return route.Claim{
 		Topic: topic, Network: config.Network, Ledger: config.Ledger, Height: b.env.Height, Value: value,
 	}.Statement()
-}
-
-func (b *Block) claimTree(topic route.Topic, section []byte, salt merkle.Salt) []byte {
-	root, _, err := b.hasher.HashSalted(section, salt)
-	mustDecode("event", err)
-	return b.claim(topic, root[:])
 }
 
 func (b *Block) notice(kind event.NoticeKind, peer, text string) {

@@ -48,7 +48,7 @@ func (b *Block) decide(p *pair) bool {
 		b.noteVerdict(p, &call, service, &m, ruled.reason)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
-	b.emit(outgoing{
+	b.emit(&outgoing{
 		p, route.Message{
 			Kind: route.Receipt, Pair: p.name, Index: call.Index, Reason: ruled.reason, Body: ruled.result,
 		}, uint64(len(call.Body)),

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/merkle"
 )
 
 // scratch is a block's working memory. The next block reuses it, since growing it afresh cost more
@@ -16,16 +15,18 @@ type scratch struct {
 	// arrivals are the messages of all the block's deliveries.
 	arrivals []arrival
 	releases []release
-	// outgoing has the slice that each peer's route collected its fresh messages in.
-	outgoing map[string][]outgoing
-	results  []event.Result
-	events   event.Block
-	wishes   wishes
-	keyIDs   []keyID
-	ended    endedKeys
+	// drafts are by peer.
+	drafts  map[string]*draft
+	results []event.Result
+	// The sections of events are the block's own, and outlive it. usual has their sizes in recent blocks.
+	events             event.Block
+	usual              [sections]forecast
+	outcomes, verdicts sectionTree
+	wishes             wishes
+	keyIDs             []keyID
+	ended              endedKeys
 	// page is where a pair's settled log grows.
-	page   []byte
-	hasher merkle.Builder
+	page []byte
 	// value is where a record is encoded before it is kept.
 	value []byte
 
@@ -37,9 +38,10 @@ const oversizedFactor, oversizedBlocks = 16, 16
 
 func (b *Broker) takeScratch() *scratch {
 	if s := b.spare.Swap(nil); s != nil {
+		s.empty()
 		return s
 	}
-	s := &scratch{cache: newCache(), outgoing: map[string][]outgoing{}}
+	s := &scratch{cache: newCache(), drafts: map[string]*draft{}}
 	s.wishes.all = s.wishes.each
 	return s
 }
@@ -60,22 +62,32 @@ func emptied[T any](items []T) []T {
 	return items[:0]
 }
 
-// release returns the block's events, and empties the scratch.
-func (s *scratch) release() (events event.Block) {
-	for _, section := range [...][2]*[]byte{
-		{&events.Results, &s.events.Results}, {&events.Outcomes, &s.events.Outcomes},
-		{&events.Verdicts, &s.events.Verdicts},
-		{&events.Offers, &s.events.Offers}, {&events.Logs, &s.events.Logs}, {&events.Notices, &s.events.Notices},
-	} {
-		if kept, used := section[0], section[1]; len(*used) > 0 {
-			*kept, *used = bytes.Clone(*used), (*used)[:0]
-		}
+const sections = 6
+
+func sectionsOf(events *event.Block) [sections]*[]byte {
+	return [...]*[]byte{
+		&events.Results, &events.Outcomes, &events.Verdicts, &events.Offers, &events.Logs, &events.Notices,
 	}
-	for peer, r := range s.routes {
-		if cap(r.fresh) > oversizedFactor*(len(r.fresh)+64) {
-			delete(s.outgoing, peer)
-		} else if r.fresh != nil {
-			s.outgoing[peer] = emptied(r.fresh)
+}
+
+func (s *scratch) takeEvents() (events event.Block) {
+	events, s.events = s.events, event.Block{}
+	for i, section := range sectionsOf(&events) {
+		s.usual[i].learn(len(*section))
+		*section = fitted(*section)
+	}
+	return events
+}
+
+// empty comes at the start of the next block, where nothing waits for it, and where it brings the memory into
+// the processor's cache.
+func (s *scratch) empty() {
+	for i, section := range sectionsOf(&s.events) {
+		*section = make([]byte, 0, s.usual[i].room())
+	}
+	for _, r := range s.routes {
+		if r.draft != nil {
+			r.draft.empty()
 		}
 	}
 	clear(s.routes)
@@ -88,7 +100,25 @@ func (s *scratch) release() (events event.Block) {
 	s.shareSlab.reset()
 	s.dirtyPairs, s.dirtyShares, s.arrivals = emptied(s.dirtyPairs), emptied(s.dirtyShares), emptied(s.arrivals)
 	s.releases, s.results = emptied(s.releases), emptied(s.results)
-	return events
+}
+
+// forecast is the size of something that each block makes and hands over. With it the bytes are usually written
+// once, where they stay.
+type forecast int
+
+func (f *forecast) learn(size int) { *f = max(forecast(size), *f*3/4) }
+
+func (f forecast) room() int { return int(f + f/4) }
+
+// fitted returns bytes to be kept, which waste no more memory than they use.
+func fitted(made []byte) []byte {
+	switch {
+	case len(made) == 0:
+		return nil
+	case cap(made) > 2*len(made):
+		return bytes.Clone(made)
+	}
+	return made[:len(made):len(made)]
 }
 
 // cache is the records that have been decoded, by their ids.

@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"slices"
-
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -15,81 +13,62 @@ type Sealed struct {
 	Body     []byte
 }
 
-// outgoing is a message on its way into a segment.
-type outgoing struct {
-	pair    *pair
-	message route.Message
-	// callBytes is, for a receipt, the size of the call that it answers.
-	callBytes uint64
-}
-
-// size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body.
-func (o *outgoing) size() uint64 {
-	const fixed = route.MaxMessageOverhead - 2*route.MaxNameBytes
-	return uint64(fixed + len(o.message.Pair.From) + len(o.message.Pair.To) + len(o.message.Body))
-}
-
-func (b *Block) emit(o outgoing) {
-	r := o.pair.routes
-	if r.fresh == nil {
-		r.fresh = b.outgoing[r.peer.Name]
-	}
-	r.fresh = append(r.fresh, o)
-	b.touch(o.pair)
-}
-
 // seal cuts the route's segments for this block.
 func (b *Block) seal(r *peerRoutes, out *Output) {
 	terms := &r.peer.Send
-	messages := b.admitToRoute(r)
+	b.admitToRoute(r)
 	if r.unsealed.len() > 0 {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	if b.rotation != nil {
-		messages = append(slices.Clip(messages),
-			outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
+		b.draftOf(r).add(&outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
+	}
+	if segments := b.draftOf(r).segments; len(segments) > 0 {
+		for i := range segments {
+			b.cut(r, &segments[i], out)
+		}
+		return
 	}
 	// The peer stops deciding a pair at PairBytes of unacked results, so the ack must not wait that long (R13).
 	// With its window filling, it must also be able to tell stuck callees from a silent ledger.
 	filling := r.owedMessages > 0 &&
 		(4*r.inbound.calls >= r.peer.Accept.RouteCalls || 4*r.inbound.bytes >= r.peer.Accept.RouteBytes)
-	if len(messages) == 0 && (filling || 4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes) {
-		b.cut(r, nil, 0, out)
-	}
-	for len(messages) > 0 {
-		count, size := 1, messages[0].size()
-		for ; count < len(messages) && size+messages[count].size() <= terms.SegmentBytes; count++ {
-			size += messages[count].size()
-		}
-		b.cut(r, messages[:count], size, out)
-		messages = messages[count:]
+	if filling || 4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes {
+		b.cut(r, new(openSegment), out)
 	}
 }
 
-// admitToRoute picks the messages to seal. A route is first in, first out from here on, so it takes
-// no more than the peer's intake rate, and when that is too little each pair gets a turn (R9).
-func (b *Block) admitToRoute(r *peerRoutes) []outgoing {
+// intakeOf is what the peer takes in one block.
+func (b *Block) intakeOf(r *peerRoutes) (messages, bytes uint64) {
 	intervalMs := uint64(b.env.Interval.Milliseconds())
-	maxMessages := max(1, r.peer.Send.IntakeMessages*intervalMs/1000)
-	maxBytes := max(1, r.peer.Send.IntakeBytes*intervalMs/1000)
-	var size uint64
-	for i := range r.fresh {
-		size += r.fresh[i].size()
-	}
-	if r.unsealed.len() == 0 && uint64(len(r.fresh)) <= maxMessages && size <= maxBytes {
-		return r.fresh
-	}
+	return max(1, r.peer.Send.IntakeMessages*intervalMs/1000), max(1, r.peer.Send.IntakeBytes*intervalMs/1000)
+}
 
-	for i := range r.fresh {
-		o := &r.fresh[i]
+// takesAll reports whether the route can seal all of the block's messages so far.
+func (b *Block) takesAll(r *peerRoutes) bool {
+	maxMessages, maxBytes := b.intakeOf(r)
+	return r.unsealed.len() == 0 && r.draft.messages <= maxMessages && r.draft.size <= maxBytes
+}
+
+// admitToRoute leaves the messages to seal in the route's draft. A route is first in, first out from here on, so it
+// takes no more than the peer's intake rate, and when that is too little each pair gets a turn (R9).
+func (b *Block) admitToRoute(r *peerRoutes) {
+	d := b.draftOf(r)
+	if b.takesAll(r) {
+		if d.segmentBytes != r.peer.Send.SegmentBytes {
+			b.takeBack(r, d.add)
+		}
+		return
+	}
+	r.unsealedMessages += d.messages
+	b.takeBack(r, func(o *outgoing) {
 		if o.pair.outbox.len() == 0 {
 			r.unsealed.push(o.pair.id)
 		}
 		o.pair.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
-	}
-	r.unsealedMessages += uint64(len(r.fresh))
-	var admitted []outgoing
-	for size = 0; r.unsealed.len() > 0 && uint64(len(admitted)) < maxMessages && size < maxBytes; {
+	})
+	maxMessages, maxBytes := b.intakeOf(r)
+	for r.unsealed.len() > 0 && d.messages < maxMessages && d.size < maxBytes {
 		p := b.pairByID(b.pop(&r.unsealed))
 		stored := codec.NewReader(b.pop(&p.outbox))
 		o := outgoing{pair: p, callBytes: stored.Uint(), message: route.ReadMessage(&stored)}
@@ -97,11 +76,9 @@ func (b *Block) admitToRoute(r *peerRoutes) []outgoing {
 		if p.outbox.len() > 0 {
 			r.unsealed.push(p.id)
 		}
-		b.touch(p)
-		admitted, size = append(admitted, o), size+o.size()
+		b.emit(&o)
 	}
-	r.unsealedMessages -= uint64(len(admitted))
-	return admitted
+	r.unsealedMessages -= d.messages
 }
 
 // segmentRecord is what is kept of a segment, beside its body, until it is acked.
@@ -134,33 +111,17 @@ func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 	return record
 }
 
-func (b *Block) cut(r *peerRoutes, messages []outgoing, size uint64, out *Output) {
-	body := make([]byte, 0, route.SaltMessageBytes+size)
-	if len(messages) > 0 {
-		body = b.env.Proposal.Seed.AppendSaltMessage(body, uint64(len(out.Statements)))
-	}
-	for i := range messages {
-		if body = messages[i].message.AppendTo(body); messages[i].message.Kind == route.Call {
-			r.sealedCalls++
-		}
-	}
-	root, last, err := b.hasher.HashRecords(body)
-	mustDecode("segment", err)
-	previous := r.head.Link
+func (b *Block) cut(r *peerRoutes, segment *openSegment, out *Output) {
+	position, previous := uint64(len(out.Statements)), r.head.Link
+	body, root := segment.close(&b.env.Proposal.Seed, position)
 	r.head, r.owedMessages, r.owedBytes, r.dirty = r.head.Next(root), 0, 0, true
+	r.sealedCalls += segment.calls
 
-	kept := segmentRecord{
-		head: r.head, previous: previous, height: b.env.Height, position: uint64(len(out.Statements)),
-		sealedCalls: r.sealedCalls,
-		cutMs:       b.nowMs, rotation: len(last) > 0 && route.Kind(last[0]) == route.Rotation,
+	record := segmentRecord{
+		head: r.head, previous: previous, height: b.env.Height, position: position, sealedCalls: r.sealedCalls,
+		cutMs: b.nowMs, rotation: segment.rotation, tally: segment.tally,
 	}
-	record := kept.append(b.value[:0])
-	for i := range messages {
-		if o := &messages[i]; o.message.Kind == route.Receipt {
-			record = codec.AppendUints(o.message.Pair.Append(record), o.callBytes, uint64(len(o.message.Body)))
-		}
-	}
-	b.set(b.keys.numbered(tagSegment, r.id, r.head.Segment), record)
+	b.set(b.keys.numbered(tagSegment, r.id, r.head.Segment), record.append(b.value[:0]))
 	if len(body) > 0 {
 		b.store.Set(b.keys.numbered(tagBody, r.id, r.head.Segment), body)
 	}

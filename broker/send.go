@@ -162,7 +162,7 @@ func (b *Block) save(s *send) {
 	}
 	b.setCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record)
-	b.emit(outgoing{pair: p, message: s.message})
+	b.emit(&outgoing{pair: p, message: s.message})
 	if b.handler.queued {
 		b.produced += len(s.message.Body)
 	}
@@ -210,6 +210,6 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 	}
 	record.cancelSent = true
 	b.setCall(p, known.index, &record)
-	b.emit(outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
+	b.emit(&outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
 	return event.Result{Code: event.Done}
 }

@@ -48,7 +48,7 @@ type peerRoutes struct {
 
 	// The rest lasts for one block.
 	dirty   bool
-	fresh   []outgoing
+	draft   *draft
 	unasked uint64
 }
 

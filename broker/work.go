@@ -79,6 +79,7 @@ func (b *Block) Work(steps, bytes int) {
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
 	b.workReady()
 	b.env, b.worked = whole, b.worked+b.stats.Steps-before
+	b.prepareEnd()
 }
 
 // inTurn goes round the routes for as long as they want turns and the block has them. It returns

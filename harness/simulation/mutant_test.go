@@ -54,7 +54,7 @@ var mutants = []mutant{
 	},
 	{"thaw pardons nothing", "broker/admin.go", "b.grantPardon(change.Thaw)", "_ = b", "a replay made"},
 	{"rotation is not taken", "broker/deliver.go", "if !checked.Next.Root.Equal(receiver.Root) {", "if false {", ""},
-	{"ack never travels alone", "broker/seal.go", "b.cut(r, nil, 0, out)", "_ = out", ""},
+	{"ack never travels alone", "broker/seal.go", "b.cut(r, new(openSegment), out)", "_ = out", ""},
 	{"unsealed messages make no block due", "broker/state.go", " || len(a.sealing) > 0", "", ""},
 	{
 		"deadline is judged a block late", "broker/decide.go", "b.nowMs > call.DeadlineMs",

@@ -33,10 +33,10 @@ func ParentOf(ledger string, encoded []byte) *ferryv1.Parent {
 	return &ferryv1.Parent{Pair: pair, Index: parent.Index}
 }
 
-// ConcealParents returns a block's outcomes as its tree has them, with a salted hash in place of each
-// parent. A parent may name a third ledger, which the reader of a proof need not learn of (R18).
-func ConcealParents(outcomes []byte, seed *route.Seed) ([]byte, error) {
-	concealed, position := make([]byte, 0, len(outcomes)), uint64(0)
+// ConcealParents returns a block's outcomes from a position on as its tree has them, with a salted hash in place
+// of each parent. A parent may name a third ledger, which the reader of a proof need not learn of (R18).
+func ConcealParents(outcomes []byte, seed *route.Seed, position uint64) ([]byte, error) {
+	concealed := make([]byte, 0, len(outcomes))
 	for outcome, err := range Outcomes(outcomes) {
 		if err != nil {
 			return nil, err

@@ -31,6 +31,9 @@ type Builder struct {
 	count       uint64
 	// peaks are the roots of the complete subtrees so far, largest first.
 	peaks []Hash
+	// open means that the first leaf is still to come. The first peak is then unknown, and path leads up to it.
+	open bool
+	path []Hash
 }
 
 func (b *Builder) leafHash(leaf []byte) Hash { return b.hash(leafPrefix, leaf) }
@@ -47,16 +50,29 @@ func (b *Builder) hash(prefix, leaf []byte) Hash {
 }
 
 // Add appends a leaf.
-func (b *Builder) Add(leaf []byte) { b.addNode(b.leafHash(leaf)) }
+func (b *Builder) Add(leaf []byte) { b.addNode(b.leafHash(leaf), 1) }
 
-func (b *Builder) addNode(peak Hash) {
-	for carry := b.count; carry&1 == 1; carry >>= 1 {
-		last := len(b.peaks) - 1
-		peak = nodeHash(&b.peaks[last], &peak)
-		b.peaks = b.peaks[:last]
+// Len counts the leaves so far.
+func (b *Builder) Len() uint64 { return b.count }
+
+// addNode appends a complete subtree of so many leaves, which must divide the number so far.
+func (b *Builder) addNode(peak Hash, leaves uint64) {
+	for carry := b.count / leaves; carry&1 == 1; carry >>= 1 {
+		peak = b.join(&peak)
 	}
 	b.peaks = append(b.peaks, peak)
-	b.count++
+	b.count += leaves
+}
+
+// join takes off the last peak, and returns its parent with a node on its right.
+func (b *Builder) join(right *Hash) Hash {
+	last := len(b.peaks) - 1
+	left := &b.peaks[last]
+	if b.peaks = b.peaks[:last]; b.open && last == 0 {
+		b.path = append(b.path, *right)
+		return Hash{}
+	}
+	return nodeHash(left, right)
 }
 
 // Finish returns the root and empties the builder.
@@ -65,11 +81,23 @@ func (b *Builder) Finish() Hash {
 		return sha256.Sum256(nil)
 	}
 	root := b.peaks[len(b.peaks)-1]
-	for i := len(b.peaks) - 2; i >= 0; i-- {
-		root = nodeHash(&b.peaks[i], &root)
+	b.count, b.peaks = 0, b.peaks[:len(b.peaks)-1]
+	for len(b.peaks) > 0 {
+		root = b.join(&root)
 	}
-	b.count, b.peaks = 0, b.peaks[:0]
 	return root
+}
+
+// Open starts a new tree whose first leaf is not known yet. It ends with Close.
+func (b *Builder) Open() {
+	b.count, b.peaks, b.open, b.path = 1, append(b.peaks[:0], Hash{}), true, b.path[:0]
+}
+
+// Close is Finish for a tree that began with Open. It hashes only the nodes above the first leaf and the last.
+func (b *Builder) Close(first []byte) Hash {
+	b.Finish()
+	b.open = false
+	return Path{Siblings: b.path}.above(b.leafHash(first))
 }
 
 // Tree keeps every level, to prove any leaf.
@@ -129,8 +157,9 @@ type Path struct {
 }
 
 // Root is the root of a tree that has leaf at the end of this path.
-func (p Path) Root(leaf []byte) Hash {
-	hash := new(Builder).leafHash(leaf)
+func (p Path) Root(leaf []byte) Hash { return p.above(new(Builder).leafHash(leaf)) }
+
+func (p Path) above(hash Hash) Hash {
 	for i := range p.Siblings {
 		if p.Left>>i&1 == 1 {
 			hash = nodeHash(&p.Siblings[i], &hash)

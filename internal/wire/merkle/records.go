@@ -16,7 +16,7 @@ const (
 )
 
 // HashRecords finds the root of a run of byte strings, each after its length, and returns the last of
-// them. The builder must be empty, and is left so. A long run is hashed on several threads.
+// them. The builder must be empty, and is left so.
 func (b *Builder) HashRecords(records []byte) (root Hash, last []byte, err error) {
 	return b.HashSalted(records, nil)
 }
@@ -26,55 +26,65 @@ type Salt func(out []byte, position uint64) []byte
 
 // HashSalted is HashRecords with a salt in each leaf, so that one leaf's path confirms no guess at another.
 func (b *Builder) HashSalted(records []byte, salt Salt) (root Hash, last []byte, err error) {
-	subtrees := make([][]byte, 0, 1)
-	r := codec.NewReader(records)
-	for r.Len() > 0 {
-		for n := 0; n < subtreeLeaves && r.Len() > 0; n++ {
-			last = r.Bytes()
-		}
-		size := len(records) - r.Len()
-		subtrees, records = append(subtrees, records[:size]), records[size:]
-	}
-	if r.Err() != nil {
-		return Hash{}, nil, r.Err()
-	}
-	switch len(subtrees) {
-	case 0:
-		return b.Finish(), nil, nil
-	case 1:
-		return b.hashSubtree(subtrees[0], 0, salt), last, nil
-	}
-	for _, node := range b.hashSubtrees(subtrees, salt) {
-		b.addNode(node)
+	if last, err = b.AddRecords(records, salt); err != nil {
+		return Hash{}, nil, err
 	}
 	return b.Finish(), last, nil
 }
 
-func (b *Builder) hashSubtrees(subtrees [][]byte, salt Salt) []Hash {
-	nodes := make([]Hash, len(subtrees))
+// AddRecords appends a leaf for each record and returns the last, or appends none if they are malformed.
+// The salt may be nil. A long run is hashed on several threads.
+func (b *Builder) AddRecords(records []byte, salt Salt) (last []byte, err error) {
+	// starts has the offset of each leaf that would begin a subtree.
+	var starts []int
+	r := codec.NewReader(records)
+	for position := b.count; r.Len() > 0; position++ {
+		if position%subtreeLeaves == 0 && position > 0 {
+			starts = append(starts, len(records)-r.Len())
+		}
+		last = r.Bytes()
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	if threads := (len(starts) + 1) / subtreesPerThread; threads > 1 {
+		b.addLeaves(records[:starts[0]], b.count, salt)
+		b.addSubtrees(records, starts, salt, min(threads, runtime.GOMAXPROCS(0)))
+		records = records[starts[len(starts)-1]:]
+	}
+	b.addLeaves(records, b.count, salt)
+	return last, nil
+}
+
+// addSubtrees appends the complete subtree between each two starts.
+func (b *Builder) addSubtrees(records []byte, starts []int, salt Salt, threads int) {
+	nodes := make([]Hash, len(starts)-1)
 	var taken atomic.Int64
-	work := func(own *Builder) {
+	work := func() {
+		var own Builder
 		for i := int(taken.Add(1)) - 1; i < len(nodes); i = int(taken.Add(1)) - 1 {
-			nodes[i] = own.hashSubtree(subtrees[i], uint64(i)*subtreeLeaves, salt)
+			own.addLeaves(records[starts[i]:starts[i+1]], b.count+uint64(i)*subtreeLeaves, salt)
+			nodes[i] = own.Finish()
 		}
 	}
 	var others sync.WaitGroup
-	for range min(len(subtrees)/subtreesPerThread, runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(func() { work(new(Builder)) })
+	for range threads - 1 {
+		others.Go(work)
 	}
-	work(b)
+	work()
 	others.Wait()
-	return nodes
+	for _, node := range nodes {
+		b.addNode(node, subtreeLeaves)
+	}
 }
 
-func (b *Builder) hashSubtree(records []byte, position uint64, salt Salt) Hash {
+func (b *Builder) addLeaves(records []byte, position uint64, salt Salt) {
 	for r := codec.NewReader(records); r.Len() > 0; position++ {
 		prefix := leafPrefix
 		if salt != nil {
 			b.prefix = salt(append(b.prefix[:0], leafPrefix...), position)
 			prefix = b.prefix
 		}
-		b.addNode(b.hash(prefix, r.Bytes()))
+		b.addNode(b.hash(prefix, r.Bytes()), 1)
 	}
-	return b.Finish()
 }

@@ -34,3 +34,30 @@ func TestLongRunsOfRecordsHaveTheRootOfTheirTree(t *testing.T) {
 		}
 	}
 }
+
+func TestATreeMayGrowInRunsAndGetItsFirstLeafLast(t *testing.T) {
+	var builder merkle.Builder
+	salt := func(out []byte, position uint64) []byte { return fmt.Appendf(out, "salt %d", position) }
+	plans := [][]int{{255, 1500}, {1023, 1024, 0, 1}, {3000, 3000}, {254, 1, 1, 1279}}
+	for size := range 70 {
+		plans = append(plans, []int{size / 3, size - size/3})
+	}
+	for _, runs := range plans {
+		leaves := [][]byte{[]byte("first")}
+		builder.Open()
+		for _, run := range runs {
+			var records []byte
+			for range run {
+				record := fmt.Appendf(nil, "leaf %d", len(leaves))
+				records = codec.AppendBytes(records, record)
+				leaves = append(leaves, append(salt(nil, uint64(len(leaves))), record...))
+			}
+			if _, err := builder.AddRecords(records, salt); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if builder.Close(leaves[0]) != merkle.NewTree(leaves).Root() {
+			t.Errorf("runs of %v records give another root", runs)
+		}
+	}
+}

@@ -66,7 +66,7 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 			continue
 		}
 		seed := seedOf(block)
-		leaves, err := event.ConcealParents(block.GetOutcomes(), seed)
+		leaves, err := event.ConcealParents(block.GetOutcomes(), seed, 0)
 		if outcome.Parent != nil {
 			proof.Parent = seed.SaltParent(outcome.Parent, uint64(position))
 		}

@@ -1,0 +1,140 @@
+package broker
+
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/merkle"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// outgoing is a message on its way into a segment.
+type outgoing struct {
+	pair    *pair
+	message route.Message
+	// callBytes is, for a receipt, the size of the call that it answers.
+	callBytes uint64
+}
+
+// size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body.
+func (o *outgoing) size() uint64 {
+	const fixed = route.MaxMessageOverhead - 2*route.MaxNameBytes
+	return uint64(fixed + len(o.message.Pair.From) + len(o.message.Pair.To) + len(o.message.Body))
+}
+
+// draft is the segments that a route would cut if it took all of the block's messages. Each message is encoded
+// as it is made, while its bytes are in the processor's cache, so little is left for the block's end.
+type draft struct {
+	segments []openSegment
+	// segmentBytes is the bound under which they were filled.
+	segmentBytes   uint64
+	messages, size uint64
+	// usual is the size of the route's bodies in recent blocks.
+	usual forecast
+}
+
+// openSegment lacks only its salt, which depends on the segments that other routes cut.
+type openSegment struct {
+	body, tally []byte
+	// The tree has the messages in the first so many bytes of the body.
+	tree   merkle.Builder
+	hashed int
+
+	size, calls uint64
+	rotation    bool
+}
+
+func (b *Block) draftOf(r *peerRoutes) *draft {
+	if r.draft == nil {
+		if r.draft = b.drafts[r.peer.Name]; r.draft == nil {
+			r.draft = new(draft)
+			b.drafts[r.peer.Name] = r.draft
+		}
+		r.draft.segmentBytes = r.peer.Send.SegmentBytes
+	}
+	return r.draft
+}
+
+func (b *Block) emit(o *outgoing) {
+	b.draftOf(o.pair.routes).add(o)
+	b.touch(o.pair)
+}
+
+func (d *draft) add(o *outgoing) {
+	size, count := o.size(), len(d.segments)
+	if count == 0 || d.segments[count-1].size+size > d.segmentBytes {
+		d.open()
+	}
+	s := &d.segments[len(d.segments)-1]
+	s.body, s.size = o.message.AppendTo(s.body), s.size+size
+	d.messages, d.size = d.messages+1, d.size+size
+	switch o.message.Kind {
+	case route.Call:
+		s.calls++
+	case route.Receipt:
+		s.tally = codec.AppendUints(o.message.Pair.Append(s.tally), o.callBytes, uint64(len(o.message.Body)))
+	case route.Rotation:
+		s.rotation = true
+	}
+}
+
+// open starts a segment, with the working memory of one from an earlier block if there is one.
+func (d *draft) open() {
+	room := d.usual.room()
+	if len(d.segments) > 0 {
+		room = int(d.segmentBytes)
+	}
+	d.segments = slices.Grow(d.segments, 1)[:len(d.segments)+1]
+	s := &d.segments[len(d.segments)-1]
+	*s = openSegment{
+		body:  make([]byte, route.SaltMessageBytes, route.SaltMessageBytes+room),
+		tally: s.tally[:0], tree: s.tree, hashed: route.SaltMessageBytes,
+	}
+	s.tree.Open()
+}
+
+// empty readies the draft for another block.
+func (d *draft) empty() {
+	if len(d.segments) > 0 {
+		d.usual.learn(len(d.segments[0].body))
+		clear(d.segments[1:])
+		d.segments[0].body = nil
+	}
+	d.segments, d.messages, d.size = d.segments[:0], 0, 0
+}
+
+// takeBack starts the route's draft again under the present terms, and hands over its messages in order.
+func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
+	segments := r.draft.segments
+	*r.draft = draft{segmentBytes: r.peer.Send.SegmentBytes, usual: r.draft.usual}
+	var o outgoing
+	for i := range segments {
+		body, tally := codec.NewReader(segments[i].body[route.SaltMessageBytes:]), codec.NewReader(segments[i].tally)
+		for body.Len() > 0 {
+			o = outgoing{message: route.ReadMessage(&body)}
+			if o.message.Kind == route.Receipt {
+				_, o.callBytes, _ = route.ReadPair(&tally), tally.Uint(), tally.Uint()
+			}
+			mustDecode("segment", body.Err())
+			o.pair = b.pair(r, o.message.Kind != route.Receipt, o.message.Pair)
+			take(&o)
+		}
+	}
+}
+
+// hash brings the tree up to date.
+func (s *openSegment) hash() {
+	_, err := s.tree.AddRecords(s.body[s.hashed:], nil)
+	mustDecode("segment", err)
+	s.hashed = len(s.body)
+}
+
+// close salts the segment whose seal is the block's statement at a position. One with no message has no salt.
+func (s *openSegment) close(seed *route.Seed, position uint64) (body []byte, root route.Hash) {
+	if s.body == nil {
+		return []byte{}, s.tree.Finish()
+	}
+	s.hash()
+	salt := codec.NewReader(seed.AppendSaltMessage(s.body[:0], position))
+	return fitted(s.body), s.tree.Close(salt.Bytes())
+}
