@@ -195,7 +195,7 @@ func (n *node) commit() (done bool, err error) {
 	if n.answering {
 		n.metrics.decided.Observe(time.Since(cut).Seconds())
 	}
-	if err := n.disk.store.flush(); err != nil {
+	if err := n.disk.flush(); err != nil {
 		return false, err
 	}
 	if err := n.disk.recent.decide(d); err != nil {

@@ -153,7 +153,12 @@ func (c *chain) mark(block *unattested) error {
 	if block.header.Height <= last.Height {
 		return nil
 	}
-	return c.disk.watermark.Advance(watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment})
+	mark := watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment}
+	// The decision stands in for the mark until both are flushed, and peers do if the data is lost meanwhile.
+	if c.disk.store.owed != nil && len(c.cfg.Nodes) > 1 {
+		return c.disk.watermark.Stage(mark)
+	}
+	return c.disk.watermark.Advance(mark)
 }
 
 // publish moves the blocks that are now attested to the history, and shows them.

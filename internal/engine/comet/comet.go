@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - A published block was executed alike by a quorum, and each of them has synced what makes it again (R11).
-//   - CometBFT sees no block whose transactions are not on this node's disk.
+//   - A validator precommits no block whose transactions are not on its disk.
 //   - A validator prevotes only for a block whose handlers it has run, or that a quorum has backed (R23).
 //   - No node takes part in a height until the block before it is attested.
 //   - A node that has just started votes for and answers nothing until it has caught up with its peers.

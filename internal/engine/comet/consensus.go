@@ -102,7 +102,7 @@ func startMachine(
 	m.ticker = consensus.NewTimeoutTicker()
 	m.state.SetTimeoutTicker(m.ticker)
 	m.state.SetLogger(log)
-	m.state.SetPrivValidator(loggedVoter{voter{key, m}, writer})
+	m.state.SetPrivValidator(loggedVoter{voter{key, m}, writer, file.contents})
 	writer.install(m.state)
 
 	// Consensus needs a bus, and a reactor to drain its statistics. The bus is stopped, so publishing to it

@@ -22,6 +22,8 @@ import (
 type consensusLog struct {
 	disk vfs.FS
 	path string
+	// contents returns once the transactions of every block that CometBFT has seen are on the disk.
+	contents func() error
 }
 
 // logged is one entry of the log, with its vote if it is one.
@@ -208,7 +210,8 @@ func (*logWriter) Wait()         {}
 // the prevote of round 0: no lock can precede them, and neither makes one.
 type loggedVoter struct {
 	voter
-	log *logWriter
+	log      *logWriter
+	contents func() error
 }
 
 func (v loggedVoter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
@@ -233,9 +236,13 @@ func (v loggedVoter) syncIf(needed bool) error {
 	if !needed {
 		return nil
 	}
-	err := v.log.sync()
+	// The transactions go first, or a replay could lock on a block that nobody can run.
+	err := v.contents()
+	if err == nil {
+		err = v.log.sync()
+	}
 	if err != nil {
-		v.machine.tell(fmt.Errorf("write CometBFT's log: %w", err))
+		v.machine.tell(fmt.Errorf("sync before a signature: %w", err))
 		v.machine.cancel()
 	}
 	return err

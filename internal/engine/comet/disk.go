@@ -28,7 +28,7 @@ type disk struct {
 
 func openDisk(cfg *Config) (_ *disk, err error) {
 	dir := filepath.Join(cfg.DataDir, "consensus")
-	d := &disk{log: consensusLog{cfg.Disk, filepath.Join(dir, "log")}}
+	d := new(disk)
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -43,6 +43,7 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.recent.close)
+	d.log = consensusLog{cfg.Disk, filepath.Join(dir, "log"), d.recent.synced}
 	d.store.signed.Store(d.recent.reach(d.store.Height()))
 
 	// Where there are peers, they stand in for a lost watermark.
@@ -75,6 +76,24 @@ func removeFirstFormat(cfg *Config) error {
 	return errors.Join(
 		os.RemoveAll(filepath.Join(cfg.DataDir, "blocks")), os.RemoveAll(filepath.Join(cfg.DataDir, "consensus-log")),
 		os.RemoveAll(filepath.Join(filepath.Dir(cfg.Watermark), "last-signed.json")))
+}
+
+// marked is the last block that this node may have signed or shown. A loss of power can take it from the watermark,
+// until the block is stored, but not from the recent blocks.
+func (d *disk) marked() int64 {
+	marked := d.watermark.Mark().Height
+	if signed := d.store.Signed(); signed > d.store.Height() {
+		marked = max(marked, signed)
+	}
+	return int64(marked)
+}
+
+// flush syncs the watermark, and stores the block that is owed.
+func (d *disk) flush() error {
+	if err := d.watermark.Sync(); err != nil {
+		return err
+	}
+	return d.store.flush()
 }
 
 func (d *disk) close() (err error) {

@@ -45,7 +45,7 @@ func (n *node) drive() (err error) {
 		case <-n.disk.store.Failed():
 			return n.disk.store.Err()
 		case <-n.ctx.Done():
-			return n.disk.store.flush()
+			return n.disk.flush()
 		}
 	}
 	return err
@@ -53,8 +53,14 @@ func (n *node) drive() (err error) {
 
 // post has the driver run a function, unless the context ends first.
 func (n *node) post(ctx context.Context, event func() error) {
+	unlessEnded := func() error {
+		if ended := ctx.Err() != nil; ended {
+			return nil
+		}
+		return event()
+	}
 	select {
-	case n.events <- event:
+	case n.events <- unlessEnded:
 	case <-ctx.Done():
 	}
 }
@@ -124,7 +130,7 @@ func (n *node) storeIfDue() error {
 	if !urgent && !n.due(store.owedSince.Add(min(storeAfter, n.cfg.Interval/4))) {
 		return nil
 	}
-	return store.flush()
+	return n.disk.flush()
 }
 
 // open lets the ballot go ahead, now that the last block is attested.

@@ -20,7 +20,7 @@ const slowestFetch = 256 << 10
 
 // gathering is a manifest whose transactions are being collected and synced.
 type gathering struct {
-	// content is set when they are on the disk. refusal is then why this node must not vote for them, if so.
+	// content is set when they are all here, and on their way to the disk. refusal is then why this node must not vote for them, if so.
 	content *content
 	refusal error
 }
@@ -47,17 +47,21 @@ func (n *node) gather(m *manifest, source int, bodies [][]byte) *gathering {
 			}
 		}
 		n.try(b, c)
-		var err error
 		if !kept {
-			err = n.disk.recent.keep(c)
+			write := n.disk.recent.list(c)
+			b.jobs.Go(func() {
+				if err := write(); err != nil {
+					n.post(b.ctx, func() error { return err })
+				}
+			})
 		}
-		if c.partial && err == nil {
+		if c.partial {
 			return
 		}
 		batches := n.batchesOf(c)
 		n.post(b.ctx, func() error {
 			g.content, g.refusal = c, n.objection(c, batches)
-			return err
+			return nil
 		})
 	})
 	return g

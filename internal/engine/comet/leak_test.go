@@ -4,12 +4,10 @@ import (
 	"log/slog"
 	"os"
 	ossignal "os/signal"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/goleak"
 )
 
@@ -22,7 +20,7 @@ func TestAStoppedMachineLeavesNothingRunning(t *testing.T) {
 
 	c, dir := newCouncil(4), t.TempDir()
 	log, key := newLogger(t.Context(), slog.New(slog.DiscardHandler)), c.signer(t, dir, c.proposer(5, 1))
-	m := must(startMachine(log, consensusLog{vfs.Default, filepath.Join(dir, "log")}, c.epoch, key, 5, nil,
+	m := must(startMachine(log, logIn(dir), c.epoch, key, 5, nil,
 		&outlook{patience: time.Hour}))
 	<-m.outputs
 	m.stop()

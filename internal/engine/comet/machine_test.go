@@ -74,6 +74,11 @@ func (c council) propose(round int32, parent *types.Commit, m *manifest) *propos
 	return &proposal{candidate{m, signed.BlockID, parts.GetPart(0)}, signed}
 }
 
+// logIn is the log of a machine whose blocks have no transactions to sync.
+func logIn(dir string) consensusLog {
+	return consensusLog{vfs.Default, filepath.Join(dir, "log"), func() error { return nil }}
+}
+
 func someBlock(name string) types.BlockID {
 	sum := sha256.Sum256([]byte(name))
 	return types.BlockID{Hash: sum[:], PartSetHeader: types.PartSetHeader{Total: 1, Hash: sum[:]}}
@@ -136,7 +141,7 @@ func TestRestartKeepsTheLock(t *testing.T) {
 			}
 			key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
 			start := func() *machine {
-				file := consensusLog{vfs.Default, filepath.Join(dir, "log")}
+				file := logIn(dir)
 				return must(startMachine(log, file, c.epoch, key, height, parent, &outlook{patience: time.Hour}))
 			}
 			m, locked := start(), c.propose(0, parent, contentOf(height, []byte("first")).manifest)
@@ -176,7 +181,7 @@ func TestRestartKeepsALockInARoundThatAnOverruledVoteOpened(t *testing.T) {
 	others := []address{c.proposer(height, 0), c.proposer(height, 1), c.proposer(height, 2)}
 	key, log := c.signer(t, dir, self), newLogger(t.Context(), slog.New(slog.DiscardHandler))
 	start := func() *machine {
-		file := consensusLog{vfs.Default, filepath.Join(dir, "log")}
+		file := logIn(dir)
 		return must(startMachine(log, file, c.epoch, key, height, nil, &outlook{patience: time.Hour}))
 	}
 	m, locked := start(), c.propose(1, nil, contentOf(height, []byte("first")).manifest)

@@ -37,15 +37,17 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// recent keeps the contents and decisions of the last few heights. A content is synced before CometBFT
-// sees its block, so a block that a quorum voted for can be executed after any crash. A decision is synced
-// before its block is signed, so that a start can run it again, and the next block can carry its precommits.
+// recent keeps the contents and decisions of the last few heights. A content is synced before any precommit for its
+// block, so a block that a quorum has decided can be executed after any crash. A decision is synced before its block
+// is signed, so that a start can run it again, and the next block can carry its precommits.
 //
 // Each file is overwritten in place, so that a sync seldom has to record a new size.
 type recent struct {
 	// writing is held through a sync, and mu only briefly.
 	writing sync.Mutex
 	files   [recentFiles]recentFile
+	// failed is the first error in writing a content. Nothing that follows it is durable.
+	failed error
 
 	mu      sync.Mutex
 	heights map[int64]*kept
@@ -170,17 +172,27 @@ func (file *recentFile) write(kind byte, parts ...[]byte) error {
 	return nil
 }
 
-// keep returns once the content is on the disk, unless it is partial.
-func (r *recent) keep(c *content) error {
+// list makes a content readable here, and has synced wait for it. The caller owes a call of write, which returns once
+// the content is on the disk, unless it is partial.
+func (r *recent) list(c *content) (write func() error) {
 	r.writing.Lock()
-	defer r.writing.Unlock()
-	if err := r.fileOf(c.height).writeContent(c); err != nil {
-		return err
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.at(c.height).contents[c.id] = c
-	return nil
+	return func() error {
+		defer r.writing.Unlock()
+		if r.failed == nil {
+			r.failed = r.fileOf(c.height).writeContent(c)
+		}
+		return r.failed
+	}
+}
+
+// synced returns once every content that has been listed is on the disk.
+func (r *recent) synced() error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	return r.failed
 }
 
 func (file *recentFile) writeContent(c *content) error {
@@ -206,6 +218,9 @@ func (file *recentFile) writeContent(c *content) error {
 func (r *recent) decide(d *decision) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	if r.failed != nil {
+		return r.failed
+	}
 	if err := r.fileOf(d.height).write(decisionRecord, d.encode()); err != nil {
 		return err
 	}
@@ -235,7 +250,7 @@ func (r *recent) decide(d *decision) error {
 	return nil
 }
 
-// content returns nil unless the content has been kept.
+// content returns nil unless the content has been listed.
 func (r *recent) content(height int64, id hash) *content {
 	r.mu.Lock()
 	defer r.mu.Unlock()

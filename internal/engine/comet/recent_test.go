@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+func (r *recent) keep(c *content) error { return r.list(c)() }
+
 func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 	c, dir := newCouncil(4), t.TempDir()
 	r := must(openRecent(vfs.Default, dir))

@@ -127,13 +127,8 @@ func (n *node) backfill() {
 		defer close(done)
 		err := n.catchup.Backfill(ctx)
 		n.post(ctx, func() error {
-			select {
-			case <-ctx.Done():
-				return nil
-			default:
-				n.whole = true
-				return err
-			}
+			n.whole = true
+			return err
 		})
 	})
 }

@@ -47,6 +47,8 @@ type File struct {
 	path string
 	// flagged says that the flag of Note is on the disk, and unsure that it was found there with no mark made since.
 	flagged, unsure bool
+	// staged says that the mark awaits its Sync.
+	staged bool
 }
 
 // FlagSuffix names a file beside a watermark, which is there while a loss of power could take marks from it.
@@ -136,6 +138,24 @@ func (f *File) Previous() Mark { return f.previous }
 // Advance records a block that is about to be signed, and has synced when it returns. It refuses a
 // lower height, and another block at the same height.
 func (f *File) Advance(mark Mark) error { return f.write(mark, true) }
+
+// Stage is the first half of Advance, and Sync the second. Between them only a loss of power can take the mark.
+func (f *File) Stage(mark Mark) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	f.staged = true
+	return f.write(mark, false)
+}
+
+// Sync returns once any staged mark is on the disk.
+func (f *File) Sync() error {
+	if !f.staged {
+		return nil
+	}
+	f.staged = false
+	return f.file.SyncData()
+}
 
 // Note is Advance without the sync. Until Close, a loss of power may take this mark, and the file is then Unsure.
 func (f *File) Note(mark Mark) error {
