@@ -1,226 +1,19 @@
 #!/usr/bin/env python3
-"""Runs the audit on twelve imitated hosts. See README.md."""
-import json
+"""Runs the audit on twelve imitated hosts, under one schedule of faults. See README.md."""
 import os
 import random
-import signal
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
-import tomllib
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-Hosts = Sequence[int]
-Direction = tuple[Hosts, Hosts]
+sys.dont_write_bytecode = True
 
-ROOT = Path(__file__).resolve().parents[2]
-SIMS, VALIDATORS, GATEWAYS, TENTH, RELAYS, LOAD = [0, 1, 2], [3, 4, 5, 6], [7, 8], [9], [10, 11], 12
-HOSTS = range(LOAD)
-
-SHIFTER = """package main
-
-import ("os"; "strconv"; "time")
-
-func init() {
-	read := func() {
-		text, _ := os.ReadFile(os.Getenv("CLOCK_FILE"))
-		if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
-			time.Shift = seconds
-		}
-	}
-	read()
-	go func() {
-		for range time.Tick(100 * time.Millisecond) {
-			read()
-		}
-	}()
-}
-"""
-
-processes: dict[int, list[list[str]]] = {host: [] for host in [*HOSTS, LOAD]}
-running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
-cuts: list[tuple[int, int]] = []
-
-
-def sh(command: str) -> str:
-    return subprocess.check_output(command, shell=True, text=True)
-
-
-def address(host: int) -> str:
-    return f"127.0.1.{host + 1}"
-
-
-def user(host: int) -> int:
-    return 0 if host == LOAD else 2000 + host
-
-
-def build(skip_syncs: bool) -> None:
-    """Builds the audit with a wall clock that a file can move."""
-    source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
-    texts = {ROOT / "harness/audit/shift.go": SHIFTER}
-
-    def patch(path: Path, old: str, new: str) -> None:
-        text = path.read_text()
-        assert old in text, f"{path} has changed"
-        texts[path] = text.replace(old, new)
-
-    now = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-    patch(source / "time/time.go", now, f"var Shift int64\n\n{now}\tsec += Shift\n")
-    if skip_syncs:
-        patch(ROOT / "internal/storage/store/log.go", "l.file.SyncData()", "error(nil)")
-        patch(ROOT / "internal/engine/watermark/watermark.go", "f.file.SyncData()", "error(nil)")
-    overlay = {}
-    for n, (path, text) in enumerate(texts.items()):
-        overlay[str(path)] = os.path.abspath(f"overlay{n}.txt")
-        Path(overlay[str(path)]).write_text(text)
-    Path("overlay.json").write_text(json.dumps({"Replace": overlay}))
-    sh(f"go -C {ROOT} build -overlay $PWD/overlay.json -o $PWD/audit ./harness/audit")
-
-
-def plan(large_blocks: bool) -> None:
-    def hosts(numbers: Hosts) -> str:
-        return ",".join(map(address, numbers))
-
-    sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
-       f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}"
-       " -archive $PWD/archive")
-    if large_blocks:
-        for path in Path("net/network.toml"), Path("net/own/network.toml"):
-            text = path.read_text().replace("block_ms = 500\n", "block_ms = 2000\n", 2)
-            path.write_text(text.replace("block_steps = 20000\n", "block_steps = 200000\n", 2))
-    network = tomllib.loads(Path("net/network.toml").read_text())
-    numbers = {address(host): host for host in [*HOSTS, LOAD]}
-    for ledger in network["ledgers"]:
-        for role, field in ("ledger", "nodes"), ("gateway", "gateways"):
-            for process in ledger[field]:
-                processes[numbers[process["address"].split(":")[0]]].append([role, process["name"]])
-    for relay in network["relays"]:
-        processes[numbers[relay["host"]]].append(["relay", relay["name"]])
-
-
-def wire() -> None:
-    """Gives each host's user a source address of its own, and lets rules come before local delivery."""
-    sh("ip link set lo up && ip rule add pref 1000 lookup local && ip rule del pref 0")
-    for host in [*HOSTS, LOAD]:
-        sh(f"ip addr add {address(host)}/32 dev lo"
-           f" && ip rule add pref 100 uidrange {user(host)}-{user(host)} lookup {100 + host}"
-           f" && ip route add local 127.0.0.0/8 dev lo src {address(host)} table {100 + host}")
-
-
-def install(hosts: Hosts) -> None:
-    for h in hosts:
-        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}"
-           f" && cp -r net {h}/net && chown -R {user(h)} {h} && sync -f {h}")
-    start(hosts)
-
-
-def start(hosts: Hosts) -> None:
-    for host in hosts:
-        for role, name in processes[host]:
-            env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock"}
-            with open(f"{name}.log", "a") as log:
-                # The hosts' users share the archive, whose files are private to the one that wrote them.
-                command = f"setpriv --reuid {user(host)} --inh-caps +dac_override --ambient-caps +dac_override"
-                command += f" ./audit {role} {name} --dir {host}/net"
-                running[host].append(subprocess.Popen(command.split(), stdout=log, stderr=log, env=env))
-
-
-def send(hosts: Hosts, number: int) -> None:
-    for host in hosts:
-        for process in running[host]:
-            process.send_signal(number)
-
-
-def pause(hosts: Hosts) -> None:
-    send(hosts, signal.SIGSTOP)
-
-
-def resume(hosts: Hosts) -> None:
-    send(hosts, signal.SIGCONT)
-
-
-def kill(hosts: Hosts) -> list[object]:
-    """Returns the processes that had ended by themselves."""
-    send(hosts, signal.SIGKILL)
-    ended: list[object] = [p.args for host in hosts for p in running[host] if p.wait() != -signal.SIGKILL]
-    for host in hosts:
-        running[host] = []
-    return ended
-
-
-def unplug(hosts: Hosts) -> None:
-    """A copy of a mounted image holds only what its filesystem has written out."""
-    def drop(h: int) -> int:
-        before = int(sh(f"du -sb {h}/net").split()[0])
-        sh(f"cp --sparse=always {h}.img {h}.new && umount {h} && mv {h}.new {h}.img && mount -o loop {h}.img {h}")
-        return before - int(sh(f"du -sb {h}/net").split()[0])
-
-    assert not kill(hosts), "a process had ended by itself"
-    print("   bytes lost:", list(ThreadPoolExecutor().map(drop, hosts)), flush=True)
-
-
-def destroy(hosts: Hosts) -> None:
-    assert not kill(hosts), "a process had ended by itself"
-    for h in hosts:
-        sh(f"umount {h} && rm {h}.img")
-
-
-def replace(hosts: Hosts) -> None:
-    destroy(hosts)
-    install(hosts)
-
-
-def back_up(hosts: Hosts) -> None:
-    pause(hosts)
-    for h in hosts:
-        sh(f"rm -rf {h}.backup && cp -a {h}/net {h}.backup")
-    resume(hosts)
-
-
-def restore(hosts: Hosts) -> None:
-    """Puts back old data and old keys, but for the last signature, as the manual says."""
-    assert not kill(hosts), "a process had ended by itself"
-    for h in hosts:
-        sh(f"rm -r {h}/net && cp -a {h}.backup {h}/net && rm -f {h}/net/keys/processes/*/last-signed && sync -f {h}")
-    start(hosts)
-
-
-def move_archive(old: str, new: str) -> None:
-    os.rename(old, new)
-
-
-def clock(hosts: Hosts, seconds: int) -> None:
-    for host in hosts:
-        Path(f"{host}.clock").write_text(str(seconds))
-
-
-def rules(verb: str) -> None:
-    lines = "".join(f"rule {verb} pref 10 from {address(a)} to {address(b)} blackhole\n" for a, b in cuts)
-    subprocess.run(["ip", "-batch", "-"], input=lines, text=True, check=True)
-
-
-def cut(*directions: Direction) -> None:
-    """Drops what each direction's first hosts send to its second."""
-    cuts.extend((a, b) for senders, receivers in directions for a in senders for b in receivers)
-    rules("add")
-
-
-def heal() -> None:
-    rules("del")
-    cuts.clear()
-
-
-def out_of(hosts: Hosts) -> Direction:
-    return hosts, [host for host in [*HOSTS, LOAD] if host not in hosts]
-
-
-def into(hosts: Hosts) -> Direction:
-    return out_of(hosts)[::-1]
-
+from bucket import URL, back_up_bucket, damage_bucket, mend_bucket, rewind_bucket, serve
+from build import MOMENTS, build
+from machines import *
 
 # sim-0 is at its peak for the first 36 s, and comet-0 for the next 36.
 FAULTS: list[tuple[Any, ...]] = [
@@ -288,9 +81,85 @@ def storm() -> list[tuple[Any, ...]]:
     return sorted(faults, key=lambda fault: float(fault[0]))
 
 
+# comet-0 has its liar on host 3, and comet-1 on host 4. A restart makes gateways and relays forget whom they shun.
+LIARS = ["comet-0.node0", "comet-1.node1"]
+LIAR_FAULTS: list[tuple[Any, ...]] = sorted([
+    *((at, restart, [GATEWAYS[at // 10 % 2]]) for at in range(10, 220, 10)),
+    *((at, restart, [RELAYS[at // 30 % 2]]) for at in range(15, 220, 30)),
+    (32, unplug, [5]), (34, start, [5]), (52, pause, [6]), (56, resume, [6]),
+    (72, unplug, VALIDATORS), (74, start, VALIDATORS), (92, cut, ([5], [6])), (98, heal),
+    (102, back_up, [5]), (122, restore, [5]), (152, replace, [6]),
+    (182, aim, VALIDATORS, "storing"), (185, start, VALIDATORS),
+], key=lambda fault: float(fault[0]))
+LIAR_PEAK = "-peaks comet-0 -peak-for 220s -hot 500 -spread 120 -stories 20 -rotate-every 25s -settle 2m"
+
+SNAPSHOT_FAULTS: list[tuple[Any, ...]] = [
+    (2, back_up, list(HOSTS), "first"), (8, back_up, VALIDATORS), (14, restore, [3]),
+    # The ledgers need the vote of one that has gone back by a moment.
+    (22, pause, [5]), (24, back_up, [4]), (24.7, restore, [4]), (32, resume, [5]),
+    (40, restore, [3, 4]),
+    # Only one validator that is up has the later blocks.
+    (52, back_up, VALIDATORS), (58, unplug, [5]), (59, restore, [3, 4]), (65, start, [5]),
+    (80, pause, [3, 4, 5]), (81, restore, [3, 4, 5]), (86, restore_ledgers, [3, 4, 5], 6),
+    # All go back, first by a few blocks and then past rotations. Only other ledgers and the archive know better.
+    (104, back_up, VALIDATORS), (107, restore, VALIDATORS), (114, undo_restore, VALIDATORS),
+    (130, restore, VALIDATORS + GATEWAYS, "first"), (137, undo_restore, VALIDATORS),
+    (150, back_up, SIMS), (154, restore, [0, 1]), (160, undo_restore, [0, 1]),
+    (170, restore, [2], "first"), (176, undo_restore, [2]),
+    (184, restore, GATEWAYS + RELAYS, "first"), (190, restore, [5, 6], "first"), (210, pause, [3]), (218, resume, [3]),
+]
+
+
+def aimed() -> list[tuple[Any, ...]]:
+    """Cuts the power of one, two and all validators at each moment. After some, one stays down or comes back empty."""
+    draw = random.Random(1)
+    faults: list[tuple[Any, ...]] = []
+    at = 6
+    for moment in MOMENTS:
+        for count in 1, 2, 4:
+            hosts = draw.sample(VALIDATORS, count)
+            faults += [(at, aim, hosts, moment), (at + 1, start, hosts)]
+            at += 8
+    for moment in "signing", "publishing", "storing":
+        *others, last = draw.sample(VALIDATORS, 4)
+        faults += [(at, aim, VALIDATORS, moment), (at + 1, start, others), (at + 10, start, [last]),
+                   (at + 15, aim, VALIDATORS, moment), (at + 16, replace, [last]), (at + 16, start, others)]
+        at += 28
+    return faults + [(at, aim, SIMS, "storing"), (at + 1, start, SIMS)]
+
+
+AIMED_PEAK = "-peaks comet-0 -peak-for 265s -hot 2000 -spread 300 -stories 20 -settle 2m"
+
+# Pausing another validator after a fault shows that the one which suffered it votes again.
+BAD_DISK_FAULTS: list[tuple[Any, ...]] = [
+    (6, fill, [3, 0]), (14, make_room, [3, 0]), (20, pause, [4]), (26, resume, [4]),
+    (30, fill, [4, 5]), (38, make_room, [4, 5]), (48, fill, VALIDATORS), (56, make_room, VALIDATORS),
+    (66, stall, [5]), (86, unstall), (88, revive, [5]), (94, pause, [6]), (100, resume, [6]),
+    (104, stall, VALIDATORS + [1]), (110, unstall),
+    (118, fail, [6, 2]), (124, repair, [6, 2]), (132, fail, VALIDATORS), (136, repair, VALIDATORS),
+    (148, delete_data, [3]), (152, revive, [3]), (166, pause, [5]), (172, resume, [5]),
+    (176, stall, [4]), (178, fill, [6]), (184, make_room, [6]), (186, unstall), (194, revive, VALIDATORS),
+]
+
+# A span of 64 blocks takes 32 s, and nodes keep it until block 160, at about 75 s. They must make good the first loss.
+BUCKET_FAULTS: list[tuple[Any, ...]] = [
+    (66, rewind_bucket, True), (70, replace, [3]), (100, back_up_bucket),
+    (132, rewind_bucket, False), (134, replace, [4]), (146, unplug, GATEWAYS), (148, start, GATEWAYS),
+    (150, pause, [5]), (156, resume, [5]), (160, mend_bucket),
+    (170, damage_bucket), (174, replace, [5]), (186, unplug, VALIDATORS), (188, start, VALIDATORS),
+    (198, replace, [6]), (210, pause, [3]), (216, resume, [3]), (220, mend_bucket),
+]
+
 RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
         "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
-        "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}")}
+        "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}"),
+        "--liars": (LIAR_FAULTS, f"-for 220s -liars {','.join(LIARS)} {LIAR_PEAK}"),
+        "--snapshots": (SNAPSHOT_FAULTS, f"-for 225s {DISK_PEAK}"),
+        "--aimed": (aimed(), f"-for 268s {AIMED_PEAK}"),
+        "--skip-block-syncs": ([(10, aim, VALIDATORS, "storing"), (11, start, VALIDATORS)],
+                               f"-for 30s {AIMED_PEAK} -settle 20s"),
+        "--bad-disks": (BAD_DISK_FAULTS, f"-for 205s {DISK_PEAK}"),
+        "--bucket": (BUCKET_FAULTS, f"-for 230s {DISK_PEAK}")}
 
 
 def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
@@ -313,21 +182,29 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
     mode = " ".join(sys.argv[1:])
     if mode not in RUNS:
-        sys.exit("usage: hosts.py [--disks | --storm | --skip-syncs | --large-blocks]")
+        sys.exit(f"usage: hosts.py [{' | '.join(filter(None, RUNS))}]")
+    minio = shutil.which("minio") if mode == "--bucket" else ""
+    if minio is None:
+        sys.exit("--bucket needs minio on the PATH")
     os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
-    os.chmod(".", 0o755)
+    os.chmod(".", 0o1777)  # A node that is held says so in a file here.
     print("logs are in", os.getcwd(), flush=True)
-    build(mode == "--skip-syncs")
+    build(mode)
     wire()
-    plan(mode == "--large-blocks")
+    liars.extend(LIARS if mode == "--liars" else [])
+    server = serve(minio) if minio else None
     try:
+        plan(mode == "--large-blocks", URL if server else os.path.abspath("archive"))
         install(HOSTS)
         time.sleep(6)
         failed = audit(*RUNS[mode])
         print("in the archive:", sh("du -sh archive/*").split(), flush=True)
     finally:
+        unstall()
         ended = kill(HOSTS)
-        subprocess.call("rm -rf *.img *.backup archive audit", shell=True)
+        if server:
+            server.kill()
+        subprocess.call("rm -rf *.img *.backup archive audit auditliar", shell=True)
     sys.exit(f"ended by themselves: {ended}" if ended else failed)
 
 

@@ -80,6 +80,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	keep := flags.String("keep", "", "save the history in this `file`")
 	flags.IntVar(&load.Stories, "stories", 50, "callers that begin on each ledger in a second")
 	peaks := flags.String("peaks", "", "`ledgers` to take to their peak, one after another from the start")
+	liars := flags.String("liars", "", "`nodes` that run the program auditliar, under a third of each ledger's")
 	flags.DurationVar(&load.PeakFor, "peak-for", 30*time.Second, "the length of each peak")
 	flags.IntVar(&load.HotRate, "hot", 5000, "calls a second on one pair at a peak")
 	flags.IntVar(&load.SpreadRate, "spread", 1000, "calls a second on other pairs at a peak")
@@ -93,7 +94,8 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	if load.Stories < 1 || load.Stories > 10_000 || load.HotRate < 0 || load.SpreadRate < 0 || load.RotateEvery <= 0 {
 		return errors.New("-stories must be 1 to 10,000, -rotate-every must be positive, and no rate may be negative")
 	}
-	load.Peaks = strings.FieldsFunc(*peaks, func(r rune) bool { return r == ',' })
+	isComma := func(r rune) bool { return r == ',' }
+	load.Peaks, load.Liars = strings.FieldsFunc(*peaks, isComma), strings.FieldsFunc(*liars, isComma)
 	n, err := network.Open(*dir)
 	if err != nil {
 		return err

@@ -21,15 +21,21 @@ func (l *ledger) administer(ctx context.Context, args ...string) error {
 
 // rotate hands the ledger to each of its planned successors, about RotateEvery apart. Each time it
 // also changes a busy service, which must keep its counters, and replaces the encryption key and the admin's key.
+// Beside a liar it then checks what those commands did.
 func (l *ledger) rotate(ctx, starting context.Context) error {
 	sets, err := l.network.Successors(l.Name)
 	if err != nil {
 		return err
 	}
+	first, err := l.trueRegistry(ctx)
+	if err != nil {
+		return err
+	}
 	for n := 0; n < len(sets) && pause(starting, l.RotateEvery/2+rand.N(l.RotateEvery)); n++ {
+		caller := fmt.Sprintf("%s/guest-%d", l.peers()[0].Name, n)
 		for _, command := range [][]string{
 			{"rotate", l.Name, "--validators", sets[n]},
-			{"caller", "add", l.service(history.Till), fmt.Sprintf("%s/guest-%d", l.peers()[0].Name, n)},
+			{"caller", "add", l.service(history.Till), caller},
 			{"reencrypt", l.Name},
 			{"rekey", l.Name},
 		} {
@@ -38,6 +44,12 @@ func (l *ledger) rotate(ctx, starting context.Context) error {
 			}
 		}
 		if err := l.readAdminKey(); err != nil {
+			return err
+		}
+		if len(l.liars) == 0 {
+			continue
+		}
+		if err := (auditor{l, first}).check(ctx, sets[n], caller); err != nil {
 			return err
 		}
 	}

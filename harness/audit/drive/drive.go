@@ -33,6 +33,8 @@ type Load struct {
 	HotRate, SpreadRate int
 	// RotateEvery is the mean time between a ledger's planned rotations.
 	RotateEvery time.Duration
+	// Liars names the nodes that run the program auditliar.
+	Liars []string
 	// MaxSilence is passed on to the judge.
 	MaxSilence time.Duration
 	// Settle bounds each of the set-up, the wait for the last outcome, and the last reading.
@@ -59,7 +61,8 @@ type ledger struct {
 	*driver
 	network.Ledger
 	gateways []*gateway
-	nodes    []*node
+	nodes    []*node // without the liars
+	liars    []liar
 	record   *history.Ledger
 	// clients each begin at another gateway.
 	clients []*ferry.Client
@@ -97,6 +100,9 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		readers.Go(func() { l.followTill(reading) })
 		for i := range l.record.Stores {
 			readers.Go(func() { l.keepShop(reading, l.clients[i], &l.record.Stores[i]) })
+		}
+		for _, liar := range l.liars {
+			readers.Go(func() { l.incite(reading, liar) })
 		}
 		l.call(calling, starting, &callers)
 	}
@@ -140,11 +146,17 @@ func (d *driver) connect() (err error) {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(l.readAdminKey(), l.openClients()); err != nil {
+		if err := errors.Join(l.setLiarsApart(), l.readAdminKey(), l.openClients()); err != nil {
 			return err
 		}
 		d.ledgers = append(d.ledgers, l)
 		d.history.Ledgers[l.Name] = l.record
+	}
+	for _, name := range d.Liars {
+		named := func(who liar) bool { return who.Name == name }
+		if !slices.ContainsFunc(d.ledgers, func(l *ledger) bool { return slices.ContainsFunc(l.liars, named) }) {
+			return fmt.Errorf("the network has no node %q to lie", name)
+		}
 	}
 	for _, name := range d.Peaks {
 		if d.history.Ledgers[name] == nil {

@@ -1,0 +1,88 @@
+"""Builds the audit and its liar with a wall clock that a file can move, and moments at which a file can hold a node."""
+import json
+import os
+import re
+from pathlib import Path
+
+from machines import sh
+
+ROOT = Path(__file__).resolve().parents[2]
+
+SHIFTER = """package main
+
+import ("os"; "strconv"; "time")
+
+func init() {
+	read := func() {
+		text, _ := os.ReadFile(os.Getenv("CLOCK_FILE"))
+		if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+			time.Shift = seconds
+		}
+	}
+	read()
+	go func() {
+		for range time.Tick(100 * time.Millisecond) {
+			read()
+		}
+	}()
+}
+"""
+
+HOLDER = """
+
+func holdAt(moment string) {
+	file := os.Getenv("AIM_FILE")
+	if text, _ := os.ReadFile(file); string(text) == moment {
+		_ = os.WriteFile(file+".held", nil, 0o644)
+		select {}
+	}
+}
+"""
+
+COMET, STORE = "internal/engine/comet", "internal/storage/store"
+
+# A goroutine is held on entering the function.
+MOMENTS = {
+    "running": (COMET, "func (x *execution) apply("),  # a part of the block has come, and none of it has been voted on
+    "deciding": (COMET, "func (r *recent) decide("),  # a quorum has precommitted, and the decision is not on the disk
+    "decided": (COMET, "func (c *chain) commit("),  # the decision is synced, and the watermark is not
+    "signing": (COMET, "func (u *unattested) sign("),  # the watermark is synced
+    "publishing": (COMET, "func (b *blocks) attest("),  # a quorum has signed
+    "storing": (STORE, "func (s *Store) Commit("),  # the block may have been published, and is not in the store
+    "filing": (STORE, "func (s *Store) Attest("),  # it is in the store, and its attestation is not
+}
+
+# Each planted bug leaves out some syncs.
+BUGS = {
+    "--skip-syncs": [(f"{STORE}/log.go", "l.file.SyncData()"),
+                     ("internal/engine/watermark/watermark.go", "f.file.SyncData()")],
+    "--skip-block-syncs": [(f"{COMET}/recent.go", " file.SyncData()")],
+}
+
+
+def build(mode: str) -> None:
+    source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
+    texts = {ROOT / "harness" / program / "shift.go": SHIFTER for program in ("audit", "auditliar")}
+
+    def patch(path: Path, old: str, new: str) -> None:
+        text = texts.get(path) or path.read_text()
+        assert old in text, f"{path} has changed"
+        texts[path] = text.replace(old, new)
+
+    now = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+    patch(source / "time/time.go", now, f"var Shift int64\n\n{now}\tsec += Shift\n")
+    for moment, (package, function) in MOMENTS.items():
+        texts[ROOT / package / "aim.go"] = f'package {Path(package).name}\n\nimport "os"{HOLDER}'
+        opening = re.compile(re.escape(function) + r".*?\{\n", re.DOTALL)
+        found = [(path, match[0]) for path in (ROOT / package).glob("*.go") if (match := opening.search(path.read_text()))]
+        assert len(found) == 1, f"{package} has no {function}"
+        path, old = found[0]
+        patch(path, old, f'{old}\tholdAt("{moment}")\n')
+    for file, sync in BUGS.get(mode, []):
+        patch(ROOT / file, sync, "error(nil)")
+    overlay = {}
+    for n, (path, text) in enumerate(texts.items()):
+        overlay[str(path)] = os.path.abspath(f"overlay{n}.txt")
+        Path(overlay[str(path)]).write_text(text)
+    Path("overlay.json").write_text(json.dumps({"Replace": overlay}))
+    sh(f"go -C {ROOT} build -overlay $PWD/overlay.json -o $PWD/ ./harness/audit ./harness/auditliar")
