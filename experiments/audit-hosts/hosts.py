@@ -205,6 +205,8 @@ def main() -> None:
         if server:
             server.kill()
         subprocess.call("rm -rf *.img *.backup archive audit auditliar", shell=True)
+    if missed:
+        sys.exit(f"no node came to these moments: {missed}")
     sys.exit(f"ended by themselves: {ended}" if ended else failed)
 
 
