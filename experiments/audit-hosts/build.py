@@ -7,6 +7,7 @@ from pathlib import Path
 from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
+RELEASE = "7ef977a"
 
 SHIFTER = """package main
 
@@ -58,6 +59,12 @@ BUGS = {
                      ("internal/engine/watermark/watermark.go", "f.file.SyncData()")],
     "--skip-block-syncs": [(f"{COMET}/recent.go", " file.SyncData()")],
 }
+
+
+def build_released() -> None:
+    """Builds the audit of the last release, which has its nodes, gateways and relays."""
+    sh(f"mkdir source && git -C {ROOT} archive {RELEASE} | tar -x -C source"
+       " && go -C source build -o $PWD/released ./harness/audit && rm -r source")
 
 
 def build(mode: str) -> None:

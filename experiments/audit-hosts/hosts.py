@@ -12,7 +12,7 @@ from typing import Any
 sys.dont_write_bytecode = True
 
 from bucket import URL, back_up_bucket, damage_bucket, mend_bucket, rewind_bucket, serve
-from build import MOMENTS, build
+from build import MOMENTS, build, build_released
 from machines import *
 
 # sim-0 is at its peak for the first 36 s, and comet-0 for the next 36.
@@ -150,6 +150,16 @@ BUCKET_FAULTS: list[tuple[Any, ...]] = [
     (198, replace, [6]), (210, pause, [3]), (216, resume, [3]), (220, mend_bucket),
 ]
 
+# Power fails while a ledger has nodes of both builds, and again under the new rules.
+UPGRADE_FAULTS: list[tuple[Any, ...]] = [
+    (20, upgrade, [7]), (26, upgrade, [10]), (32, upgrade, [3]), (42, upgrade, [0]), (48, upgrade, [4]),
+    (62, unplug, [5]), (64, start, [5]), (74, unplug, VALIDATORS), (76, start, VALIDATORS),
+    (88, replace, [3]), (102, upgrade, [5]), (112, upgrade, [1, 2]), (118, upgrade, [6]),
+    (128, upgrade, [8, 9, 11]), (138, raise_rules, "sim-0", "sim-1", "sim-2", "comet-0", "comet-1"),
+    (170, aim, VALIDATORS, "storing"), (171, start, VALIDATORS), (184, replace, [4]), (200, pause, [5]),
+    (206, resume, [5]),
+]
+
 RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
         "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}"),
@@ -158,6 +168,7 @@ RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(),
         "--aimed": (aimed(), f"-for 268s {AIMED_PEAK}"),
         "--skip-block-syncs": ([(10, aim, VALIDATORS, "storing"), (11, start, VALIDATORS)],
                                f"-for 30s {AIMED_PEAK} -settle 20s"),
+        "--upgrade": (UPGRADE_FAULTS, f"-for 215s {DISK_PEAK}"),
         "--bad-disks": (BAD_DISK_FAULTS, f"-for 205s {DISK_PEAK}"),
         "--bucket": (BUCKET_FAULTS, f"-for 230s {DISK_PEAK}")}
 
@@ -190,11 +201,16 @@ def main() -> None:
     os.chmod(".", 0o1777)  # A node that is held says so in a file here.
     print("logs are in", os.getcwd(), flush=True)
     build(mode)
+    if mode == "--upgrade":
+        build_released()
     wire()
     liars.extend(LIARS if mode == "--liars" else [])
     server = serve(minio) if minio else None
     try:
-        plan(mode == "--large-blocks", URL if server else os.path.abspath("archive"))
+        plan("released" if mode == "--upgrade" else "audit", mode == "--large-blocks",
+             URL if server else os.path.abspath("archive"))
+        if mode == "--upgrade":
+            outdated.update(name for host in HOSTS for _, name in processes[host])
         install(HOSTS)
         time.sleep(6)
         failed = audit(*RUNS[mode])
@@ -204,7 +220,7 @@ def main() -> None:
         ended = kill(HOSTS)
         if server:
             server.kill()
-        subprocess.call("rm -rf *.img *.backup archive audit auditliar", shell=True)
+        subprocess.call("rm -rf *.img *.backup archive audit auditliar released", shell=True)
     if missed:
         sys.exit(f"no node came to these moments: {missed}")
     sys.exit(f"ended by themselves: {ended}" if ended else failed)

@@ -21,6 +21,8 @@ running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
 cuts: list[tuple[int, int]] = []
 stalled: set[int] = set()
 liars: list[str] = []
+# outdated has the processes that run the last release.
+outdated: set[str] = set()
 # missed has the moments that no node came to. They fail the run, but only once it has been judged.
 missed: list[str] = []
 environment: dict[str, str] = {}
@@ -46,11 +48,11 @@ def user(host: int) -> int:
     return 0 if host == LOAD else 2000 + host
 
 
-def plan(large_blocks: bool, archive: str) -> None:
+def plan(program: str, large_blocks: bool, archive: str) -> None:
     def hosts(numbers: Hosts) -> str:
         return ",".join(map(address, numbers))
 
-    sh(f"./audit plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
+    sh(f"./{program} plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
        f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}"
        f" -archive {archive}")
     if large_blocks:
@@ -85,7 +87,7 @@ def install(hosts: Hosts) -> None:
 
 def launch(host: int, role: str, name: str) -> subprocess.Popen[bytes]:
     env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock", "AIM_FILE": f"{name}.aim"}
-    program = f"./auditliar liar {host}/net" if name in liars else "./audit"
+    program = f"./auditliar liar {host}/net" if name in liars else "./released" if name in outdated else "./audit"
     with open(f"{name}.log", "a") as log:
         # The hosts' users share the archive, whose files are private to the one that wrote them.
         command = f"setpriv --reuid {user(host)} --inh-caps +dac_override --ambient-caps +dac_override"
@@ -111,6 +113,24 @@ def revive(hosts: Hosts) -> None:
 def restart(hosts: Hosts) -> None:
     assert not kill(hosts), "a process had ended by itself"
     start(hosts)
+
+
+def upgrade(hosts: Hosts) -> None:
+    """Stops each process in good order, and starts it on the new build."""
+    for host in hosts:
+        for n, (role, name) in enumerate(processes[host]):
+            running[host][n].terminate()
+            assert running[host][n].wait() == 0, f"{name} did not stop in good order"
+            outdated.remove(name)
+            running[host][n] = launch(host, role, name)
+
+
+def raise_rules(*ledgers: str) -> None:
+    """Runs each command again if it fails, as the manual says. The audit replaces the admin's key meanwhile."""
+    def insist(ledger: str) -> None:
+        assert any(subprocess.call(f"./audit admin upgrade {ledger} --dir net".split()) == 0 for _ in range(3))
+
+    list(ThreadPoolExecutor().map(insist, ledgers))
 
 
 def send(hosts: Hosts, number: int) -> None:
