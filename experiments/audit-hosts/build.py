@@ -81,7 +81,7 @@ def build(mode: str) -> None:
     for moment, (package, function) in MOMENTS.items():
         texts[ROOT / package / "aim.go"] = f'package {Path(package).name}\n\nimport "os"{HOLDER}'
         opening = re.compile(re.escape(function) + r".*?\{\n", re.DOTALL)
-        found = [(path, match[0]) for path in (ROOT / package).glob("*.go") if (match := opening.search(path.read_text()))]
+        found = [(path, text) for path in (ROOT / package).glob("*.go") for text in opening.findall(path.read_text())]
         assert len(found) == 1, f"{package} has no {function}"
         path, old = found[0]
         patch(path, old, f'{old}\tholdAt("{moment}")\n')

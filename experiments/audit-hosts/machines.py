@@ -210,9 +210,11 @@ def restore_ledgers(hosts: Hosts, survivor: int) -> None:
     assert not kill([*hosts, survivor]), "a process had ended by itself"
 
     def give(h: int, name: str) -> None:
-        sh(f"cp -a {survivor}/net/data/{name} {h}/{name} && ./audit restore {name.split('.')[0]} {h}/{name} --dir {h}/net")
+        sh(f"cp -a {survivor}/net/data/{name} {h}/{name}"
+           f" && ./audit restore {name.split('.')[0]} {h}/{name} --dir {h}/net")
 
-    list(ThreadPoolExecutor().map(lambda job: give(*job), [(h, name) for h in hosts for _, name in processes[survivor]]))
+    jobs = [(h, name) for h in hosts for _, name in processes[survivor]]
+    list(ThreadPoolExecutor().map(lambda job: give(*job), jobs))
     for h in hosts:
         sh(f"chown -R {user(h)} {h} && sync -f {h}")
     start([*hosts, survivor])
