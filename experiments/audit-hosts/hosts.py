@@ -221,9 +221,8 @@ def main() -> None:
         if server:
             server.kill()
         subprocess.call("rm -rf *.img *.backup archive audit auditliar released", shell=True)
-    if missed:
-        sys.exit(f"no node came to these moments: {missed}")
-    sys.exit(f"ended by themselves: {ended}" if ended else failed)
+    complaints.extend(f"{name} ended by itself, with status {status}" for name, status in ended.items())
+    sys.exit("\n".join(complaints) or failed)
 
 
 if __name__ == "__main__":

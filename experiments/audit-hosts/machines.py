@@ -23,8 +23,8 @@ stalled: set[int] = set()
 liars: list[str] = []
 # outdated has the processes that run the last release.
 outdated: set[str] = set()
-# missed has the moments that no node came to. They fail the run, but only once it has been judged.
-missed: list[str] = []
+# complaints fail the run, but only once it has been judged.
+complaints: list[str] = []
 environment: dict[str, str] = {}
 
 # The ioctl that makes an ext4 filesystem fail every request, and its flag for writing nothing out first.
@@ -238,7 +238,7 @@ def aim(hosts: Hosts, moment: str) -> None:
     for file in files + marks:
         file.unlink(missing_ok=True)
     if not held:
-        missed.append(moment)
+        complaints.append(f"no node came to {moment}")
 
 
 def mounted(host: int) -> str:
@@ -254,8 +254,16 @@ def fill(hosts: Hosts) -> None:
                         stderr=subprocess.DEVNULL)
 
 
+def alive(hosts: Hosts) -> set[str]:
+    return {name for host in hosts for (_, name), p in zip(processes[host], running[host]) if p.poll() is None}
+
+
 def make_room(hosts: Hosts) -> None:
+    """A node may have had nothing to write. But one that failed to must not wait for room before it exits."""
+    before = alive(hosts)
     each(hosts, "rm {0}/filler && sync -f {0}")
+    time.sleep(2)
+    complaints.extend(f"{name} did not exit until its disk had room" for name in sorted(before - alive(hosts)))
     revive(hosts)
 
 
@@ -279,8 +287,8 @@ def fail(hosts: Hosts) -> None:
 
 
 def repair(hosts: Hosts) -> None:
+    complaints.extend(f"{name} stayed up on a failed disk" for name in sorted(alive(hosts)))
     ended = kill(hosts)
-    print("   had ended:", ended, flush=True)
     assert not set(ended.values()) - {1}, "a process had crashed"
     each(hosts, "umount {0} && mount -o loop {0}.img {0}")
     start(hosts)
