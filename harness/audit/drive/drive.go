@@ -64,6 +64,7 @@ type ledger struct {
 	nodes    []*node // without the liars
 	liars    []liar
 	record   *history.Ledger
+	excerpts []excerpt
 	// clients each begin at another gateway.
 	clients []*ferry.Client
 	// sent is a recent delivery from the ledger, which the rogue has kept.
@@ -97,6 +98,7 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		readers.Go(func() { l.work(reading) })
 		readers.Go(func() { l.deceive(reading) })
 		readers.Go(func() { l.eavesdrop(reading) })
+		readers.Go(func() { l.browse(reading) })
 		readers.Go(func() { l.followTill(reading) })
 		for i := range l.record.Stores {
 			readers.Go(func() { l.keepShop(reading, l.clients[i], &l.record.Stores[i]) })

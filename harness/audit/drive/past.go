@@ -21,6 +21,7 @@ func (l *ledger) list(ctx context.Context) error {
 			return err
 		}
 	}
+	l.checkExcerpts()
 	for _, service := range slices.Concat(history.Escrows, history.Workers) {
 		if err := l.listInto(ctx, &l.record.Received,
 			&ferryv1.ListCallsRequest{Service: service, Incoming: true}); err != nil {
@@ -44,15 +45,20 @@ func (l *ledger) listInto(ctx context.Context, into *[]history.Event, request *f
 		}); err != nil {
 			return err
 		}
-		for _, c := range page.Calls {
-			*into = append(*into,
-				history.Event{Place: history.Place{Height: c.Height}, End: endOf(c.Verdict, c.Reason, nil),
-					Time: c.TimeUnixMs, Pair: pairOf(c.Pair), Index: c.Index, Key: c.Key, Waived: c.Waived})
-		}
+		*into = append(*into, eventsOf(page)...)
 		if request.Cursor = page.Next; page.Next == nil {
 			return nil
 		}
 	}
+}
+
+func eventsOf(page *ferryv1.ListCallsResponse) (events []history.Event) {
+	for _, c := range page.Calls {
+		events = append(events,
+			history.Event{Place: history.Place{Height: c.Height}, End: endOf(c.Verdict, c.Reason, nil),
+				Time: c.TimeUnixMs, Pair: pairOf(c.Pair), Index: c.Index, Key: c.Key, Waived: c.Waived})
+	}
+	return events
 }
 
 // compareNodes wants the same whole history from each node, whether it ran the blocks, copied them

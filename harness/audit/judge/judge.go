@@ -276,6 +276,8 @@ func (j *court) checkProofs() {
 	for _, p := range j.Probes {
 		if j.Seen["probes"]++; p.Promise == "members" {
 			j.Seen["probes of guests"]++
+		} else if p.Promise == "listings" {
+			j.Seen["excerpts of the past"]++
 		}
 		if p.Got != p.Want {
 			j.broken(p.Promise, "%s: got %s, want %s", p.Name, p.Got, p.Want)
