@@ -6,7 +6,7 @@ import (
 	"sync"
 	"syscall"
 
-	"tidewater.example/ferry/internal/ops/threads"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // spawner runs functions on one thread that lives as long as the process, because the kernel sends
@@ -15,7 +15,7 @@ var spawner = sync.OnceValue(func() chan<- func() {
 	work := make(chan func())
 	go func() {
 		runtime.LockOSThread()
-		threads.SlackenChildren()
+		wake.SlowChildrensMonitors()
 		for f := range work {
 			f()
 		}

@@ -27,7 +27,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/ops/telemetry"
-	"tidewater.example/ferry/internal/ops/threads"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -88,7 +88,7 @@ type process struct {
 
 // Run runs the process of a role and name until ctx ends. A ledger's name will do if it has only one such process.
 func Run(ctx context.Context, role netfile.Role, name string, config Config) (err error) {
-	threads.Slacken()
+	wake.SlowMonitor()
 	p := &process{Config: config, Latest: new(latest)}
 	// The stamp is taken before the file is read, so no change can fall between.
 	stamp := netfile.Stamp(p.Layout.File)

@@ -1,8 +1,7 @@
-// Package threads keeps a process's threads from waking for nothing.
+// Package threads runs a process on one thread for as long as one is enough.
 //
 // A request passes through a chain of goroutines. While threads are idle, the runtime wakes one at each
-// link of the chain, and the waking costs more than the request. One thread runs the chain straight through,
-// which Fit arranges for as long as one is enough. Slacken spaces the wake-ups that the runtime makes by itself.
+// link of the chain, and the waking costs more than the request. One thread runs the chain straight through.
 package threads
 
 import (

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // quietConn reads and writes without telling the Go scheduler that it is in a system call, which a
@@ -50,6 +52,7 @@ type direction struct {
 }
 
 func (d *direction) call(fd uintptr) (done bool) {
+	wake.KeepTime() // Every thread that runs goroutines soon comes by here.
 	for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
 		d.count, _, d.errno = syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.buffer[0])),
 			uintptr(len(d.buffer)))

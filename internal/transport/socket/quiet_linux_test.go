@@ -3,10 +3,15 @@ package socket
 import (
 	"io"
 	"net"
+	"runtime"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
-func TestAMessageAllocatesNothing(t *testing.T) {
+func connect(t *testing.T) (from, to net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -16,14 +21,32 @@ func TestAMessageAllocatesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer dialled.Close()
+	t.Cleanup(func() { _ = dialled.Close() })
 	accepted, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer accepted.Close()
+	t.Cleanup(func() { _ = accepted.Close() })
+	return Tune(dialled), Tune(accepted)
+}
 
-	from, to, sent, got := Tune(dialled), Tune(accepted), []byte("vote"), make([]byte, 4)
+func TestAThreadThatUsesASocketDropsTheMonitorsSlack(t *testing.T) {
+	from, _ := connect(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	wake.SlowChildrensMonitors() // as a binary that uses cgo inherits it
+	wake.SlowMonitor()
+	if _, err := from.Write([]byte("vote")); err != nil {
+		t.Fatal(err)
+	}
+	if slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); slack != 50_000 {
+		t.Errorf("its slack is %d ns: %v", slack, err)
+	}
+}
+
+func TestAMessageAllocatesNothing(t *testing.T) {
+	from, to := connect(t)
+	sent, got := []byte("vote"), make([]byte, 4)
 	allocations := testing.AllocsPerRun(100, func() {
 		if _, err := from.Write(sent); err != nil {
 			t.Fatal(err)

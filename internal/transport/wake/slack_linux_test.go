@@ -1,6 +1,6 @@
 //go:build !cgo
 
-package threads
+package wake
 
 import (
 	"runtime"
@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestSlackenReachesOtherThreads(t *testing.T) {
+func TestSlowMonitorReachesOtherThreads(t *testing.T) {
 	before, after, got := make(chan struct{}), make(chan struct{}), make(chan int)
 	go func() {
 		runtime.LockOSThread()
@@ -19,9 +19,9 @@ func TestSlackenReachesOtherThreads(t *testing.T) {
 		got <- nanoseconds
 	}()
 	<-before
-	Slacken()
+	SlowMonitor()
 	close(after)
-	if nanoseconds := <-got; nanoseconds != int(slack) {
+	if nanoseconds := <-got; nanoseconds != int(monitorSlack) {
 		t.Errorf("a thread that was already running has a slack of %d ns", nanoseconds)
 	}
 }

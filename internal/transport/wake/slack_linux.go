@@ -1,0 +1,43 @@
+package wake
+
+import (
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thread's slack is how much longer than it asked it may sleep. The runtime's monitor thread naps for 20 µs at
+// a time after any system call, and with the kernel's usual slack those naps are half of a node's wake-ups. More
+// than a millisecond saves little, and goroutines then wait too long behind one that is in a system call.
+const (
+	usualSlack   = 50 * time.Microsecond
+	monitorSlack = time.Millisecond
+)
+
+var slackened atomic.Bool
+
+// SlowMonitor stretches the naps of the runtime's monitor. No thread can be named without a privilege, so it gives
+// all of them the slack, and the others drop it in KeepTime. Go cannot reach them all in a binary that uses cgo,
+// which must inherit the slack, from SlowChildrensMonitors or systemd's TimerSlackNSec. A refusal costs only CPU.
+func SlowMonitor() {
+	slackened.Store(true)
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(monitorSlack), 0)
+}
+
+// SlowChildrensMonitors gives the slack to the calling thread, and so to every process that it starts.
+func SlowChildrensMonitors() { setSlack(monitorSlack) }
+
+// KeepTime takes the slack from the calling thread. There it would make timers late, and leave a goroutine that
+// has just been woken waiting for a thread that naps before it takes another's work. The monitor runs no goroutine,
+// and starts threads that inherit its slack, so this is for a path that all others take often. It costs 0.1 µs.
+func KeepTime() {
+	if slackened.Load() {
+		setSlack(usualSlack)
+	}
+}
+
+func setSlack(slack time.Duration) {
+	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
+}
