@@ -5,40 +5,39 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/types"
-	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// showValidators keeps the metrics and the host's report of the validators up to date.
+// showValidators keeps the metrics and the host's report of the validators up to date. It runs after every
+// event, and allocates nothing while all sign.
 func (n *node) showValidators() {
-	signing := func(p *heard) bool { return p != nil && p.connected && p.Signing }
-	seen := &ledgerv1.Validators{
-		Total: uint64(len(n.standing.validators)), Signing: uint64(n.standing.count(signing)),
-		DoubleSigners: n.doubleSigners,
-	}
+	total, signing := uint64(len(n.standing.validators)), uint64(n.standing.signers)
+	var idle []string
 	if n.signing {
-		seen.Signing++
+		signing++
 	} else {
-		seen.IdleNodes = []string{n.cfg.self().Name}
+		idle = []string{n.cfg.self().Name}
 	}
 	connected := 0
 	for _, p := range n.peers {
 		if p.link != nil {
 			connected++
 		}
-		if !signing(n.standing.peers[p.name]) {
-			seen.IdleNodes = append(seen.IdleNodes, p.name)
+		if heard := n.standing.peers[p.name]; heard == nil || !isSigning(heard) {
+			idle = append(idle, p.name)
 		}
 	}
 	n.metrics.peers.Set(float64(connected))
-	if !proto.Equal(seen, n.shown) {
-		n.shown = seen
-		n.host.SetValidators(seen)
-		n.metrics.validators.Set(float64(seen.Total))
-		n.metrics.signers.Set(float64(seen.Signing))
+	sameCounts := n.shown != nil && n.shown.Total == total && n.shown.Signing == signing
+	if sameCounts && slices.Equal(n.shown.IdleNodes, idle) && slices.Equal(n.shown.DoubleSigners, n.doubleSigners) {
+		return
 	}
+	n.shown = &ledgerv1.Validators{Total: total, Signing: signing, IdleNodes: idle, DoubleSigners: n.doubleSigners}
+	n.host.SetValidators(n.shown)
+	n.metrics.validators.Set(float64(total))
+	n.metrics.signers.Set(float64(signing))
 }
 
 // reportConflict logs two votes of one validator in one place. With the chain's ID they prove it to anyone.

@@ -80,7 +80,8 @@ type standing struct {
 	// informed is set once every other validator has said which of those signatures it holds.
 	informed bool
 	lagging  bool
-	reached  int
+	// reached counts the validators in touch, with this node, and signers the others that sign.
+	reached, signers int
 }
 
 func newStanding(marked, maxLag int64) *standing {
@@ -119,6 +120,7 @@ func (s *standing) lose(peer string) {
 func (s *standing) judge() {
 	size, self := len(s.validators), s.self()
 	s.reached = self + s.count(func(p *heard) bool { return p.connected })
+	s.signers = s.count(isSigning)
 	// A block that it signed and lost may be one that no running peer saw decided. It helps witnesses to decide
 	// that height again: one of them is locked on the block, and the watermark bars it from signing any other.
 	if size == 0 || s.height+1 < s.marked || s.isSearching() {
@@ -150,7 +152,7 @@ func (s *standing) judge() {
 }
 
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
-func (s *standing) isRunning() bool { return overAThird(s.count(isSigning), len(s.validators)) }
+func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.validators)) }
 
 // isSearching reports whether the node still waits for the sources outside the ledger.
 func (s *standing) isSearching() bool { return s.searching && !s.cleared && !s.isRunning() }
@@ -187,7 +189,7 @@ func (s *standing) isFresh(height int64, round int32) bool {
 func (s *standing) lacksSigners() bool {
 	size := len(s.validators)
 	allAreKnown := !s.early || s.reached == size
-	return allAreKnown && 3*s.count(isSigning) <= 2*size
+	return allAreKnown && 3*s.signers <= 2*size
 }
 
 // allSkip reports whether every peer would follow this node out of a round that it passes.
@@ -274,10 +276,13 @@ func (s *standing) tooFarBehind() bool {
 			offered = true
 		}
 	}
+	if past == 0 {
+		return false
+	}
 	size := len(s.validators)
 	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, len(s.peers)+1))
 	idle := !offered && (!s.cleared || s.lagging)
-	return past > 0 && (trulyLeft || idle)
+	return trulyLeft || idle
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.
