@@ -61,11 +61,13 @@ func (s *summary) add(block *ledgerv1.Block) error {
 		if t == last {
 			return
 		}
-		if last = t; s.blocks[t] == nil {
-			// The names share the block's memory, which they must not keep.
-			s.blocks[topic{t.incoming, t.rolledBack, strings.Clone(t.service), strings.Clone(t.peer)}] = new(uint64)
+		last = t
+		if blocks := s.blocks[t]; blocks != nil {
+			*blocks |= bit
+			return
 		}
-		*s.blocks[t] |= bit
+		// The names share the block's memory, which they must not keep.
+		s.blocks[topic{t.incoming, t.rolledBack, strings.Clone(t.service), strings.Clone(t.peer)}] = new(bit)
 	}
 	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
 		if err != nil {

@@ -22,8 +22,7 @@ func (c *compressor) compress(plain [][]byte) (parts [][]byte) {
 			if len(out) >= keptBufferBytes/2 { // rather than copy it to grow
 				parts, out, start = append(parts, out[start:]), make([]byte, 0, keptBufferBytes/2+2*pieceBytes), 0
 			}
-			c.scratch = s2.Encode(c.scratch[:cap(c.scratch)], piece)
-			if len(c.scratch) < len(piece)-len(piece)/leastSaving {
+			if c.shrinks(piece) {
 				out = append(binary.AppendUvarint(out, 2*uint64(len(c.scratch))+1), c.scratch...)
 				continue
 			}
@@ -38,6 +37,16 @@ func (c *compressor) compress(plain [][]byte) (parts [][]byte) {
 		c.buffer = out
 	}
 	return append(parts, out[start:])
+}
+
+// shrinks reports whether a piece is worth compressing, and if so leaves it in scratch. A long one is judged by a
+// sample first, since payloads are often encrypted or compressed already.
+func (c *compressor) shrinks(piece []byte) bool {
+	if len(piece) < leastPieceBytes || len(piece) >= 4*sampleBytes && !c.shrinks(piece[len(piece)/2:][:sampleBytes]) {
+		return false
+	}
+	c.scratch = s2.Encode(c.scratch[:cap(c.scratch)], piece)
+	return len(c.scratch) < len(piece)-len(piece)/leastSaving
 }
 
 // decompress takes a body that has passed its checksum.

@@ -41,7 +41,7 @@ func newGeneration(base uint64) *generation {
 func (g *generation) successor() *generation {
 	next := &generation{
 		base: g.start(), inherited: g.own(), blocks: slices.Clone(g.blocks[g.inherited:]),
-		slots: make([]version, slotsFor(g.keys*2/3)), older: make([]version, 0, len(g.older)*5/4),
+		slots: newSlots[version](slotsFor(g.keys * 2 / 3)), older: make([]version, 0, len(g.older)*5/4),
 	}
 	for _, v := range g.slots {
 		if v.tag != 0 && int(v.block) >= g.inherited {
@@ -152,7 +152,7 @@ func (g *generation) slotsWithRoom(more int) []version {
 	if 4*(g.keys+more) < 3*len(g.slots) {
 		return g.slots
 	}
-	slots := make([]version, slotsFor(g.keys+more))
+	slots := newSlots[version](slotsFor(g.keys + more))
 	for _, v := range g.slots {
 		if v.tag != 0 {
 			insert(slots, v)

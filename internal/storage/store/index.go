@@ -16,6 +16,13 @@ func tagOf(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) | 1<
 // slotsFor sizes an open-addressed table so that it is at most half full.
 func slotsFor(keys int) int { return 1 << bits.Len(uint(2*keys)) }
 
+// newSlots writes to the table's memory at once. A new page that is read first is faulted in twice.
+func newSlots[Slot any](n int) []Slot {
+	slots := make([]Slot, n)
+	clear(slots)
+	return slots
+}
+
 // layer is the writes of one sealed block. It never changes.
 type layer struct {
 	writes writes

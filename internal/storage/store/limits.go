@@ -39,8 +39,10 @@ const (
 	directBufferBytes = 2 << 20
 	pageBytes         = 64 << 10
 	// compressedBytes is the size from which a frame is compressed, in pieces of up to pieceBytes.
-	// A piece stays plain unless it shrinks by one part in leastSaving.
+	// A piece stays plain unless it shrinks by one part in leastSaving, and so does a sample of a long one.
 	compressedBytes = 1 << 10
+	leastPieceBytes = 128
+	sampleBytes     = 2 << 10
 	pieceBytes      = 256 << 10
 	leastSaving     = 16
 	// keptBufferBytes bounds a buffer that is kept for the next record.

@@ -31,7 +31,9 @@ type entry struct {
 const minWorkspaceKeys = 63
 
 // begin makes the slots only now, because clearing them brings them into the processor's cache.
-func (w *workspace) begin() { w.slots = make([]entrySlot, slotsFor(max(w.expected, minWorkspaceKeys))) }
+func (w *workspace) begin() {
+	w.slots = newSlots[entrySlot](slotsFor(max(w.expected, minWorkspaceKeys)))
+}
 
 // emptied returns a workspace for the next block. One that a burst left far too large is let go.
 func (w *workspace) emptied() *workspace {
@@ -72,7 +74,7 @@ func (w *workspace) find(key []byte) (at uint32, known bool) {
 }
 
 func (w *workspace) grow() {
-	slots := make([]entrySlot, 2*len(w.slots))
+	slots := newSlots[entrySlot](2 * len(w.slots))
 	mask := uint32(len(slots) - 1)
 	for _, slot := range w.slots {
 		if slot.tag == 0 {
