@@ -16,15 +16,32 @@ type writtenAhead struct {
 // unchanged. The block can still be discarded, though not during the call. After a crash it may count as
 // committed, even if it was discarded, so long as no other has been committed in its place.
 func (s *Store) WriteAhead(record *ledgerv1.Block) error {
-	if err := s.Err(); err != nil || s.ahead.record == record {
+	if s.ahead.record == record {
+		return s.Err()
+	}
+	height := record.GetHeight()
+	writes, err := s.readyLog(height)
+	if err != nil {
 		return err
+	}
+	logged, err := s.log.append(height, record, writes.parts())
+	if err != nil {
+		return s.fail(fmt.Errorf("write block %d: %w", height, err))
+	}
+	s.ahead = writtenAhead{record, logged}
+	return nil
+}
+
+// readyLog prepares the log for the oldest unfinalized block, which must have this height, and returns its writes.
+func (s *Store) readyLog(height uint64) (*writes, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
 	}
 	s.mu.Lock()
 	pending, next := s.pending, s.height+1
 	s.mu.Unlock()
-	if len(pending) == 0 || record.GetHeight() != next {
-		return fmt.Errorf("commit block %d: block %d is next, and %d are sealed", record.GetHeight(), next,
-			len(pending))
+	if len(pending) == 0 || height != next {
+		return nil, fmt.Errorf("commit block %d: block %d is next, and %d are sealed", height, next, len(pending))
 	}
 	var err error
 	if s.ahead.record != nil {
@@ -33,12 +50,7 @@ func (s *Store) WriteAhead(record *ledgerv1.Block) error {
 		err = s.rotateIfFull()
 	}
 	if err != nil {
-		return s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
+		return nil, s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))
 	}
-	logged, err := s.log.append(record, pending[0].writes.parts())
-	if err != nil {
-		return s.fail(fmt.Errorf("write block %d: %w", next, err))
-	}
-	s.ahead = writtenAhead{record, logged}
-	return nil
+	return &pending[0].writes, nil
 }

@@ -17,9 +17,11 @@ const (
 	lockName   = "lock"
 	formatName = "format"
 
-	// formatVersion covers every file in the directory and the layout of keys in Pebble. A directory
-	// of format 1 is also one of format 2.
-	formatVersion = 2
+	// formatVersion covers every file in the directory and the layout of keys in Pebble. A directory of one
+	// format is also one of the next. It keeps usualFormat, which the second release reads, until CommitAttested
+	// first leaves a record out of the log.
+	formatVersion = 3
+	usualFormat   = 2
 	formatText    = "ferry store %d salt %08x\n"
 )
 
@@ -109,7 +111,7 @@ func (d directory) format() (salt, error) {
 			return 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
 		}
 		s := salt(rand.Uint32())
-		return s, d.replace(formatName, fmt.Appendf(nil, formatText, formatVersion, s))
+		return s, d.setFormat(usualFormat, s)
 	}
 	text, err := d.readSynced(formatName)
 	if err != nil {
@@ -124,10 +126,14 @@ func (d directory) format() (salt, error) {
 			version, formatVersion)
 	case err != nil || version < 1:
 		return 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
-	case version < formatVersion:
-		return s, d.replace(formatName, fmt.Appendf(nil, formatText, formatVersion, s))
+	case version < usualFormat:
+		return s, d.setFormat(usualFormat, s)
 	}
 	return s, d.sync()
+}
+
+func (d directory) setFormat(version int, s salt) error {
+	return d.replace(formatName, fmt.Appendf(nil, formatText, version, s))
 }
 
 // replace gives a small file new contents, durably and all at once.

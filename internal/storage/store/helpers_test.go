@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/goleak"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -17,6 +18,14 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // tiny makes a store checkpoint about every ten blocks.
 const tiny = 16 << 10
+
+// writingOnce leaves most records out of the log, and often begins a new file of history.
+var writingOnce = Options{GenerationBytes: tiny, onceBytes: 1, runBytes: 500}
+
+func (o Options) on(disk vfs.FS) Options {
+	o.FS = disk
+	return o
+}
 
 const scriptKeys = 200
 
@@ -79,6 +88,10 @@ func commitScripted(s *Store) error {
 	height := d.Height()
 	script(d, height)
 	d.Seal()
+	// A store with a low threshold mixes both ways of logging a block.
+	if s.options.onceBytes == 1 && height%3 != 0 && s.Attested() == height-1 {
+		return s.CommitAttested(recordAt(height, "unsigned"), recordAt(height, "signed"))
+	}
 	if err := s.Commit(recordAt(height, "unsigned")); err != nil {
 		return err
 	}

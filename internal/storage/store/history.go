@@ -20,7 +20,7 @@ const (
 
 // history keeps attested records, in runs. An import leaves a gap before its run, until Backfill has closed it.
 //
-// The last run is synced only before log files are retired, since the log holds the same records.
+// The last run is synced before log files are retired, and before a block is logged without its record.
 // The others count as far as the file runsName says.
 type history struct {
 	// writer is for the last run.
@@ -83,12 +83,12 @@ func (h *history) last() *run {
 	return runs[len(runs)-1]
 }
 
-// recover finds the end of the history, which is known to be synced up to a height.
-func (h *history) recover(synced uint64) error {
+// recover finds the end of the history, which is known to be synced up to one height. The log ends at the other.
+func (h *history) recover(synced, logged uint64) error {
 	if err := h.last().seek(synced); err != nil {
 		return err
 	}
-	return h.last().extend()
+	return h.last().extend(logged)
 }
 
 // full lets files grow with their number, so that a history of terabytes has only a few hundred.
@@ -96,12 +96,23 @@ func (h *history) full(r *run) bool { return r.end >= h.runBytes<<(len(h.all())/
 
 // append adds the next record to the last run.
 func (h *history) append(record *ledgerv1.Block) error {
+	last, frameBytes, err := h.write(record)
+	if err != nil {
+		return err
+	}
+	return last.advance(frameBytes)
+}
+
+// write puts the next record after the end of the last run, which the caller then advances.
+func (h *history) write(record *ledgerv1.Block) (last *run, frameBytes int, err error) {
 	if h.full(h.last()) {
 		if err := h.begin(record.GetHeight()); err != nil {
-			return err
+			return nil, 0, err
 		}
 	}
-	return h.last().append(&h.writer, record)
+	last = h.last()
+	frameBytes, err = last.write(&h.writer, record)
+	return last, frameBytes, err
 }
 
 // begin ends the last run where it is, and begins another, durably.

@@ -45,6 +45,8 @@ const (
 	sampleBytes     = 2 << 10
 	pieceBytes      = 256 << 10
 	leastSaving     = 16
+	// onceBytes is the size from which syncing the history costs less than writing a record to the log as well.
+	onceBytes = 32 << 10
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
 

@@ -29,7 +29,7 @@ type blockLog struct {
 	naming sync.Mutex
 }
 
-// loggedBlock is a frame's body: the record's length in 4 bytes, the record, and the writes.
+// loggedBlock is a frame's body: the record's length in 4 bytes, the record if any, and the writes.
 type loggedBlock struct {
 	height         uint64
 	record, writes []byte
@@ -55,8 +55,8 @@ func (l *blockLog) start(first uint64) error {
 	return l.dir.sync()
 }
 
-// append writes and syncs one block, and returns its plain size.
-func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) {
+// append writes and syncs one block, and returns its plain size. The record is nil if the history has it, synced.
+func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes [][]byte) (int, error) {
 	const recordAt = frameHeaderBytes + 4
 	parts, err := l.encoder.encode(recordAt, record)
 	if err != nil {
@@ -65,7 +65,7 @@ func (l *blockLog) append(record *ledgerv1.Block, writes [][]byte) (int, error) 
 	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt))
 	parts = append(parts, writes...)
 	plain := sizeOf(parts)
-	size, err := l.write(l.name, l.file, l.size, record.GetHeight(), parts)
+	size, err := l.write(l.name, l.file, l.size, height, parts)
 	if err != nil {
 		return 0, err
 	}

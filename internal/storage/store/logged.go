@@ -13,7 +13,7 @@ import (
 
 // Change is a committed block as the log has it.
 type Change struct {
-	// Record is as Commit got it.
+	// Record is as Commit got it, or finished if the history alone has it.
 	Record *ledgerv1.Block
 	// Writes are for Draft.Apply.
 	Writes []byte
@@ -33,7 +33,7 @@ func (s *Store) keptLogBytes() int64 {
 	return min(state/keptLogShare, maxKeptLogBytes)
 }
 
-// Logged returns the record of a recent committed block, attested or not, as Commit got it.
+// Logged returns the record of a recent committed block, attested or not, as a Change has it.
 func (s *Store) Logged(height uint64) (*ledgerv1.Block, error) {
 	changes, err := s.Changes(height, 1, 1)
 	if err != nil {
@@ -45,14 +45,14 @@ func (s *Store) Logged(height uint64) (*ledgerv1.Block, error) {
 // Changes returns from one to maxBlocks committed blocks, and stops early once it has maxBytes or at the end
 // of a log file. Its error wraps ErrNoBlock if the log does not hold the first.
 func (s *Store) Changes(first uint64, maxBlocks, maxBytes int) ([]Change, error) {
-	changes, err := s.log.changes(first, min(s.Height(), first+uint64(maxBlocks)-1), maxBytes)
+	changes, err := s.log.changes(first, min(s.Height(), first+uint64(maxBlocks)-1), maxBytes, s.history)
 	if err != nil {
 		return nil, fmt.Errorf("read block %d from the log: %w", first, err)
 	}
 	return changes, nil
 }
 
-func (l *blockLog) changes(first, last uint64, maxBytes int) (changes []Change, err error) {
+func (l *blockLog) changes(first, last uint64, maxBytes int, records *history) (changes []Change, err error) {
 	if first == 0 || first > last {
 		return nil, ErrNoBlock
 	}
@@ -72,6 +72,9 @@ func (l *blockLog) changes(first, last uint64, maxBytes int) (changes []Change, 
 		size := frameHeaderBytes + int(length)
 		if height >= first {
 			change, err := l.readChange(file, at, size, height)
+			if err == nil && change.Record == nil {
+				change.Record, err = records.read(height)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -82,6 +85,7 @@ func (l *blockLog) changes(first, last uint64, maxBytes int) (changes []Change, 
 	return changes, nil
 }
 
+// readChange gives no record if the history alone has it.
 func (l *blockLog) readChange(file vfs.File, at int64, size int, height uint64) (Change, error) {
 	frame := make([]byte, size)
 	if err := readAt(file, frame, at); err != nil {
@@ -92,6 +96,9 @@ func (l *blockLog) readChange(file vfs.File, at int64, size int, height uint64) 
 		return Change{}, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, height)
 	}
 	block := splitLogged(height, body)
+	if len(block.record) == 0 {
+		return Change{Writes: block.writes}, nil
+	}
 	change := Change{Record: new(ledgerv1.Block), Writes: block.writes}
 	return change, proto.Unmarshal(block.record, change.Record)
 }

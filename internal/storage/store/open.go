@@ -17,6 +17,7 @@ func Open(path string, options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.GenerationBytes = cmp.Or(options.GenerationBytes, defaultGenerationBytes)
+	options.onceBytes = cmp.Or(options.onceBytes, onceBytes)
 	dir := directory{options.FS, path}
 	if err := dir.make(); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
@@ -75,7 +76,7 @@ func (s *Store) recover(dir directory) (err error) {
 		return fmt.Errorf("%w: the state is at block %d, but the log runs from after %d to %d", ErrCorrupt, checkpoint,
 			trimmed, s.height)
 	}
-	if err := s.history.recover(trimmed); err != nil {
+	if err := s.history.recover(trimmed, s.height); err != nil {
 		return err
 	}
 	if s.Attested() > s.height {
@@ -90,6 +91,9 @@ func (s *Store) recover(dir directory) (err error) {
 		s.epoch.memory.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}
 	for _, block := range blocks[s.Attested()-trimmed:] {
+		if len(block.record) == 0 {
+			return fmt.Errorf("%w: block %d in the history is damaged or missing", ErrCorrupt, block.height)
+		}
 		record := new(ledgerv1.Block)
 		if err := proto.Unmarshal(block.record, record); err != nil {
 			return fmt.Errorf("%w: block %d: %w", ErrCorrupt, block.height, err)

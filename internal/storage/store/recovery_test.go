@@ -21,7 +21,11 @@ import (
 )
 
 // R11: the power is cut before every write in turn, through first use, checkpoints and a recovery.
-func TestPowerCutAtEveryWrite(t *testing.T) {
+func TestPowerCutAtEveryWrite(t *testing.T) { cutPowerAtEveryWrite(t, Options{GenerationBytes: tiny}) }
+
+func TestPowerCutAtEveryWriteOfRecordsWrittenOnce(t *testing.T) { cutPowerAtEveryWrite(t, writingOnce) }
+
+func cutPowerAtEveryWrite(t *testing.T, options Options) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -43,7 +47,7 @@ func TestPowerCutAtEveryWrite(t *testing.T) {
 		return nil
 	})
 	for _, height := range []uint64{35, 60} {
-		s := mustOpen(t, "ledger/data", Options{FS: watched, GenerationBytes: tiny})
+		s := mustOpen(t, "ledger/data", options.on(watched))
 		for s.Height() < height {
 			must(t, commitScripted(s))
 			committed.Store(s.Height())
@@ -51,7 +55,7 @@ func TestPowerCutAtEveryWrite(t *testing.T) {
 		must(t, s.Close())
 	}
 	for i, cut := range cuts {
-		s, err := Open("ledger/data", Options{FS: cut.disk, GenerationBytes: tiny})
+		s, err := Open("ledger/data", options.on(cut.disk))
 		if err != nil {
 			t.Fatalf("cut %d, after block %d: %v\n%s", i, cut.committed, err, cut.disk)
 		}
@@ -65,10 +69,15 @@ func TestPowerCutAtEveryWrite(t *testing.T) {
 }
 
 func TestFullDiskStopsTheStoreAndLosesNothing(t *testing.T) {
+	fillDiskAtEveryWrite(t, Options{GenerationBytes: tiny})
+	fillDiskAtEveryWrite(t, writingOnce)
+}
+
+func fillDiskAtEveryWrite(t *testing.T, options Options) {
 	for room := range 250 {
 		disk := vfs.NewMem()
 		var committed uint64
-		s, err := Open("data", Options{FS: disktest.FullAfter(disk, room), GenerationBytes: tiny})
+		s, err := Open("data", options.on(disktest.FullAfter(disk, room)))
 		if err == nil {
 			for err == nil {
 				committed, err = s.Height(), commitScripted(s)
@@ -82,7 +91,7 @@ func TestFullDiskStopsTheStoreAndLosesNothing(t *testing.T) {
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("room for %d: %v", room, err)
 		}
-		s = mustOpen(t, "data", Options{FS: disk, GenerationBytes: tiny})
+		s = mustOpen(t, "data", options.on(disk))
 		checkScripted(t, s, committed)
 		fill(t, s, s.Height()+1)
 		must(t, s.Close())
@@ -296,8 +305,8 @@ func TestDamagedTableIsNeverReadAsState(t *testing.T) {
 
 func TestLaterFormatIsRefused(t *testing.T) {
 	dir, _, _ := filled(t)
-	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 3\n") })
-	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 3") {
+	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 4\n") })
+	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 4") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -64,8 +64,9 @@ func (r *run) seek(synced uint64) (err error) {
 	return err
 }
 
-// extend takes in the intact frames that follow the end.
-func (r *run) extend() error {
+// extend takes in the intact frames that follow the end. One that is past the log's last height counts only if
+// it has its offset, which shows that the log once had its block.
+func (r *run) extend(logged uint64) error {
 	info, err := r.frames.Stat()
 	if err != nil {
 		return err
@@ -79,34 +80,56 @@ func (r *run) extend() error {
 		if !ok {
 			return nil
 		}
-		if err := r.advance(len(tail) - len(rest)); err != nil {
+		frameBytes := len(tail) - len(rest)
+		if next := r.height.Load() + 1; next > logged && !r.hasOffset(next, r.end+int64(frameBytes)) {
+			return nil
+		}
+		if err := r.advance(frameBytes); err != nil {
 			return err
 		}
 		tail = rest
 	}
 }
 
+func (r *run) hasOffset(height uint64, want int64) bool {
+	end, err := r.endOf(height)
+	return err == nil && end == want
+}
+
 func (r *run) append(w *writer, record *ledgerv1.Block) error {
+	frameBytes, err := r.write(w, record)
+	if err != nil {
+		return err
+	}
+	return r.advance(frameBytes)
+}
+
+// write puts a frame after the end, and returns its size.
+func (r *run) write(w *writer, record *ledgerv1.Block) (int, error) {
 	parts, err := w.encoder.encode(frameHeaderBytes, record)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	size, err := w.write(r.name, r.frames, r.end, record.GetHeight(), parts)
-	if err != nil {
-		return err
-	}
-	return r.advance(size)
+	return w.write(r.name, r.frames, r.end, record.GetHeight(), parts)
 }
 
 // advance makes the frame at the end readable.
 func (r *run) advance(frameBytes int) error {
+	if err := r.addOffset(frameBytes); err != nil {
+		return err
+	}
+	r.height.Add(1)
+	return nil
+}
+
+// addOffset is advance, but leaves the height to the caller.
+func (r *run) addOffset(frameBytes int) error {
 	end := r.end + int64(frameBytes)
 	if _, err := r.offsets.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(end)),
 		8*int64(r.height.Load()+1-r.first)); err != nil {
 		return err
 	}
 	r.end = end
-	r.height.Add(1)
 	return nil
 }
 

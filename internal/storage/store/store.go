@@ -47,8 +47,9 @@ type Options struct {
 	// GenerationBytes is the usual weight of blocks between two checkpoints.
 	GenerationBytes int
 
-	// runBytes is set by tests.
-	runBytes int64
+	// These are set by tests.
+	runBytes  int64
+	onceBytes int
 }
 
 // Store is one open data directory.
@@ -59,6 +60,8 @@ type Store struct {
 	ahead   writtenAhead
 	history *history
 	tables  *tables
+	// raised says that this process has given the directory the newest format.
+	raised bool
 
 	spare      *workspace // lent to each draft in turn
 	unattested []*ledgerv1.Block
@@ -116,17 +119,23 @@ func (s *Store) Commit(record *ledgerv1.Block) error {
 	if err := s.WriteAhead(record); err != nil {
 		return err
 	}
+	s.commitOldest(s.ahead.bytes, func() {})
+	return nil
+}
+
+// commitOldest follows the sync of the oldest unfinalized block. It calls alongside as it raises the height.
+func (s *Store) commitOldest(loggedBytes int, alongside func()) {
 	s.mu.Lock()
 	oldest := s.pending[0]
 	s.mu.Unlock()
-	s.epoch.memory.add(oldest, s.ahead.bytes)
+	s.epoch.memory.add(oldest, loggedBytes)
 	s.ahead = writtenAhead{}
 
 	s.mu.Lock()
-	s.height = record.GetHeight()
+	s.height++
+	alongside()
 	s.pending = slices.Clone(s.pending[1:])
 	s.mu.Unlock()
-	return nil
 }
 
 // Attest adds the finished record of the next committed block to the history. It does not sync: a
