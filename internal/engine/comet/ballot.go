@@ -81,7 +81,7 @@ func (n *node) newBallot() {
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
-	n.ballot, n.earlyIsDue = b, true
+	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
 }
 
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.

@@ -13,6 +13,9 @@ import (
 // storeAfter leaves the cores to a block's deliveries and outcomes before the block is written.
 const storeAfter = 25 * time.Millisecond
 
+// onceRules is the first version of the rules under which the second release need not be able to open the store.
+const onceRules = 3
+
 // blocks is the store, and the one decided block that it may still lack. That block's transactions and decision are
 // synced among the recent ones, so a start after any crash runs it again, and it may be signed and shown (R11).
 //
@@ -22,6 +25,8 @@ type blocks struct {
 	// owed is the record for the store's log, or nil, and owedSince when it was decided.
 	owed      *ledgerv1.Block
 	owedSince time.Time
+	// rules are those in force after the last decided block.
+	rules uint32
 	// attested is the last record that has its attestation, and signed the last height that may be signed.
 	attested atomic.Pointer[ledgerv1.Block]
 	signed   atomic.Uint64
@@ -64,11 +69,15 @@ func (b *blocks) flush() error {
 		return nil
 	}
 	b.owed = nil
+	finished := b.attested.Load()
+	if finished.GetHeight() != record.GetHeight() {
+		return b.Commit(record)
+	}
+	if b.rules >= onceRules {
+		return b.CommitAttested(record, finished)
+	}
 	if err := b.Commit(record); err != nil {
 		return err
 	}
-	if finished := b.attested.Load(); finished.GetHeight() == record.GetHeight() {
-		return b.Attest(finished)
-	}
-	return nil
+	return b.Attest(finished)
 }
