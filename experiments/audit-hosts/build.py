@@ -45,9 +45,10 @@ COMET, STORE = "internal/engine/comet", "internal/storage/store"
 # A goroutine is held on entering the function.
 MOMENTS = {
     "running": (COMET, "func (x *execution) apply("),  # a part of the block has come, and none of it has been voted on
+    "keeping": (COMET, "func (file *recentFile) writeContent("),  # it may be prevoted, and is not on the disk
     "deciding": (COMET, "func (r *recent) decide("),  # a quorum has precommitted, and the decision is not on the disk
-    "decided": (COMET, "func (c *chain) commit("),  # the decision is synced, and the watermark is not
-    "signing": (COMET, "func (u *unattested) sign("),  # the watermark is synced
+    "decided": (COMET, "func (c *chain) commit("),  # the decision is synced
+    "signing": (COMET, "func (u *unattested) sign("),  # the watermark is written, and not yet synced
     "publishing": (COMET, "func (b *blocks) attest("),  # a quorum has signed
     "storing": (STORE, "func (s *Store) Commit("),  # the block may have been published, and is not in the store
     "filing": (STORE, "func (s *Store) Attest("),  # it is in the store, and its attestation is not

@@ -125,10 +125,13 @@ def aimed() -> list[tuple[Any, ...]]:
         faults += [(at, aim, VALIDATORS, moment), (at + 1, start, others), (at + 10, start, [last]),
                    (at + 15, aim, VALIDATORS, moment), (at + 16, replace, [last]), (at + 16, start, others)]
         at += 28
+    for moment in "keeping", "deciding", "storing":
+        faults += [(at, aim, VALIDATORS, moment, True), (at + 1, start, VALIDATORS)]
+        at += 12
     return faults + [(at, aim, SIMS, "storing"), (at + 1, start, SIMS)]
 
 
-AIMED_PEAK = "-peaks comet-0 -peak-for 265s -hot 2000 -spread 300 -stories 20 -settle 2m"
+AIMED_PEAK = "-peaks comet-0 -peak-for 325s -hot 2000 -spread 300 -stories 20 -settle 2m"
 
 # Pausing another validator after a fault shows that the one which suffered it votes again.
 BAD_DISK_FAULTS: list[tuple[Any, ...]] = [
@@ -165,7 +168,7 @@ RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}"),
         "--liars": (LIAR_FAULTS, f"-for 220s -liars {','.join(LIARS)} {LIAR_PEAK}"),
         "--snapshots": (SNAPSHOT_FAULTS, f"-for 225s {DISK_PEAK}"),
-        "--aimed": (aimed(), f"-for 268s {AIMED_PEAK}"),
+        "--aimed": (aimed(), f"-for 328s {AIMED_PEAK}"),
         "--skip-block-syncs": ([(10, aim, VALIDATORS, "storing"), (11, start, VALIDATORS)],
                                f"-for 30s {AIMED_PEAK} -settle 20s"),
         "--upgrade": (UPGRADE_FAULTS, f"-for 215s {DISK_PEAK}"),

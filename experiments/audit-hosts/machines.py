@@ -220,9 +220,9 @@ def restore_ledgers(hosts: Hosts, survivor: int) -> None:
     start([*hosts, survivor])
 
 
-def aim(hosts: Hosts, moment: str) -> None:
+def aim(hosts: Hosts, moment: str, written_out: bool = False) -> None:
     """Cuts the power of hosts whose nodes are held at a moment of a block's life. The rest of each node runs on for a
-    while, so whatever it had begun to send gets out."""
+    while, so whatever it had begun to send gets out. The disk may happen to have written out what was never synced."""
     files = [Path(f"{name}.aim") for host in hosts for _, name in processes[host]]
     marks = [file.with_suffix(".aim.held") for file in files]
     for file in files:
@@ -234,6 +234,8 @@ def aim(hosts: Hosts, moment: str) -> None:
     time.sleep(0.2)
     held = sum(mark.exists() for mark in marks)
     print(f"   held: {held} of {len(marks)}", flush=True)
+    if written_out:
+        each(hosts, "sync -f {0}")
     unplug(hosts)
     for file in files + marks:
         file.unlink(missing_ok=True)
