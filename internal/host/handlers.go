@@ -32,10 +32,15 @@ type handlers struct {
 
 	mu      sync.Mutex
 	timings map[broker.Work]*timing
-	// run began at started, and is going on unless that is zero. looks counts the looks that have found it.
+	// run began so long after origin, which spares it a reading of the wall clock. looks counts the looks that
+	// have found it running.
 	run     broker.Run
-	started time.Time
+	running bool
+	origin  time.Time
+	started time.Duration
 	looks   int
+	// timed is the timing of the last work that was timed, which is usually that of the next.
+	timed *timing
 	// height is the latest block, and slowQueued and slowSends what slow services have taken of it.
 	height                uint64
 	slowQueued, slowSends time.Duration
@@ -47,7 +52,7 @@ type handlers struct {
 	parked bool
 	// noted says that a file names the run in hand, as it does every run until waryUntil.
 	noted     bool
-	waryUntil time.Time
+	waryUntil time.Duration
 
 	watchdog    *time.Timer
 	panicLogged time.Time
@@ -61,6 +66,7 @@ func (h *Host) watchHandlers() error {
 	}
 	h.handlers = handlers{
 		share: config.Interval / 2, logger: config.Logger, process: config.Stuck, timings: map[broker.Work]*timing{},
+		origin: time.Now(),
 		orders: orders{path: filepath.Join(config.Stuck.Dir, ordersFile), target: h.limits.Target, chain: &h.chain},
 	}
 	h.queries = newQueries(h.config)
@@ -74,20 +80,20 @@ func (h *Host) watchHandlers() error {
 
 // Started implements broker.Watcher.
 func (h *handlers) Started(run broker.Run) {
-	if parked := h.start(run); parked {
+	if parked := h.start(&run); parked {
 		select {}
 	}
 }
 
-func (h *handlers) start(run broker.Run) (parked bool) {
+func (h *handlers) start(run *broker.Run) (parked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.parked = h.vet(run)
-	h.run, h.started, h.looks = run, time.Now(), 0
+	h.run, h.running, h.started, h.looks = *run, true, time.Since(h.origin), 0
 	if h.parked {
 		h.looks = stuckAfterLooks - 1
 	}
-	if h.started.Before(h.waryUntil) {
+	if h.started < h.waryUntil {
 		h.note()
 	}
 	if h.watchdog == nil {
@@ -111,25 +117,26 @@ func (h *handlers) Panicked(cause any) {
 func (h *handlers) Ended() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	took := time.Since(h.origin) - h.started
 	if h.looks >= stuckAfterLooks {
-		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", time.Since(h.started))
+		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", took)
 		h.process.Tell("")
 	}
 	if h.noted {
 		h.eraseNote()
 	}
-	if !h.started.IsZero() {
+	if h.running {
 		// One long run may have been a pause of the whole process.
-		h.charge(min(time.Since(h.started), h.share))
+		h.charge(min(took, h.share))
 	}
-	h.started, h.looks = time.Time{}, 0
+	h.running, h.looks = false, 0
 }
 
 // look is the watchdog, which sleeps while no handler runs.
 func (h *handlers) look() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.started.IsZero() {
+	if !h.running {
 		h.watchdog = nil
 		return
 	}

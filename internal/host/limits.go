@@ -23,6 +23,7 @@ const (
 
 // timing is the recent runs of one kind of work, up to the block at height.
 type timing struct {
+	work   broker.Work
 	height uint64
 	recent runs
 	// long has those of that block that took slowRun or more.
@@ -55,11 +56,15 @@ func (h *handlers) shareOf(work broker.Work) time.Duration {
 // timingOfRun returns the timing of the run in hand, moved on to its block.
 func (h *handlers) timingOfRun() *timing {
 	work := h.run.Work()
-	t := h.timings[work]
+	t := h.timed
+	if t == nil || t.work != work {
+		t = h.timings[work]
+	}
 	if t == nil {
-		t = &timing{doubted: work.Send}
+		t = &timing{work: work, doubted: work.Send}
 		h.timings[work] = t
 	}
+	h.timed = t
 	if t.height != h.run.Height {
 		t.doubted = work.Send && !t.slow()
 		if t.height, t.long, t.proof = h.run.Height, (runs{}), 0; t.recent.count > rememberedRuns {
@@ -72,7 +77,7 @@ func (h *handlers) timingOfRun() *timing {
 func (h *handlers) charge(took time.Duration) {
 	t := h.timingOfRun()
 	if t.recent = t.recent.and(took); took >= slowRun {
-		part := h.shareOf(h.run.Work()) / 2 / provingRuns
+		part := h.shareOf(t.work) / 2 / provingRuns
 		t.long, t.proof = t.long.and(took), t.proof+min(took, part)
 		t.doubted = t.doubted && t.proof < provingRuns*part
 	}
@@ -80,7 +85,7 @@ func (h *handlers) charge(took time.Duration) {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0
 	}
 	if t.slow() {
-		*h.slowTime(h.run.Work()) += took
+		*h.slowTime(t.work) += took
 	}
 }
 

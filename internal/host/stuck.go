@@ -68,7 +68,7 @@ func (h *handlers) recallCrash() {
 		h.fatal = &runs[0].Call
 		h.logger.Error("a handler ended this node's last process", "handler", h.fatal.String())
 	} else {
-		h.waryUntil = time.Now().Add(waryFor)
+		h.waryUntil = waryFor
 	}
 }
 
@@ -90,11 +90,11 @@ func (h *handlers) eraseNote() {
 
 // vet stops a run that must not begin. It reports whether the run is the fatal one, which is to hang in place of
 // ending the process again. The node then stays up to name it and to take the order.
-func (h *handlers) vet(run broker.Run) (fatal bool) {
+func (h *handlers) vet(run *broker.Run) (fatal bool) {
 	if !h.optional() {
 		return false
 	}
-	if h.attempt.Refusable && h.orders.against(run) {
+	if h.attempt.Refusable && h.orders.against(*run) {
 		panic(kv.Failure{Err: ErrOrdered})
 	}
 	return h.fatal != nil && *h.fatal == run.Call()
