@@ -39,18 +39,20 @@ func AppendBool(out []byte, value bool) []byte {
 // Reader decodes a byte string. After the first error every read returns zero, so a decoder
 // reads all its fields and checks once.
 type Reader struct {
-	rest   []byte
+	input []byte
+	// read is an offset, which is cheaper to move on than a slice.
+	read   int
 	failed bool
 }
 
 // NewReader reads from input.
-func NewReader(input []byte) Reader { return Reader{rest: input} }
+func NewReader(input []byte) Reader { return Reader{input: input} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Len is the number of unread bytes; it is 0 after an error.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.input) - r.read }
 
 // Err reports whether a read has failed.
 func (r *Reader) Err() error {
@@ -62,7 +64,7 @@ func (r *Reader) Err() error {
 
 // Done is Err, and also fails if any input is left.
 func (r *Reader) Done() error {
-	if len(r.rest) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()
@@ -70,17 +72,16 @@ func (r *Reader) Done() error {
 
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		value := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(value)
+	if r.read < len(r.input) && r.input[r.read] < 0x80 {
+		r.read++
+		return uint64(r.input[r.read-1])
 	}
-	value, size := binary.Uvarint(r.rest)
-	if size <= 0 || r.rest[size-1] == 0 {
+	value, size := binary.Uvarint(r.input[r.read:])
+	if size <= 0 || r.input[r.read+size-1] == 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.read += size
 	return value
 }
 
@@ -102,21 +103,23 @@ func (r *Reader) Bool() bool { return r.UpTo(1) == 1 }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if taken := r.Take(1); len(taken) == 1 {
-		return taken[0]
+	if r.read >= len(r.input) {
+		r.Fail()
+		return 0
 	}
-	return 0
+	r.read++
+	return r.input[r.read-1]
 }
 
 // Take reads size bytes.
 func (r *Reader) Take(size uint64) []byte {
-	if size > uint64(len(r.rest)) {
+	if size > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	taken := r.rest[:size:size]
-	r.rest = r.rest[size:]
-	return taken
+	start := r.read
+	r.read += int(size)
+	return r.input[start:r.read:r.read]
 }
 
 // Hash reads 32 bytes.
@@ -135,7 +138,7 @@ func (r *Reader) Text() string { return Text(r.Bytes()) }
 func Text(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // Rest reads all that is left.
-func (r *Reader) Rest() []byte { return r.Take(uint64(len(r.rest))) }
+func (r *Reader) Rest() []byte { return r.Take(uint64(r.Len())) }
 
 // Expect reads a fixed prefix.
 func (r *Reader) Expect(prefix string) {

@@ -35,12 +35,17 @@ func KeyDate(key string) (dateMs int64, dated bool) {
 	if !dated {
 		return 0, false
 	}
-	digits, _, dated := strings.Cut(rest, ".")
-	seconds, err := strconv.ParseUint(digits, 10, 64)
-	if !dated || err != nil || len(digits) > maxDateDigits {
-		return 0, false
+	var seconds int64
+	for i := range min(len(rest), maxDateDigits+1) {
+		if rest[i] == '.' && i > 0 {
+			return seconds * 1000, true
+		}
+		if rest[i] < '0' || rest[i] > '9' {
+			break
+		}
+		seconds = 10*seconds + int64(rest[i]-'0')
 	}
-	return int64(seconds) * 1000, true
+	return 0, false
 }
 
 // ReservedKey reports whether no app may send a call under the key.
