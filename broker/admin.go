@@ -97,7 +97,7 @@ func (b *Block) replaceRoot(peer *registry.Peer) {
 
 func (b *Block) setRegistry(next *registry.Registry, field string) {
 	saveRegistry(b.store, next)
-	b.settings = b.broker.settings(b.store)
+	b.settings, b.lastService = b.broker.settings(b.store), nil
 	for name, r := range b.routes {
 		r.peer = b.settings.peers[name]
 	}

@@ -111,8 +111,9 @@ type Block struct {
 	// settledChild means that an outcome that is not hashed yet has a parent.
 	settledChild bool
 
-	handler handlerContext
-	intake  intake
+	lastService *service
+	handler     handlerContext
+	intake      intake
 }
 
 // Begin starts a block on a store that has had Genesis.
@@ -128,6 +129,14 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.handler.block = block
 	block.adoptKey()
 	return block
+}
+
+// service is nil unless it is registered. A step asks for the same one several times.
+func (b *Block) service(name string) *service {
+	if b.lastService == nil || b.lastService.Name != name {
+		b.lastService = b.settings.services[name]
+	}
+	return b.lastService
 }
 
 func (b *Block) set(key, value []byte) {
@@ -152,6 +161,7 @@ func (b *Block) Apply(tx *txn.Tx) (err error) {
 	case tx.Record != nil:
 		err = b.takeRecord(tx.Record)
 	default:
+		warm(tx.Raw)
 		err = b.runBatch(tx.Batch)
 	}
 	if err != nil {
@@ -188,23 +198,16 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 }
 
 func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
-	ids := slices.Grow(b.keyIDs[:0], len(ops))[:len(ops)]
-	for i := range ops {
-		if ops[i].Key != "" {
-			ids[i] = idOf(ops[i].Service, ops[i].Key)
-		}
-	}
-	b.keyIDs = ids
-	b.prefetchOps(ops, ids)
+	targets := b.prefetchOps(ops)
 	for i := range ops {
 		var result event.Result
 		switch op := &ops[i]; op.Kind {
 		case txn.Send:
-			result = b.send(op, &ids[i])
+			result = b.send(op, &targets[i])
 		case txn.Withdraw:
-			result = b.withdraw(op, &ids[i])
+			result = b.withdraw(op, &targets[i].key)
 		case txn.Cancel:
-			result = b.cancel(op, &ids[i])
+			result = b.cancel(op, &targets[i].key)
 		case txn.Vote:
 			result = b.vote(op)
 		case txn.Admin:
@@ -242,8 +245,8 @@ func (b *Block) End() Output {
 		}
 		b.stats.Held += r.held.len()
 		if r.dirty {
-			b.saveQueue(&r.ready)
-			b.saveQueue(&r.held)
+			b.saveTurns(&r.ready)
+			b.saveTurns(&r.held)
 			b.saveQueue(&r.unsealed)
 			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 		}

@@ -35,8 +35,10 @@ const (
 )
 
 // call returns the record of an index from done+1 to outbound.
-func (s *state) call(p *pair, index uint64) callRecord {
-	return decodeCall(s.reader.Get(s.keys.numbered(tagCall, p.id, index)))
+func (s *state) call(p *pair, index uint64) callRecord { return decodeCall(s.storedCall(p, index)) }
+
+func (s *state) storedCall(p *pair, index uint64) []byte {
+	return s.reader.Get(s.keys.numbered(tagCall, p.id, index))
 }
 
 func decodeCall(stored []byte) callRecord {

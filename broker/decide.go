@@ -28,8 +28,8 @@ func (b *Block) decide(p *pair) bool {
 		}
 		return false
 	}
-	call := b.head(p)
-	m, service := b.mark(p, call.Index), b.settings.services[p.name.To]
+	call, _ := b.head(p)
+	m, service := b.mark(p, call.Index), b.service(p.name.To)
 	ruled := b.rule(p, &call, service, &m)
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
 		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {

@@ -30,11 +30,24 @@ type release struct {
 	callBytes, resultBytes uint64
 }
 
+// arrival is a message of one of the block's deliveries.
 type arrival struct {
-	pair    *pair
-	message route.Message
+	pair       *pair
+	index      uint64
+	deadlineMs int64
+	body       []byte
+	// call is the record of the call that a receipt answers, which cannot change once that has arrived.
+	call []byte
 	// next is the position of the pair's next arrival.
-	next uint32
+	next   uint32
+	kind   route.Kind
+	reason contract.Reason
+}
+
+func (a *arrival) message() route.Message {
+	return route.Message{
+		Kind: a.kind, Pair: a.pair.name, Index: a.index, DeadlineMs: a.deadlineMs, Reason: a.reason, Body: a.body,
+	}
 }
 
 // trial is a pair's counters as they would be, part way through the delivery being vetted.
@@ -129,16 +142,14 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 	for made.Segment < min(ack.Segment, r.head.Segment) {
 		record := b.segmentRecord(r, made.Segment+1)
 		made, b.intake.ackedCalls = record.head, record.sealedCalls
-		b.prefetchTally(r, record.tally)
-		for tally := codec.NewReader(record.tally); tally.Len() > 0; {
-			freed := release{b.pair(r, false, route.ReadPair(&tally)), tally.Uint(), tally.Uint()}
-			mustDecode("tally", tally.Err())
-			t := b.intake.trial(freed.pair)
-			t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
-			b.intake.window.calls--
-			b.intake.window.bytes -= freed.callBytes
-			b.releases = append(b.releases, freed)
-		}
+		b.listReleases(r, record.tally)
+	}
+	b.fetch()
+	for _, freed := range b.releases {
+		t := b.intake.trial(b.readPair(freed.pair, r))
+		t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
+		b.intake.window.calls--
+		b.intake.window.bytes -= freed.callBytes
 	}
 	if made != ack {
 		return fmt.Errorf("%w: segment %d", errAck, ack.Segment)
@@ -146,60 +157,94 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 	return nil
 }
 
+func (b *Block) listReleases(r *peerRoutes, tally []byte) {
+	warm(tally)
+	var p *pair
+	for reader := codec.NewReader(tally); reader.Len() > 0; {
+		name, callBytes, resultBytes := route.ReadPair(&reader), reader.Uint(), reader.Uint()
+		mustDecode("tally", reader.Err())
+		p = b.wishPair(p, false, r.peer.Name, name)
+		b.releases = append(b.releases, release{p, callBytes, resultBytes})
+	}
+}
+
 func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
-	terms, in := &r.peer.Accept, &b.intake
-	if uint64(len(body)) > terms.SegmentBytes {
+	if uint64(len(body)) > r.peer.Accept.SegmentBytes {
 		return fmt.Errorf("%w: the segment is %d bytes", errTerms, len(body))
 	}
-	b.prefetchSegment(r, body)
+	first := len(b.arrivals)
+	ending := b.listArrivals(r, body)
+	b.fetch()
+	for i := first; i < len(b.arrivals); i++ {
+		if err := b.vetArrival(r, &b.arrivals[i]); err != nil {
+			return err
+		}
+	}
+	return ending
+}
+
+// listArrivals takes a segment's messages up to a rotation or one that is malformed, and says what is wrong with that.
+func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
+	warm(body)
+	var p *pair
 	for reader := codec.NewReader(body); reader.Len() > 0; {
-		message := route.ReadMessage(&reader)
+		m := route.ReadMessage(&reader)
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		if message.Kind == route.Rotation {
-			root, err := route.DecodeTrustRoot(message.Body)
-			if err != nil || reader.Len() > 0 {
-				return errors.New("a rotation is malformed or not the last message")
-			}
-			// Validators' builds may differ in their verifiers for other kinds.
-			if b.settings.versions.Rules >= 3 && root.Kind != r.peer.Root.Kind {
-				return errors.New("a rotation changes the kind of trust root")
-			}
-			return b.broker.config.Verifier.CheckRoot(root)
+		if m.Kind == route.Rotation {
+			return b.vetRotation(r, m.Body, reader.Len() == 0)
 		}
-		p := b.pair(r, message.Kind == route.Receipt, message.Pair)
-		t, size := in.trial(p), uint64(len(message.Body))
-		problem, kind := "", errOrder
-		switch {
-		case size > terms.PayloadBytes:
-			problem, kind = "is over the size in the terms", errTerms
-		case message.Kind == route.Cancel:
-			if message.Index > t.received {
-				problem = "is cancelled before it was sent"
-			}
-		case message.Index != t.received+1:
-			problem = fmt.Sprintf("follows index %d", t.received)
-		case message.Kind == route.Receipt:
-			if t.received++; t.received > p.outbound {
-				problem = "has a receipt, but was never sent"
-			} else if in.receipts++; in.receipts > in.ackedCalls {
-				problem = "has a receipt, but its segment is not acked"
-			}
-		default:
-			t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
-			in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
-			if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls ||
-				in.window.bytes > terms.RouteBytes {
-				problem = "is beyond the window"
-				kind = errTerms
-			}
+		p = b.wishPair(p, m.Kind == route.Receipt, r.peer.Name, m.Pair)
+		b.arrivals = append(b.arrivals,
+			arrival{pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body})
+	}
+	return nil
+}
+
+func (b *Block) vetRotation(r *peerRoutes, encoded []byte, last bool) error {
+	root, err := route.DecodeTrustRoot(encoded)
+	if err != nil || !last {
+		return errors.New("a rotation is malformed or not the last message")
+	}
+	// Validators' builds may differ in their verifiers for other kinds.
+	if b.settings.versions.Rules >= 3 && root.Kind != r.peer.Root.Kind {
+		return errors.New("a rotation changes the kind of trust root")
+	}
+	return b.broker.config.Verifier.CheckRoot(root)
+}
+
+func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
+	terms, in, p := &r.peer.Accept, &b.intake, b.readPair(message.pair, r)
+	t, size := in.trial(p), uint64(len(message.body))
+	problem, kind := "", errOrder
+	switch {
+	case size > terms.PayloadBytes:
+		problem, kind = "is over the size in the terms", errTerms
+	case message.kind == route.Cancel:
+		if message.index > t.received {
+			problem = "is cancelled before it was sent"
 		}
-		if problem != "" {
-			return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.Index, p.name.From, p.name.To,
-				p.name.Lane, problem)
+	case message.index != t.received+1:
+		problem = fmt.Sprintf("follows index %d", t.received)
+	case message.kind == route.Receipt:
+		if t.received++; t.received > p.outbound {
+			problem = "has a receipt, but was never sent"
+		} else if in.receipts++; in.receipts > in.ackedCalls {
+			problem = "has a receipt, but its segment is not acked"
 		}
-		b.arrivals = append(b.arrivals, arrival{pair: p, message: message})
+	default:
+		t.received, t.calls, t.bytes = t.received+1, t.calls+1, t.bytes+size
+		in.window.calls, in.window.bytes = in.window.calls+1, in.window.bytes+size
+		if t.calls > terms.PairCalls || t.bytes > terms.PairBytes || in.window.calls > terms.RouteCalls ||
+			in.window.bytes > terms.RouteBytes {
+			problem = "is beyond the window"
+			kind = errTerms
+		}
+	}
+	if problem != "" {
+		return fmt.Errorf("%w: index %d of %s to %s, lane %d, %s", kind, message.index, p.name.From, p.name.To,
+			p.name.Lane, problem)
 	}
 	return nil
 }
@@ -226,15 +271,15 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 
 // take puts a vetted message in its pair's inbox.
 func (b *Block) take(r *peerRoutes, position uint32) {
-	p, message := b.arrivals[position].pair, &b.arrivals[position].message
-	size := uint64(len(message.Body))
+	p, message := b.arrivals[position].pair, &b.arrivals[position]
+	size := uint64(len(message.body))
 	r.owedMessages, r.owedBytes = r.owedMessages+1, r.owedBytes+size
-	switch message.Kind {
+	switch message.kind {
 	case route.Cancel:
-		if message.Index > p.done {
-			m := b.mark(p, message.Index)
+		if message.index > p.done {
+			m := b.mark(p, message.index)
 			m.condemn(contract.Cancelled, p)
-			b.setMark(p, message.Index, m)
+			b.setMark(p, message.index, m)
 		}
 		return
 	case route.Call:
@@ -243,9 +288,10 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		}
 		r.undecided++
 	case route.Receipt:
-		call, windows := b.call(p, message.Index), b.windows(p)
-		b.timeReceipt(p, &call, message.Reason)
-		b.noteReceipt(p, message.Reason)
+		message.call = b.storedCall(p, message.index)
+		call, windows := decodeCall(message.call), b.windows(p)
+		b.timeReceipt(p, &call, message.reason)
+		b.noteReceipt(p, message.reason)
 		for _, window := range windows {
 			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}
 		}

@@ -17,7 +17,7 @@ func (b *Block) Send(op txn.Op) (event.Result, error) {
 		return event.Result{}, ErrNoRoom
 	}
 	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
-	result := b.send(&op, new(idOf(op.Service, op.Key)))
+	result := b.send(&op, b.targetOf(&op))
 	if result.Code != event.Saved {
 		b.stats.Steps++
 	}

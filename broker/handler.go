@@ -35,7 +35,8 @@ type handlerContext struct {
 	stepping *pair
 	settling string
 
-	writes  []write
+	writes []write
+	// latest finds the last write to a key, once there are over fewWrites.
 	latest  map[string]int
 	written int
 	sends   []send
@@ -64,10 +65,7 @@ func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
 	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
 	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
-	if h.latest == nil || len(h.latest) > 8 {
-		h.latest = map[string]int{}
-	}
-	clear(h.latest)
+	h.latest = nil
 	return h
 }
 
@@ -147,10 +145,26 @@ func (h *handlerContext) Now() time.Time { return time.UnixMilli(h.block.nowMs).
 func (h *handlerContext) Height() uint64 { return h.block.env.Height }
 
 func (h *handlerContext) Get(key string) []byte {
-	if at, found := h.latest[key]; found {
+	if at, found := h.lastWrite(key); found {
 		return bytes.Clone(h.writes[at].value)
 	}
 	return h.block.appValue(&h.inBroker, h.service, key)
+}
+
+// fewWrites are quicker to search than to index.
+const fewWrites = 8
+
+func (h *handlerContext) lastWrite(key string) (at int, found bool) {
+	if h.latest != nil {
+		at, found = h.latest[key]
+		return at, found
+	}
+	for at := range slices.Backward(h.writes) {
+		if h.writes[at].key == key {
+			return at, true
+		}
+	}
+	return 0, false
 }
 
 func (s *state) appValue(inBroker *bool, service, key string) []byte {
@@ -170,8 +184,15 @@ func (h *handlerContext) Set(key string, value []byte) {
 	if len(value) > 0 {
 		kept.value = h.block.arena.clone(value)
 	}
-	h.latest[key] = len(h.writes)
 	h.writes = append(h.writes, kept)
+	if h.latest != nil {
+		h.latest[key] = len(h.writes) - 1
+	} else if len(h.writes) > fewWrites {
+		h.latest = map[string]int{}
+		for at, w := range h.writes {
+			h.latest[w.key] = at
+		}
+	}
 }
 
 func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
@@ -208,7 +229,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 
 	before := h.inBroker
 	h.inBroker = true
-	call, refusal := h.reserve(&op, new(idOf(op.Service, op.Key)))
+	call, refusal := h.reserve(&op, b.targetOf(&op))
 	h.inBroker = before
 	if refusal.Code.Refusal() {
 		return contract.Call{}, sendError(refusal)

@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"tidewater.example/ferry/contract"
@@ -42,4 +43,24 @@ func TestAHandlerThatChangesItsBytesInPlaceChangesNoRecord(t *testing.T) {
 	f.roundTrip()
 	f.equal(seen, []string{"first", "second", "first", "first", "second", "first done", "second done"})
 	f.equal(string(f.a.Outcomes()[0].Result), "first done")
+}
+
+func TestAHandlerReadsItsLastWriteHoweverManyItMakes(t *testing.T) {
+	var seen, want []string
+	services := map[string]contract.Contract{"app": {Send: func(ctx contract.Context, call contract.Call) error {
+		for i := range 30 {
+			key, value := strconv.Itoa(i%5), call.Key+strconv.Itoa(i)
+			ctx.Set(key, []byte("overwritten"))
+			ctx.Set(key, []byte(value))
+			ctx.Delete("other")
+			seen, want = append(seen, string(ctx.Get(key)), string(ctx.Get("other"))), append(want, value, "")
+		}
+		return nil
+	}}}
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b"})
+	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
+	f.a.Do(f.calls(0, "first", "second")...)
+	f.equal(len(seen), 120)
+	f.equal(seen, want)
 }

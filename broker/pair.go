@@ -16,6 +16,7 @@ type pair struct {
 	id     []byte
 	source bool
 	name   route.Pair
+	// routes is nil until the record has been read.
 	routes *peerRoutes
 
 	// The counters of R1. done is `callback` on the source and `inbound` on the destination.
@@ -38,6 +39,10 @@ type pair struct {
 
 	// The rest lasts for one block.
 	dirty, settling bool
+	// windowed means that the shares have been read, and so are written with the pair.
+	windowed bool
+	// next is behind this pair in its route's ready or held queue.
+	next *pair
 	// The last messages of the inbox are not stored, but chained through the block's arrivals.
 	arrived, firstArrival, lastArrival uint32
 	caller, callee                     *share
@@ -76,27 +81,38 @@ func (p *pair) place(index uint64) event.Place {
 
 // pair returns one end of a pair. One that has had no call is all zero, and is not written unless touched.
 func (s *state) pair(routes *peerRoutes, source bool, name route.Pair) *pair {
-	s.id = appendPairID(s.id[:0], source, routes.peer.Name, name)
-	if found := s.decoded.pairs[string(s.id)]; found != nil {
-		return found
+	p, _ := s.findPair(source, routes.peer.Name, name)
+	return s.readPair(p, routes)
+}
+
+// findPair returns a pair that may not have been read yet, and whether this is its first mention.
+func (s *state) findPair(source bool, peer string, name route.Pair) (p *pair, first bool) {
+	s.id = appendPairID(s.id[:0], source, peer, name)
+	p, id := s.decoded.pairs.find(s.id, &s.arena)
+	if id != nil {
+		// The names come from the id, which is nearer at hand than whatever mentioned them.
+		p.id = id
+		p.source, _, p.name = readPairID(id)
 	}
-	p := s.decoded.pairSlab.take()
-	p.id, p.source, p.name, p.routes = s.arena.clone(s.id), source, name, routes
-	p.outbox.tag, p.outbox.owner = tagOutbox, p.id
+	return p, id != nil
+}
+
+// readPair completes what findPair gave.
+func (s *state) readPair(p *pair, routes *peerRoutes) *pair {
+	if p.routes != nil {
+		return p
+	}
+	p.routes, p.outbox.tag, p.outbox.owner = routes, tagOutbox, p.id
 	if stored := s.reader.Get(s.keys.plain(tagPair, p.id)); stored != nil {
 		r := codec.NewReader(stored)
 		p.read(&r)
 		mustDecode("pair", r.Done())
 	}
-	s.decoded.pairs[codec.Text(p.id)] = p
 	return p
 }
 
-// pairByID is pair for an item of a queue.
+// pairByID is pair for a stored item of a queue.
 func (s *state) pairByID(id []byte) *pair {
-	if found := s.decoded.pairs[string(id)]; found != nil {
-		return found
-	}
 	source, peer, name := readPairID(id)
 	return s.pair(s.routesWith(peer), source, name)
 }
@@ -127,8 +143,11 @@ func (b *Block) touch(p *pair) {
 		p.dirty, p.routes.dirty = true, true
 		b.dirtyPairs = append(b.dirtyPairs, p)
 	}
+	if !p.windowed {
+		return
+	}
 	for _, s := range [2]*share{p.caller, p.callee} {
-		if s != nil && !s.dirty {
+		if !s.dirty {
 			s.dirty = true
 			b.dirtyShares = append(b.dirtyShares, s)
 		}
@@ -145,12 +164,16 @@ func (b *Block) enqueue(p *pair, position uint32) {
 	p.lastArrival, p.arrived, p.received = position, p.arrived+1, p.received+1
 }
 
-// head is the first message of an inbox that is not empty.
-func (b *Block) head(p *pair) route.Message {
+// head is the first message of an inbox that is not empty. On a source it comes with the record of its call.
+func (b *Block) head(p *pair) (message route.Message, call []byte) {
 	if p.received-p.done == uint64(p.arrived) {
-		return b.arrivals[p.firstArrival].message
+		first := &b.arrivals[p.firstArrival]
+		return first.message(), first.call
 	}
-	return b.inbox(p, p.done+1)
+	if p.source {
+		call = b.storedCall(p, p.done+1)
+	}
+	return b.inbox(p, p.done+1), call
 }
 
 // inbox returns a stored message: between blocks, any from done+1 to received.
@@ -204,7 +227,7 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 
 func (b *Block) savePair(p *pair) {
 	for position := p.firstArrival; p.arrived > 0; p.arrived, position = p.arrived-1, b.arrivals[position].next {
-		message := &b.arrivals[position].message
+		message := b.arrivals[position].message()
 		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
 	}
 	b.saveQueue(&p.outbox)

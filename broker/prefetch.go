@@ -2,15 +2,15 @@ package broker
 
 import (
 	"iter"
+	"slices"
 
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // These tell the store which records a run of steps will read, so that it can fetch them together.
-// Nothing in a block depends on them.
+// No result depends on that.
 
 // runSteps is how many steps have their records fetched together. Those of many more would leave the
 // processor's cache before their turn.
@@ -48,46 +48,49 @@ func (b *Block) fetch() {
 	w.keys, w.ends = w.keys[:0], w.ends[:0]
 }
 
-func (b *Block) wishPair(source bool, peer string, name route.Pair) {
-	b.id = appendPairID(b.id[:0], source, peer, name)
-	if b.decoded.pairs[string(b.id)] != nil {
-		return
+// wishPair returns a pair that may not have been read yet. last is nil, or one with the same peer.
+func (b *Block) wishPair(last *pair, source bool, peer string, name route.Pair) *pair {
+	if last != nil && last.name.Lane == name.Lane && last.source == source && last.name == name {
+		return last
 	}
-	b.wish(b.keys.plain(tagPair, b.id))
-	if source {
-		b.wish(b.keys.share(peer, true, name.From))
-		b.wish(b.keys.share(peer, false, name.To))
+	p, first := b.findPair(source, peer, name)
+	if !first {
+		return p
 	}
+	if b.wish(b.keys.plain(tagPair, p.id)); !source {
+		return p
+	}
+	b.findShares(p, peer)
+	for _, s := range [2]*share{p.caller, p.callee} {
+		if !s.wished {
+			s.wished = true
+			b.wish(s.key)
+		}
+	}
+	return p
 }
 
-// prefetchOps takes a run of a batch's operations, with the ids of their keys.
-func (b *Block) prefetchOps(ops []txn.Op, ids []keyID) {
-	var last *txn.Op
+// prefetchOps takes a run of a batch's operations, and returns the target of each.
+func (b *Block) prefetchOps(ops []txn.Op) []target {
+	warmOps(ops)
+	b.targets = slices.Grow(b.targets[:0], len(ops))[:len(ops)]
+	var last *pair
 	for i := range ops {
-		op := &ops[i]
+		op, t := &ops[i], &b.targets[i]
 		if op.Key != "" {
-			b.wish(ids[i].bytes[:])
+			t.key = idOf(op.Service, op.Key)
+			b.wish(t.key.bytes[:])
 		}
-		if op.Kind == txn.Send &&
-			(last == nil || op.Lane != last.Lane || op.Peer != last.Peer || op.Service != last.Service) {
-			b.wishPair(true, op.Peer.Ledger, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
-			last = op
+		if i > 0 && op.Peer.Ledger != ops[i-1].Peer.Ledger {
+			last = nil
 		}
-	}
-	b.fetch()
-}
-
-// prefetchSegment takes a body that has not been vetted.
-func (b *Block) prefetchSegment(r *peerRoutes, body []byte) {
-	var last route.Message
-	for reader := codec.NewReader(body); reader.Len() > 0; {
-		message := route.ReadMessage(&reader)
-		if message.Kind != last.Kind || message.Pair != last.Pair {
-			b.wishPair(message.Kind == route.Receipt, r.peer.Name, message.Pair)
-			last = message
+		if op.Kind == txn.Send {
+			last = b.wishPair(last, true, op.Peer.Ledger, pairNameOf(op))
+			t.pair = last
 		}
 	}
 	b.fetch()
+	return b.targets
 }
 
 // prefetchArrivals is called before each of a delivery's arrivals is taken, and acts once in a run.
@@ -96,21 +99,9 @@ func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
 		return
 	}
 	for i := next; i < min(next+runSteps, len(arrivals)); i++ {
-		if a := &arrivals[i]; a.message.Kind == route.Receipt {
-			b.wish(b.keys.numbered(tagCall, a.pair.id, a.message.Index))
+		if a := &arrivals[i]; a.kind == route.Receipt {
+			b.wish(b.keys.numbered(tagCall, a.pair.id, a.index))
 		}
-	}
-	b.fetch()
-}
-
-func (b *Block) prefetchTally(r *peerRoutes, tally []byte) {
-	var last route.Pair
-	for reader := codec.NewReader(tally); reader.Len() > 0; reader.Uint() {
-		if name := route.ReadPair(&reader); name != last {
-			b.wishPair(false, r.peer.Name, name)
-			last = name
-		}
-		reader.Uint()
 	}
 	b.fetch()
 }
@@ -124,4 +115,24 @@ func (b *Block) prefetchOutcomes(p *pair) {
 		b.wish(b.keys.numbered(tagCall, p.id, p.done+1+index))
 	}
 	b.fetch()
+}
+
+// A transaction has left the processor's caches by the time of its block. Loads that do not depend on each other
+// bring it back ten times as fast as parsing would. The results of these two mean nothing, and keep the loads compiled.
+
+//go:noinline
+func warm(data []byte) (sum byte) { //nolint:unparam // see above
+	const cacheLineBytes, cacheBytes = 64, 512 << 10
+	for i := 0; i < min(len(data), cacheBytes); i += cacheLineBytes {
+		sum += data[i]
+	}
+	return sum
+}
+
+//go:noinline
+func warmOps(ops []txn.Op) (sum int) { //nolint:unparam // see above
+	for i := range ops {
+		sum += int(ops[i].Kind) + len(ops[i].Peer.Ledger) + len(ops[i].Body)
+	}
+	return sum
 }

@@ -52,3 +52,39 @@ func (b *Block) saveQueue(q *queue) {
 func (q *queue) append(out []byte) []byte { return codec.AppendUints(out, q.head, q.tail) }
 
 func (q *queue) read(r *codec.Reader) { q.head, q.tail = r.Uint(), r.Uint() }
+
+// turns is a queue of pairs, each of which is in one such queue at most. The block's own are chained behind the
+// stored ones.
+type turns struct {
+	queue
+	first, last *pair
+	chained     uint64
+}
+
+func (t *turns) len() uint64 { return t.queue.len() + t.chained }
+
+func (t *turns) push(p *pair) {
+	if t.chained == 0 {
+		t.first = p
+	} else {
+		t.last.next = p
+	}
+	t.last, t.chained = p, t.chained+1
+}
+
+// nextTurn takes the first pair of a queue that is not empty.
+func (b *Block) nextTurn(t *turns) *pair {
+	if t.head < t.tail {
+		return b.pairByID(b.pop(&t.queue))
+	}
+	p := t.first
+	t.first, t.chained = p.next, t.chained-1
+	return p
+}
+
+func (b *Block) saveTurns(t *turns) {
+	for ; t.chained > 0; t.first, t.chained = t.first.next, t.chained-1 {
+		t.queue.push(t.first.id)
+	}
+	b.saveQueue(&t.queue)
+}

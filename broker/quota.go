@@ -84,7 +84,7 @@ func (b *Block) quotaOf(work Work) *quota {
 	if b.quotas == nil {
 		return nil
 	}
-	s, services := b.settings.services[work.Service], len(b.quotas)/2
+	s, services := b.service(work.Service), len(b.quotas)/2
 	switch {
 	case s == nil || s.position >= services:
 		return nil

@@ -19,7 +19,7 @@ func (b *Block) overRate(r *peerRoutes) bool { return !b.rehearsal && r.paidUnti
 func (b *Block) chargeRate(r *peerRoutes, taken []arrival, attestedMs int64) {
 	var size uint64
 	for i := range taken {
-		size += uint64(len(taken[i].message.Body))
+		size += uint64(len(taken[i].body))
 	}
 	terms := &r.peer.Accept
 	costUs := int64(max(uint64(len(taken))*1e6/terms.IntakeMessages, size*1e6/terms.IntakeBytes))

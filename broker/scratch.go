@@ -23,7 +23,7 @@ type scratch struct {
 	usual              [sections]forecast
 	outcomes, verdicts sectionTree
 	wishes             wishes
-	keyIDs             []keyID
+	targets            []target
 	ended              endedKeys
 	// page is where a pair's settled log grows.
 	page []byte
@@ -91,13 +91,11 @@ func (s *scratch) empty() {
 		}
 	}
 	clear(s.routes)
-	clear(s.pairs)
-	clear(s.shares)
 	clear(s.workers)
 	s.ended.count = 0
 	s.routeSlab.reset()
-	s.pairSlab.reset()
-	s.shareSlab.reset()
+	s.pairs.reset()
+	s.shares.reset()
 	s.dirtyPairs, s.dirtyShares, s.arrivals = emptied(s.dirtyPairs), emptied(s.dirtyShares), emptied(s.arrivals)
 	s.releases, s.results = emptied(s.releases), emptied(s.results)
 }
@@ -124,41 +122,14 @@ func fitted(made []byte) []byte {
 // cache is the records that have been decoded, by their ids.
 type cache struct {
 	routes    map[string]*peerRoutes
-	pairs     map[string]*pair
-	shares    map[string]*share
-	workers   map[string]*workerRecord
 	routeSlab slab[peerRoutes]
-	pairSlab  slab[pair]
-	shareSlab slab[share]
+	pairs     table[pair]
+	shares    table[share]
+	workers   map[string]*workerRecord
 }
 
 func newCache() cache {
-	return cache{
-		routes: map[string]*peerRoutes{}, pairs: map[string]*pair{}, shares: map[string]*share{},
-		workers: map[string]*workerRecord{},
-	}
-}
-
-// slab hands out zero values that do not move.
-type slab[T any] struct {
-	chunks []*[16]T
-	used   int
-}
-
-func (s *slab[T]) take() *T {
-	chunk, at := s.used/16, s.used%16
-	if chunk == len(s.chunks) {
-		s.chunks = append(s.chunks, new([16]T))
-	}
-	s.used++
-	return &s.chunks[chunk][at]
-}
-
-func (s *slab[T]) reset() {
-	for _, chunk := range s.chunks[:(s.used+15)/16] {
-		clear(chunk[:])
-	}
-	s.used = 0
+	return cache{routes: map[string]*peerRoutes{}, workers: map[string]*workerRecord{}}
 }
 
 // arena makes lasting copies of small values, many to an allocation.

@@ -22,8 +22,24 @@ type send struct {
 	parent  []byte
 }
 
+// target is what an operation is about: its key, and a Send's pair, which may not have been read yet.
+type target struct {
+	key  keyID
+	pair *pair
+}
+
+func (b *Block) targetOf(op *txn.Op) *target {
+	p, _ := b.findPair(true, op.Peer.Ledger, pairNameOf(op))
+	return &target{idOf(op.Service, op.Key), p}
+}
+
+func pairNameOf(op *txn.Op) route.Pair {
+	return route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane}
+}
+
 // send runs an app's call under its key (R7).
-func (b *Block) send(op *txn.Op, id *keyID) event.Result {
+func (b *Block) send(op *txn.Op, t *target) event.Result {
+	id := &t.key
 	switch known := b.keyed(id, op.Service, op.Key); {
 	case known.barred:
 		return refuse(event.Barred, "the key was withdrawn")
@@ -38,7 +54,7 @@ func (b *Block) send(op *txn.Op, id *keyID) event.Result {
 	case b.postdated(id):
 		return event.Result{Code: event.Postdated}
 	}
-	service := b.settings.services[op.Service]
+	service := b.service(op.Service)
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
@@ -49,7 +65,7 @@ func (b *Block) send(op *txn.Op, id *keyID) event.Result {
 		}
 	}
 	h := b.open(op.Service, false)
-	call, refusal := h.reserve(op, id)
+	call, refusal := h.reserve(op, t)
 	if refusal.Code.Refusal() {
 		return refusal
 	}
@@ -86,7 +102,7 @@ func (b *Block) known(k *keyed) event.Result {
 func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+txn.MaxKeyLead.Milliseconds() }
 
 // reserve gives a call its index and slots, or refuses it (R8).
-func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Result) {
+func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Result) {
 	b, size := h.block, uint64(len(op.Body))
 	routes := b.routesWith(op.Peer.Ledger)
 	switch {
@@ -102,7 +118,7 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 		return contract.Call{},
 			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
-	p := b.pair(routes, true, route.Pair{From: op.Service, To: op.Peer.Service, Lane: op.Lane})
+	p := b.readPair(t.pair, routes)
 	if op.After != "" {
 		if before := b.keyed(new(idOf(op.Service, op.After)), op.Service, op.After); before.forgotten {
 			return contract.Call{}, refuse(event.AfterMissing,
@@ -128,7 +144,7 @@ func (h *handlerContext) reserve(op *txn.Op, id *keyID) (contract.Call, event.Re
 	}
 	deadlineMs := b.nowMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	h.sends = append(h.sends, send{p, message, op.Key, *id, op.Digest, h.parent()})
+	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent()})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
 		Deadline: time.UnixMilli(deadlineMs).UTC(),

@@ -10,10 +10,10 @@ import (
 // receipt is the only way to get here: the source's clock plays no part (R4).
 func (b *Block) settle(p *pair) bool {
 	b.prefetchOutcomes(p)
-	receipt := b.head(p)
-	m, record := b.mark(p, receipt.Index), b.call(p, receipt.Index)
+	receipt, call := b.head(p)
+	m, record := b.mark(p, receipt.Index), decodeCall(call)
 
-	handlers := &b.settings.services[p.name.From].handlers
+	handlers := &b.service(p.name.From).handlers
 	handler, name := handlers.Rollback, "Rollback"
 	if receipt.Reason == contract.Executed {
 		handler, name = handlers.Callback, "Callback"

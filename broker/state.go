@@ -35,7 +35,8 @@ type peerRoutes struct {
 	// owedMessages and owedBytes arrived after the last seal, which carried the last ack.
 	owedMessages, owedBytes uint64
 	// ready has the pairs with work, held those whose head cannot move, and unsealed those with an outbox.
-	ready, held, unsealed               queue
+	ready, held                         turns
+	unsealed                            queue
 	unsealedMessages, undecided         uint64
 	saved, settled, decided, frozenFrom uint64
 	// sealedCalls counts the calls in segments up to head, and ackedCalls those up to acked.
@@ -89,7 +90,7 @@ func (s *state) routesWith(peer string) *peerRoutes {
 	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+route.MaxNameBytes), peer)), s.decoded.routeSlab.take()
 	*r = peerRoutes{
 		id: id, peer: registered,
-		ready: queue{tag: tagReady, owner: id}, held: queue{tag: tagHeld, owner: id},
+		ready: turns{queue: queue{tag: tagReady, owner: id}}, held: turns{queue: queue{tag: tagHeld, owner: id}},
 		unsealed: queue{tag: tagUnsealed, owner: id},
 	}
 	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {

@@ -73,7 +73,7 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 }
 
 func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
-	stored := v.reader.Get(v.keys.numbered(tagCall, p.id, index))
+	stored := v.storedCall(p, index)
 	if stored == nil && index <= p.done {
 		return &ferryv1.CallStatus{
 			Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index,

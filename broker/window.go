@@ -24,33 +24,46 @@ func (u *usage) read(r *codec.Reader) {
 // share is one service's usage of a route, at one of its ends.
 type share struct {
 	usage
-	credit credit
-	key    []byte
-	dirty  bool
+	credit                credit
+	key                   []byte
+	wished, loaded, dirty bool
 }
 
-func (s *state) share(r *peerRoutes, source bool, service string) *share {
-	key := s.keys.share(r.peer.Name, source, service)
-	found := s.decoded.shares[string(key)]
-	if found != nil {
+// findShares gives a source's pair its shares, which may not have been read yet.
+func (s *state) findShares(p *pair, peer string) {
+	find := func(source bool, service string) *share {
+		found, key := s.decoded.shares.find(s.keys.share(peer, source, service), &s.arena)
+		if key != nil {
+			found.key = key
+		}
 		return found
 	}
-	found = s.decoded.shareSlab.take()
-	found.key = s.arena.clone(key)
-	if stored := s.reader.Get(key); stored != nil {
-		reader := codec.NewReader(stored)
-		found.read(&reader)
-		found.credit.read(&reader)
-		mustDecode("usage", reader.Done())
+	p.caller, p.callee = find(true, p.name.From), find(false, p.name.To)
+}
+
+func (s *state) readShares(p *pair) {
+	if p.caller == nil {
+		s.findShares(p, p.routes.peer.Name)
 	}
-	s.decoded.shares[codec.Text(found.key)] = found
-	return found
+	for _, unread := range [2]*share{p.caller, p.callee} {
+		if unread.loaded {
+			continue
+		}
+		if stored := s.reader.Get(unread.key); stored != nil {
+			reader := codec.NewReader(stored)
+			unread.read(&reader)
+			unread.credit.read(&reader)
+			mustDecode("usage", reader.Done())
+		}
+		unread.loaded = true
+	}
+	p.windowed = true
 }
 
 // windows lists the four in which a source's call holds a slot.
 func (s *state) windows(p *pair) [4]*usage {
-	if p.caller == nil {
-		p.caller, p.callee = s.share(p.routes, true, p.name.From), s.share(p.routes, false, p.name.To)
+	if !p.windowed {
+		s.readShares(p)
 	}
 	return [4]*usage{&p.usage, &p.caller.usage, &p.callee.usage, &p.routes.outbound}
 }

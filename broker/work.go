@@ -11,7 +11,7 @@ func (b *Block) makeReady(p *pair) {
 	if r.ready.len() == 0 {
 		b.agenda.ready = append(b.agenda.ready, r)
 	}
-	r.ready.push(p.id)
+	r.ready.push(p)
 	r.dirty = true
 }
 
@@ -25,7 +25,7 @@ func (b *Block) step(p *pair) bool {
 		moved = b.decide(p)
 	}
 	if !moved {
-		p.routes.held.push(p.id)
+		p.routes.held.push(p)
 	}
 	return moved && p.done < p.received
 }
@@ -42,7 +42,7 @@ func (b *Block) retryHeld() {
 	}
 	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
 		// A limited service's held pairs take their turns among its others, so that neither kind uses up its runs.
-		if p := b.pairByID(b.pop(&r.held)); b.allowance(p.queuedWork()) != Unlimited || b.step(p) {
+		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) != Unlimited || b.step(p) {
 			b.makeReady(p)
 		}
 		r.unasked--
@@ -60,10 +60,10 @@ func (b *Block) workReady() {
 	var putOff []*pair
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
 	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, func(r *peerRoutes) bool {
-		if p := b.pairByID(b.pop(&r.ready)); b.allowance(p.queuedWork()) == Spent {
+		if p := b.nextTurn(&r.ready); b.allowance(p.queuedWork()) == Spent {
 			putOff = append(putOff, p)
 		} else if b.step(p) {
-			r.ready.push(p.id)
+			r.ready.push(p)
 		}
 		return r.ready.len() > 0
 	})

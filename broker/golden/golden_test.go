@@ -86,6 +86,17 @@ func (w *world) step(l *brokertest.Ledger, transactions ...[]byte) {
 	for _, key := range slices.Sorted(maps.Keys(l.State)) {
 		fmt.Fprintf(w.digest, "%x %x\n", key, sha256.Sum256(l.State[key]))
 	}
+	// From rules 3 on, an engine's digest follows the order of the keys' first writes.
+	if l.View().Registry().InForce().Rules < 3 {
+		return
+	}
+	seen := map[string]bool{}
+	for _, key := range block.Written {
+		if !seen[key] {
+			seen[key] = true
+			fmt.Fprintf(w.digest, "%x\n", key)
+		}
+	}
 }
 
 func (w *world) do(l *brokertest.Ledger, ops ...txn.Op) { w.step(l, l.Sign("gateway", ops...)) }

@@ -44,8 +44,8 @@ var mutants = []mutant{
 	},
 	{"link of an ack is not checked", "broker/deliver.go", "if made != ack {", "if made.Segment != ack.Segment {", ""},
 	{
-		"index gap is taken", "broker/deliver.go", "case message.Index != t.received+1:",
-		"case message.Index <= t.received:", "",
+		"index gap is taken", "broker/deliver.go", "case message.index != t.received+1:",
+		"case message.index <= t.received:", "",
 	},
 	{"window is not enforced on a peer", "broker/deliver.go", `problem = "is beyond the window"`, "_ = problem", ""},
 	{

@@ -82,6 +82,24 @@ type Block struct {
 	// Errors are what Apply said of each transaction, and Results the answers to all operations that ran.
 	Errors  []error
 	Results []event.Result
+	// Written has the key of each write and deletion, in order.
+	Written []string
+}
+
+// noting is a state that notes the order of its writes.
+type noting struct {
+	kv.Memory
+	written *[]string
+}
+
+func (n noting) Set(key, value []byte) {
+	*n.written = append(*n.written, string(key))
+	n.Memory.Set(key, value)
+}
+
+func (n noting) Delete(key []byte) {
+	*n.written = append(*n.written, string(key))
+	n.Memory.Delete(key)
 }
 
 // New makes ledgers that are all peers on the same terms.
@@ -150,7 +168,8 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 	l.Env.Height++
 	l.Env.Time = l.Env.Time.Add(l.Env.Interval)
 	root := l.View().Registry().Root
-	making := l.Broker.Begin(l.State, l.Env)
+	var written []string
+	making := l.Broker.Begin(noting{l.State, &written}, l.Env)
 	block := Block{TimeMs: l.Env.Time.UnixMilli()}
 	for _, raw := range transactions {
 		tx, err := txn.Parse(txn.Target{Network: Network, Ledger: l.Name}, raw)
@@ -163,6 +182,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 		}
 	}
 	block.Output = making.End()
+	block.Written = written
 	header := quorum.Header{
 		Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: route.Commit(block.Statements).Root(),
 	}
