@@ -81,64 +81,85 @@ func record(b *testing.B, blocks, calls, hot int) recorded {
 	return r
 }
 
+// timing is what one block took. running includes ending, and sealing the draft.
+type timing struct {
+	steps                    int
+	parsing, running, ending time.Duration
+}
+
 // BenchmarkColdBlock runs a ledger's blocks as a validator does: on a real store, in parts, and with the processor's
-// caches emptied before each. It gives the median block's time for each step, and that of its End.
+// caches emptied before each. Other programs disturb that, so it takes each block's best of b.N replays.
 func BenchmarkColdBlock(b *testing.B) {
-	const warmUp = 10
-	evicting := make([]byte, 64<<20)
-	evict := func() {
-		for i := 0; i < len(evicting); i += 64 {
-			evicting[i]++
-		}
-	}
+	const warmUp, timed = 10, 30
 	for _, load := range []struct{ calls, hot int }{{830, 0}, {5000, 2500}} {
 		b.Run(strconv.Itoa(3*load.calls)+"-steps", func(b *testing.B) {
-			r := record(b, warmUp+b.N, load.calls, load.hot)
-			s, err := store.Open(b.TempDir(), store.Options{})
-			if err != nil {
-				b.Fatal(err)
+			r := record(b, warmUp+timed, load.calls, load.hot)
+			var replays [][]timing
+			for b.Loop() {
+				replays = append(replays, r.replay(b))
 			}
-			defer s.Close()
-			var parsing, running, ending []float64
-			for i, raws := range r.blocks {
-				draft := s.Begin()
-				for key, value := range r.genesis {
-					draft.Set([]byte(key), value)
+			var sum timing
+			for i := warmUp; i < warmUp+timed; i++ {
+				best := replays[0][i]
+				for _, replay := range replays {
+					best.parsing, best.running = min(best.parsing, replay[i].parsing), min(best.running, replay[i].running)
+					best.ending = min(best.ending, replay[i].ending)
 				}
-				r.genesis = nil
-				began, txs := time.Now(), parseAll(b, r.ledger.Name, raws)
-				parsed, ran := time.Since(began), time.Duration(0)
-				block := r.ledger.Broker.Begin(draft, r.envs[i])
-				for part := range slices.Chunk(txs, coldPartOf) {
-					evict()
-					began = time.Now()
-					for _, tx := range part {
-						if err := block.Apply(tx); err != nil {
-							b.Fatal(err)
-						}
-					}
-					block.Work(r.envs[i].Steps, r.envs[i].Bytes)
-					ran += time.Since(began)
-				}
-				began = time.Now()
-				out := block.End()
-				ended := time.Since(began)
-				draft.Seal()
-				record := out.Record(r.envs[i].Height, r.envs[i].Time, r.envs[i].Time)
-				if s.Commit(record) != nil || s.Attest(record) != nil {
-					b.Fatal(s.Err())
-				}
-				if steps := float64(out.Stats.Steps); i >= warmUp {
-					parsing, running = append(parsing, float64(parsed)/steps), append(running, float64(ran+ended)/steps)
-					ending = append(ending, float64(ended.Microseconds()))
-				}
+				sum.steps, sum.parsing = sum.steps+best.steps, sum.parsing+best.parsing
+				sum.running, sum.ending = sum.running+best.running, sum.ending+best.ending
 			}
-			for unit, values := range map[string][]float64{"parse-ns": parsing, "ns/op": running, "end-µs": ending} {
-				slices.Sort(values)
-				b.ReportMetric(values[len(values)/2], unit)
-			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(sum.parsing)/float64(sum.steps), "parse-ns/step")
+			b.ReportMetric(float64(sum.running)/float64(sum.steps), "run-ns/step")
+			b.ReportMetric(float64(sum.ending.Microseconds())/timed, "end-µs")
 		})
 	}
+}
+
+func (r *recorded) replay(b *testing.B) (timings []timing) {
+	s, err := store.Open(b.TempDir(), store.Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer s.Close()
+	evicting := make([]byte, 64<<20)
+	for i, raws := range r.blocks {
+		draft, env := s.Begin(), r.envs[i]
+		if i == 0 {
+			for key, value := range r.genesis {
+				draft.Set([]byte(key), value)
+			}
+		}
+		began := time.Now()
+		txs := parseAll(b, r.ledger.Name, raws)
+		took := timing{parsing: time.Since(began)}
+		var block *broker.Block
+		for part := range slices.Chunk(txs, coldPartOf) {
+			for i := 0; i < len(evicting); i += 64 {
+				evicting[i]++
+			}
+			if began = time.Now(); block == nil {
+				block = r.ledger.Broker.Begin(draft, env)
+			}
+			for _, tx := range part {
+				if err := block.Apply(tx); err != nil {
+					b.Fatal(err)
+				}
+			}
+			block.Work(env.Steps, env.Bytes)
+			took.running += time.Since(began)
+		}
+		began = time.Now()
+		out := block.End()
+		took.steps, took.ending = out.Stats.Steps, time.Since(began)
+		draft.Seal()
+		took.running += time.Since(began)
+		timings = append(timings, took)
+		if record := out.Record(env.Height, env.Time, env.Time); s.Commit(record) != nil || s.Attest(record) != nil {
+			b.Fatal(s.Err())
+		}
+	}
+	return timings
 }
 
 func parseAll(b *testing.B, ledger string, raws [][]byte) (txs []*txn.Tx) {
