@@ -127,7 +127,8 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	if err := c.watch(request.GetIncoming(), c.incoming, c.intake.watch); err != nil {
 		return err
 	}
-	from := origin{client: true, carrier: c.chain.latest.Load().roles.relays[c.stream.key], submitter: c.outbox}
+	relay := c.chain.latest.Load().roles.relays[c.stream.key]
+	from := origin{client: true, carrier: relay, submitter: c.outbox, tacit: request.GetTacit()}
 	for _, raw := range request.GetPreviews() {
 		c.keepPreview(raw)
 	}
@@ -147,7 +148,9 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	if echo := request.GetEcho(); echo != 0 {
 		c.outbox.setEcho(echo)
 	}
-	c.outbox.wake()
+	if !c.outbox.empty() {
+		c.outbox.wake()
+	}
 	return nil
 }
 

@@ -66,3 +66,22 @@ func TestRelaysAreToldOfHoldingFromRules3(t *testing.T) {
 		}
 	}
 }
+
+func TestATacitDeliveryIsAnsweredOnlyIfItIsNotAccepted(t *testing.T) {
+	f := newFixture(t)
+	stream, standby := f.watch(f.relay), f.watch(f.dial(f.world.Relays[peerName]))
+	request := &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "a")}, Tacit: true}
+	if _, answers := f.exchange(stream, request); len(answers) != 0 {
+		t.Errorf("an accepted delivery is answered with %v", answers)
+	}
+	if _, notices := f.news(standby); len(notices) != 1 || notices[0].GetPending() != 1 {
+		t.Errorf("a standby hears %v", notices)
+	}
+	request.Echo = 0
+	f.must(stream.Send(request))
+	response, err := stream.Receive()
+	f.must(err)
+	if got := response.GetCursors(); len(got) != 1 || got[0].GetAdmission() != ledgerv1.Admission_ADMISSION_DUPLICATE {
+		t.Errorf("a duplicate is answered with %v", got)
+	}
+}

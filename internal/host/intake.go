@@ -158,8 +158,9 @@ type origin struct {
 	// client is false if it comes from another node.
 	client  bool
 	carrier string
-	// submitter, if set, is owed an answer.
+	// submitter, if set, is owed an answer, unless tacit is set and the answer would only say "accepted".
 	submitter *outbox
+	tacit     bool
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
@@ -211,7 +212,8 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 			in.tell(notice, from.submitter)
 		}
 	}
-	if from.submitter != nil {
+	asExpected := c.Admission == mempool.Accepted && notice.TrustRoot == nil && !notice.Full && !notice.Frozen
+	if from.submitter != nil && !(from.tacit && asExpected) {
 		answer := copyCursor(notice)
 		answer.Carrier, answer.Offered = from.carrier, c.Offered
 		answer.Admission, answer.Detail = ledgerv1.Admission(c.Admission), c.Detail

@@ -133,12 +133,22 @@ func (b *outbox) congested() bool {
 	return len(b.cursors) > queuedNotices
 }
 
+func (b *outbox) empty() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.idle()
+}
+
+// idle needs the lock.
+func (b *outbox) idle() bool {
+	return len(b.heads)+len(b.cursors)+len(b.forecasts) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil
+}
+
 // next takes one response, or nil, and the number of bodies that were lost before it.
 func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.heads) == 0 && len(b.cursors) == 0 && len(b.forecasts) == 0 && b.echo == 0 && !b.sweep &&
-		b.announcement == nil {
+	if b.idle() {
 		return nil, 0
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0

@@ -29,6 +29,10 @@ const (
 type told struct {
 	head, cursor uint64
 	blocked      bool
+	// accepted counts the notices in a row that said the relay's own delivery was.
+	accepted int
+	// assumed says that cursor is what a tacit delivery should have made it.
+	assumed bool
 	// unevenAt is since when the route has been blocked or its ends have differed, and offeredAt and watchedAt since
 	// when a delivery and a watch have awaited the destination's answer. Each is zero otherwise.
 	unevenAt, offeredAt, watchedAt time.Duration

@@ -28,7 +28,7 @@ type metrics struct {
 	counters []prometheus.Collector
 
 	answers                      map[ledgerv1.Admission]prometheus.Counter
-	unverified, unqueued         prometheus.Counter
+	unverified, unqueued, tacit  prometheus.Counter
 	bytes, fetches, previews     prometheus.Counter
 	takeovers                    *prometheus.CounterVec
 	handovers, sweeps, neglected prometheus.Counter
@@ -51,7 +51,7 @@ func newMetrics(r *relay) *metrics {
 	}
 
 	deliveries := counters("deliveries_total",
-		"Deliveries, by the destination's answer or the reason that they were not sent.", "result")
+		"Deliveries, by the destination's answer or the reason that there is none.", "result")
 	for number, name := range ledgerv1.Admission_name {
 		if number != 0 {
 			m.answers[ledgerv1.Admission(number)] = deliveries.WithLabelValues(strings.ToLower(strings.TrimPrefix(name,
@@ -59,6 +59,7 @@ func newMetrics(r *relay) *metrics {
 		}
 	}
 	m.unverified, m.unqueued = deliveries.WithLabelValues("unverified"), deliveries.WithLabelValues("unqueued")
+	m.tacit = deliveries.WithLabelValues("tacit")
 	m.bytes = counter("delivery_bytes_total", "Bytes of the deliveries sent.")
 	m.fetches = counter("fetches_total", "Reads of deliveries that the source had not pushed.")
 	m.previews = counter("previews_total", "Large segments passed on ahead of their attestation.")

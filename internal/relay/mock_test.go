@@ -51,6 +51,8 @@ type mockLedger struct {
 	// forge spoils those that it hands out.
 	mute        map[string]bool
 	full, forge bool
+	// holds makes it tell of a timetable, though one too fast for anything to wait.
+	holds bool
 }
 
 type mockStream struct {
@@ -61,6 +63,8 @@ type mockStream struct {
 	end                context.CancelFunc
 	// preview is the last that the relay sent.
 	preview []byte
+	// tacit is that of the request in hand.
+	tacit bool
 }
 
 func (n *network) addLedger(t *testing.T, name string) {
@@ -208,6 +212,9 @@ func (l *mockLedger) notify(peer string, by *mockStream, offered uint64, admissi
 		if by != nil {
 			cursor.Carrier, cursor.Offered = by.relay, offered
 		}
+		if s == by && s.tacit && admission == ledgerv1.Admission_ADMISSION_ACCEPTED {
+			continue
+		}
 		if s == by {
 			cursor.Admission = admission
 		}
@@ -269,6 +276,9 @@ func (l *mockLedger) admit(s *mockStream, encoded []byte) {
 
 func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 	response := &ledgerv1.CarryResponse{Echo: request.GetEcho()}
+	if s.tacit = request.GetTacit(); l.holds {
+		response.CutsInUs, response.HoldIntervalUs = []int64{0}, 1000
+	}
 	for _, preview := range request.GetPreviews() {
 		s.preview = preview
 	}

@@ -48,9 +48,12 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		if notice.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
 			t.complain(now, "the destination calls a verified delivery invalid", notice.GetDetail())
 		}
-		t.told.cursor, t.told.blocked, t.told.watchedAt = cursor.Pending, cursor.Blocked, 0
+		t.told.cursor, t.told.blocked, t.told.watchedAt, t.told.assumed = cursor.Pending, cursor.Blocked, 0, false
 		if cursor.Answer != decide.NoAnswer {
 			t.told.offeredAt = 0
+		}
+		if t.told.accepted++; cursor.Answer != decide.Accepted {
+			t.told.accepted = 0
 		}
 		t.core.Cursor(now, cursor)
 	})

@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -36,6 +37,7 @@ var errSilent = errors.New("the ledger does not answer")
 type offer struct {
 	kind  offerKind
 	bytes []byte
+	tacit bool
 	// An attestation names its preview by source and segment.
 	source  string
 	segment uint64
@@ -119,7 +121,11 @@ func (s *stream) offer(o offer) bool {
 	}
 	s.offers = append(s.offers, o)
 	s.queuedBytes += len(o.bytes)
-	s.queued(len(o.bytes))
+	if o.tacit {
+		wake.Raise(s.wake)
+	} else {
+		s.queued(len(o.bytes))
+	}
 	return true
 }
 
@@ -143,10 +149,7 @@ func (s *stream) queued(bytes int) {
 		s.doubt()
 	}
 	s.giveUpAt += silencePerKiB * time.Duration(bytes>>10)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	wake.Raise(s.wake)
 }
 
 // heard notes a response, the time at which the request that it echoes was sent, and the ledger's plan.
@@ -205,12 +208,15 @@ func (s *stream) write(carry *ledger.Carry) {
 func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.probing && len(s.outgoing)+len(s.incoming)+len(s.offers)+len(s.forecasts) == 0 {
+	asking := s.probing || len(s.outgoing)+len(s.incoming)+len(s.forecasts) > 0 ||
+		slices.ContainsFunc(s.offers, func(o offer) bool { return !o.tacit })
+	if !asking && len(s.offers) == 0 {
 		return nil
 	}
-	s.probing, s.asked = false, s.now()
-	request := &ledgerv1.CarryRequest{
-		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Echo: uint64(s.asked),
+	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Tacit: !asking}
+	if asking {
+		s.probing, s.asked = false, s.now()
+		request.Echo = uint64(s.asked)
 	}
 	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
 		return request // In a large request they would arrive late, and so tell a later time.

@@ -7,8 +7,12 @@ import (
 	"tidewater.example/ferry/internal/wire/hold"
 )
 
-// maxDrift is the part of its age by which a reading of another machine's clock may have gone wrong.
-const maxDrift = 1000
+const (
+	// maxDrift is the part of its age by which a reading of another machine's clock may have gone wrong.
+	maxDrift = 1000
+	// maxInterval keeps a node's word from overflowing what is reckoned with it.
+	maxInterval = time.Hour
+)
 
 // A reading is a ledger's timetable on the relay's clock, as one answer gave it.
 type reading struct {
@@ -26,7 +30,7 @@ func (s *stream) learnTimetable(response *ledgerv1.CarryResponse) {
 	next := reading{at: now, trip: now - sent}
 	// The node works its answer out last, so a slow one was mostly slow before that.
 	next.Cut = now - s.shortestTrip()/2 + time.Duration(cuts[0])*time.Microsecond
-	next.Interval = time.Duration(response.GetHoldIntervalUs()) * time.Microsecond
+	next.Interval = time.Duration(min(max(response.GetHoldIntervalUs(), 0), maxInterval.Microseconds())) * time.Microsecond
 	last := s.reading.Load()
 	if last == nil || next.Interval != last.Interval || next.trip <= last.trip+(now-last.at)/maxDrift {
 		s.reading.Store(&next)

@@ -110,18 +110,24 @@ func (t *track) advance(event func(now time.Duration)) {
 	}
 }
 
-// perform reports false if the core has heard of a failure, and must be asked again.
+// perform reports false if the core has heard more meanwhile, and must be asked again.
 func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.Done {
 		t.noteRole(false)
 		t.retire()
 		return true
 	}
-	sent := true
+	done := true
 	for _, parcel := range fx.Deliver {
-		if sent = t.send(now, parcel); !sent {
+		tacit := t.mayBeTacit(now, parcel)
+		if !t.send(now, parcel, tacit) {
 			t.core.Unsent(now, parcel)
+			done = false
 			break
+		}
+		if tacit {
+			t.assumeAccepted(now, parcel)
+			done = false
 		}
 	}
 	switch fx.WatchSource {
@@ -152,18 +158,20 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 		t.relay.workers.Go(func() { t.fetch(from, fx.FetchAfter) })
 	}
 	t.noteRole(t.core.Status().Carrying)
-	t.setTimer(now, fx.Deadline)
-	return sent
+	if done {
+		t.setTimer(now, fx.Deadline)
+	}
+	return done
 }
 
-func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
-	o, verify := offer{kind: deliveryOffer, bytes: parcel.Bytes}, t.verify
+func (t *track) send(now time.Duration, parcel decide.Parcel, tacit bool) bool {
+	o, verify := offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit}, t.verify
 	if parcel.Previewed > 0 {
 		o.kind, o.source, o.segment, verify = attestationOffer, t.source.name, parcel.Last, t.verifyAttestation
 	}
 	if err := verify(parcel); err != nil {
 		// An unanswered delivery may hold a rotation, which only the destination can read (R14).
-		if parcel.After <= t.core.Status().Pending {
+		if parcel.After <= t.core.Status().Pending && !t.told.assumed {
 			t.relay.metrics.unverified.Inc()
 			t.complain(now, "not carrying a delivery that fails verification", err.Error())
 		}
@@ -173,7 +181,9 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) bool {
 		t.relay.metrics.unqueued.Inc()
 		return false
 	}
-	t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
+	if !tacit {
+		t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
+	}
 	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
 	return true
 }

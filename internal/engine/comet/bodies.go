@@ -15,8 +15,10 @@ const keptHeights = 16
 type bodies struct {
 	maxBytes int
 
-	mu     sync.Mutex
-	held   map[hash]body
+	mu   sync.Mutex
+	held map[hash]body
+	// ids finds the hash of a held transaction by its first byte's address.
+	ids    map[*byte]hash
 	bytes  int
 	height int64
 	wants  map[*want]bool
@@ -40,7 +42,7 @@ type want struct {
 }
 
 func newBodies(maxBytes int) *bodies {
-	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, wants: map[*want]bool{}}
+	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, ids: map[*byte]hash{}, wants: map[*want]bool{}}
 }
 
 func (b *bodies) add(raw []byte, position uint64) {
@@ -52,7 +54,28 @@ func (b *bodies) add(raw []byte, position uint64) {
 	}
 	if _, known := b.held[id]; !known && b.bytes+len(raw)+len(b.held)*heldBytes <= b.maxBytes {
 		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
+		b.ids[firstByte(raw)] = id
 	}
+}
+
+// identify returns a transaction's hash and position. It hashes nothing if it holds those very bytes.
+func (b *bodies) identify(raw []byte) (id hash, position uint64) {
+	b.mu.Lock()
+	id = b.ids[firstByte(raw)]
+	held := b.held[id]
+	b.mu.Unlock()
+	if len(raw) > 0 && len(held.raw) == len(raw) {
+		return id, held.position
+	}
+	id = sha256.Sum256(raw)
+	return id, b.get(id).position
+}
+
+func firstByte(raw []byte) *byte {
+	if len(raw) == 0 {
+		return nil
+	}
+	return &raw[0]
 }
 
 func (w *want) take(id hash, raw []byte) {
@@ -119,6 +142,7 @@ func (b *bodies) advance(height int64, included []hash) {
 	defer b.mu.Unlock()
 	drop := func(id hash) {
 		b.bytes -= len(b.held[id].raw)
+		delete(b.ids, firstByte(b.held[id].raw))
 		delete(b.held, id)
 	}
 	for _, id := range included {

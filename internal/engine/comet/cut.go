@@ -116,8 +116,8 @@ func (n *node) fill(d *drafting, operations, bytes int) (ids []hash) {
 		if d.operations+tx.Steps() > operations || size+len(tx.Raw) > bytes || len(d.bodies) == maxBlockTransactions {
 			return host.NoRoom
 		}
-		id := sha256.Sum256(tx.Raw)
-		if n.forwarder.bodies.get(id).position > spread {
+		id, position := n.forwarder.bodies.identify(tx.Raw)
+		if position > spread {
 			return host.NoRoom
 		}
 		if err := n.checkRotations(tx); err != nil {

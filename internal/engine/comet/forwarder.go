@@ -204,7 +204,7 @@ func (f *forwarder) resend(link *mesh.Link, listed []byte) {
 		has[r.Hash()] = true
 	}
 	for _, tx := range f.host.Pending() {
-		if id := sha256.Sum256(tx.Raw); has[id] {
+		if id, _ := f.bodies.identify(tx.Raw); has[id] {
 			link.Send([]byte{againMessage}, id[:])
 		} else {
 			link.Send(forwarded{}.head(forwardMessage), tx.Raw)

@@ -64,3 +64,20 @@ func TestHeldTransactionsLeaveByThemselves(t *testing.T) {
 		return second.forwarder.bodies.get(sha256.Sum256(fmt.Append(nil, 2*maxRun))).raw != nil
 	})
 }
+
+func TestTransactionsAreIdentifiedWhereverTheirBytesAre(t *testing.T) {
+	b, raw := newBodies(1<<20), []byte("transaction")
+	b.add(nil, 1)
+	b.add(raw, 7)
+	for _, test := range []struct {
+		raw      []byte
+		position uint64
+	}{{raw, 7}, {[]byte("transaction"), 7}, {raw[:5], 0}, {nil, 1}} {
+		if id, position := b.identify(test.raw); id != sha256.Sum256(test.raw) || position != test.position {
+			t.Errorf("%q is %x at %d", test.raw, id, position)
+		}
+	}
+	if b.advance(2*keptHeights, nil); len(b.ids) != 0 {
+		t.Errorf("%d transactions are kept for good", len(b.ids))
+	}
+}

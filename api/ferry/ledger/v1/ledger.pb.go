@@ -288,6 +288,8 @@ type CarryRequest struct {
 	Forecasts []*Forecast `protobuf:"bytes,7,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
 	// Peers' announcements of their encryption keys. Taken before all else, and not answered.
 	Announcements [][]byte `protobuf:"bytes,12,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	// A delivery that is accepted need not be answered, unless the route's root or room changes with it.
+	Tacit         bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +378,13 @@ func (x *CarryRequest) GetAnnouncements() [][]byte {
 		return x.Announcements
 	}
 	return nil
+}
+
+func (x *CarryRequest) GetTacit() bool {
+	if x != nil {
+		return x.Tacit
+	}
+	return false
 }
 
 // Forecast says when a route's segments are planned to be final. It is a hint, and proves nothing.
@@ -3122,7 +3131,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
 	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\x12\x1a\n" +
-	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\xe7\x02\n" +
+	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\xfd\x02\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
@@ -3133,7 +3142,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bpreviews\x18\x05 \x03(\fR\bpreviews\x12@\n" +
 	"\fattestations\x18\x06 \x03(\v2\x1c.ferry.ledger.v1.AttestationR\fattestations\x127\n" +
 	"\tforecasts\x18\a \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12$\n" +
-	"\rannouncements\x18\f \x03(\fR\rannouncements\"X\n" +
+	"\rannouncements\x18\f \x03(\fR\rannouncements\x12\x14\n" +
+	"\x05tacit\x18\r \x01(\bR\x05tacit\"X\n" +
 	"\bForecast\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1e\n" +
