@@ -14,7 +14,7 @@ import (
 // A node that lies can change no route, but can stop the relays that use it: it keeps heads to itself, or claims
 // deliveries that it drops. An audit compares what it has told the relay with all the ledger's nodes.
 const (
-	// suspectEvery is how often the relay looks for a reason.
+	// suspectEvery is how often the relay looks for a reason, while any route is in trouble.
 	suspectEvery = 250 * time.Millisecond
 	// auditRest spaces the audits of a link on which a route is stuck for some other cause.
 	auditRest = time.Second
@@ -53,7 +53,9 @@ type account struct {
 	from, to         *stream
 	fetching, closed bool
 	// settled says that the destination has echoed every request, and so should have answered them.
-	settled bool
+	settled   bool
+	auditable bool
+	levelBy   time.Duration
 }
 
 func (t *track) account() account {
@@ -61,33 +63,62 @@ func (t *track) account() account {
 	defer t.mu.Unlock()
 	return account{
 		told: t.told, Status: t.core.Status(), from: t.from, to: t.to, fetching: t.fetching != nil, closed: t.closed,
-		settled: t.to != nil && t.to.settled(),
+		settled: t.to != nil && t.to.settled(), auditable: t.auditable(), levelBy: t.levelBy(),
 	}
 }
 
 // suspectForEver audits both ends of each route that does not come level.
 func (r *relay) suspectForEver(ctx context.Context) {
-	for wake.Sleep(ctx, suspectEvery) {
-		for _, t := range r.allTracks() {
-			if t.source.client.Witnesses() > 1 || t.destination.client.Witnesses() > 1 {
-				t.suspect()
-			}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.trouble:
 		}
+		for _, t := range r.allTracks() {
+			t.suspect()
+		}
+		wake.Sleep(ctx, suspectEvery)
 	}
+}
+
+// levelBy is when the route's ends should agree again, or zero if there is nothing to audit. It needs the lock.
+func (t *track) levelBy() time.Duration {
+	if !t.auditable() || t.told.unevenAt == 0 || t.core.Status().Dozing {
+		return 0
+	}
+	return decide.Due(t.to.timetable(), t.told.unevenAt, max(t.source.skew(), t.destination.skew()), 1)
+}
+
+func (t *track) auditable() bool {
+	return t.from != nil && t.to != nil && (t.source.client.Witnesses() > 1 || t.destination.client.Witnesses() > 1)
+}
+
+// watchForTrouble wakes suspectForEver if it has work here. It returns the core's deadline, or an earlier one to look
+// again at. It needs the lock.
+func (t *track) watchForTrouble(now, deadline time.Duration) time.Duration {
+	levelBy, failing := t.levelBy(), t.core.Status().Failures >= failuresToChange
+	if failing && t.auditable() || levelBy != 0 && now >= levelBy {
+		wake.Raise(t.relay.trouble)
+		levelBy = now + suspectEvery
+	}
+	if levelBy == 0 {
+		return deadline
+	}
+	return min(levelBy, cmp.Or(deadline, levelBy))
 }
 
 func (t *track) suspect() {
 	a, now := t.account(), t.relay.now()
-	if a.from == nil || a.to == nil {
+	if !a.auditable {
 		return
 	}
-	levelBy := decide.Due(a.to.timetable(), a.unevenAt, max(t.source.skew(), t.destination.skew()), 1)
-	if !a.Dozing && a.unevenAt != 0 && now > levelBy {
+	if a.levelBy != 0 && now >= a.levelBy {
 		t.source.auditIfRested(now)
 		t.destination.auditIfRested(now)
 	}
-	if a.Failures == 0 {
-		t.changes = 0
+	if a.Pending != t.failedAt {
+		t.changes, t.failedAt = 0, a.Pending
 	}
 	// A false delivery and a false trust root look alike, so the ends take turns.
 	if a.Failures >= failuresToChange && !a.fetching && now >= t.mayChangeAt {

@@ -27,6 +27,7 @@ import (
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
@@ -72,6 +73,8 @@ type relay struct {
 	view    atomic.Pointer[view]
 	// hurry asks for an early sweep.
 	hurry chan struct{}
+	// trouble is raised by a route that fails or does not come level.
+	trouble wake.Signal
 	// prompts names each ledger that asks for one. Its receiver never blocks.
 	prompts chan string
 	// doubts are those of the last sweep to end.
@@ -112,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	r := &relay{
 		config: config, start: time.Now(), hurry: make(chan struct{}, 1), prompts: make(chan string),
-		tracks: map[ends]*track{}, units: map[rank.Unit][]*track{},
+		tracks: map[ends]*track{}, units: map[rank.Unit][]*track{}, trouble: wake.NewSignal(),
 	}
 	r.view.Store(&view{roster: rank.NewRoster(nil)})
 	r.metrics = newMetrics(r)

@@ -26,8 +26,9 @@ type track struct {
 	relay *relay
 	ends
 	unit rank.Unit
-	// changes counts the nodes left since the route last moved. It and mayChangeAt are for suspectForEver alone.
+	// changes counts the nodes left since the cursor came to failedAt. These three are for suspectForEver alone.
 	changes     int
+	failedAt    uint64
 	mayChangeAt time.Duration
 
 	mu     sync.Mutex
@@ -159,7 +160,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	}
 	t.noteRole(t.core.Status().Carrying)
 	if done {
-		t.setTimer(now, fx.Deadline)
+		t.setTimer(now, t.watchForTrouble(now, fx.Deadline))
 	}
 	return done
 }
