@@ -213,7 +213,8 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 		}
 	}
 	asExpected := c.Admission == mempool.Accepted && notice.TrustRoot == nil && !notice.Full && !notice.Frozen
-	if from.submitter != nil && !(from.tacit && asExpected) {
+	unanswered := from.tacit && asExpected
+	if from.submitter != nil && !unanswered {
 		answer := copyCursor(notice)
 		answer.Carrier, answer.Offered = from.carrier, c.Offered
 		answer.Admission, answer.Detail = ledgerv1.Admission(c.Admission), c.Detail

@@ -213,7 +213,9 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	if !asking && len(s.offers) == 0 {
 		return nil
 	}
-	request := &ledgerv1.CarryRequest{Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Tacit: !asking}
+	request := &ledgerv1.CarryRequest{
+		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Tacit: !asking,
+	}
 	if asking {
 		s.probing, s.asked = false, s.now()
 		request.Echo = uint64(s.asked)

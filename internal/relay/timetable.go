@@ -30,7 +30,7 @@ func (s *stream) learnTimetable(response *ledgerv1.CarryResponse) {
 	next := reading{at: now, trip: now - sent}
 	// The node works its answer out last, so a slow one was mostly slow before that.
 	next.Cut = now - s.shortestTrip()/2 + time.Duration(cuts[0])*time.Microsecond
-	next.Interval = time.Duration(min(max(response.GetHoldIntervalUs(), 0), maxInterval.Microseconds())) * time.Microsecond
+	next.Interval = min(max(time.Duration(response.GetHoldIntervalUs())*time.Microsecond, 0), maxInterval)
 	last := s.reading.Load()
 	if last == nil || next.Interval != last.Interval || next.trip <= last.trip+(now-last.at)/maxDrift {
 		s.reading.Store(&next)
