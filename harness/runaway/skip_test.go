@@ -99,6 +99,7 @@ func TestTheAdminSkipsAHandlerThatEndsTheProcess(t *testing.T) {
 				}
 				until(o, "the order", func() string { return supervising(command + " --wait 2s") }, "recorded by")
 				until(o, "the trace", func() string { return supervising("trace culprit") }, "skipped")
+				o.Eventually("trace culprit", "failed", "skipped")
 				o.Expect("call port/echo customs/desk behave", 0, "executed", "index 2")
 			})
 		})

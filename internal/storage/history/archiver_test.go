@@ -124,6 +124,39 @@ func TestANodeWritesAgainWhatTheArchiveHasWrong(t *testing.T) {
 	}
 }
 
+func TestANodeKeepsWhatTheArchiveHasWrongUntilItCanWrite(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	for name, forge := range forgeries {
+		dir, d := t.TempDir(), &disk{blocks: blocks}
+		a := openArchive(t, dir)
+		forgeFirstSpan(t, a, blocks, forge)
+		// This takes the place of the node's own manifest.
+		inTheWay := strings.TrimSuffix(objects(dir, "manifest")[0], "manifest") + "1.manifest"
+		must(t, os.Mkdir(inTheWay, 0o700))
+		n := start(t, Config{Archive: a, Verify: verifyUnspoiled}, d)
+		until(t, "it fails to write", func() bool { return strings.Contains(<-n.warnings, "blocks stay on this node") })
+		if d.gone() != 0 {
+			t.Errorf("with another %s in the archive, it forgot %d blocks", name, d.gone())
+		}
+		must(t, os.Remove(inTheWay))
+		awaitForgotten(t, n, d)
+		checkReads(t, n, blocks)
+	}
+}
+
+func TestAnEmptyNodeNamesAManifestThatIsLost(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	dir, d := t.TempDir(), &disk{blocks: blocks}
+	n := start(t, Config{Archive: openArchive(t, dir)}, d)
+	awaitForgotten(t, n, d)
+	n.stop()
+	must(t, os.Remove(objects(dir, "manifest")[1]))
+	_, err := start(t, Config{Archive: openArchive(t, dir)}, d).Block(t.Context(), SpanBlocks+1)
+	if !errors.Is(err, ErrLost) || !strings.Contains(err.Error(), "the manifest of blocks 65 to 128") {
+		t.Errorf("a missing manifest gave %v", err)
+	}
+}
+
 func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
 	for name, forgotten := range map[string]uint64{"it writes a whole span again": 0, "it keeps part of one": 8} {
