@@ -75,24 +75,32 @@ func (l *link) run() {
 	defer l.close()
 	log := l.relay.config.Logger.With("ledger", l.name)
 	reported, tried := "", sync.OnceFunc(func() { close(l.tried) })
+	// refusers are the nodes that have refused the relay since it last reached one. Too few of them may be lying.
+	refusers := map[string]bool{}
 	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
-		began, reached := time.Now(), false
+		began, reached, node := time.Now(), false, l.client.Node().Name
 		err := l.serve(func() {
 			if reported != "" {
 				log.Info("ledger reached")
 			}
 			reported, reached = "", true
+			clear(refusers)
 			tried()
 		})
 		tried()
 		if l.ctx.Err() != nil {
 			return
 		}
-		kind := "ledger unreachable"
 		if ledger.Refusal(err) {
+			refusers[node] = true
+		}
+		refused := len(refusers) >= l.client.Witnesses() && ledger.Refusal(err)
+		kind := "ledger unreachable"
+		if refused {
 			kind = "ledger refuses this relay; its admin must register the relay's name and key"
 		}
-		if reached && len(l.nodes) > 1 && !ledger.Refusal(err) {
+		nodeAnswered := reached || ledger.Refusal(err)
+		if nodeAnswered && len(l.nodes) > 1 && !refused {
 			log.Info("moving to another node", "reason", err)
 		} else if kind != reported {
 			log.Warn(kind, "error", err)

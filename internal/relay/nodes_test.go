@@ -57,7 +57,9 @@ func (m *mockNode) height() uint64 {
 	return uint64(time.Now().UnixMilli() / 100)
 }
 
-func (l *mockLedger) addNode(t *testing.T) {
+func (l *mockLedger) addNode(t *testing.T) { l.addServer(t, l) }
+
+func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServiceHandler) {
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -66,7 +68,7 @@ func (l *mockLedger) addNode(t *testing.T) {
 	l.nodes = append(l.nodes, ledger.Node{
 		Name: fmt.Sprint(l.name, len(l.nodes)), Address: listener.Addr().String(), Key: identity.Public(key),
 	})
-	ledgerv1connect.RegisterLedgerServiceHandler(server, l)
+	ledgerv1connect.RegisterLedgerServiceHandler(server, handler)
 	ctx := context.WithValue(t.Context(), nodeKey{}, &mockNode{})
 	l.net.running.Go(func() {
 		if err := rpcserver.Serve(ctx, listener, server,
