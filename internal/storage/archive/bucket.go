@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"strings"
@@ -13,6 +14,8 @@ var (
 	ErrMissing = errors.New("it is missing")
 	// ErrDamaged means that an object is not what was written, or was written with another key.
 	ErrDamaged = errors.New("it is damaged, or was written with another key")
+	// ErrUnderSecret is the ErrDamaged of a manifest under the shared secret, for a node that has none. It may be true.
+	ErrUnderSecret = fmt.Errorf("%w, and this node has no archive.key", ErrDamaged)
 
 	errNoSecret = errors.New("it needs the ledger's archive.key, which this node lacks")
 )

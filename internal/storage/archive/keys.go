@@ -107,6 +107,9 @@ func (k *keys) sealManifest(name string, m Manifest) []byte {
 
 // unsealManifest opens only what a present node wrote, or a holder of the shared secret.
 func (k *keys) unsealManifest(name string, object []byte) ([]byte, error) {
+	if k.shared == nil && bytes.HasPrefix(object, []byte(sealedLine)) {
+		return nil, ErrUnderSecret
+	}
 	if !bytes.HasPrefix(object, []byte(wrappedLine)) {
 		return unseal(k.shared, name, object)
 	}

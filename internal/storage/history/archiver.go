@@ -131,6 +131,9 @@ func (a *archiver) store(ctx context.Context, span uint64) error {
 // find returns the first true manifest of a span, or ErrMissing.
 func (a *archiver) find(ctx context.Context, span uint64, try *attempt) (archive.Manifest, error) {
 	for manifest, err := range a.candidates(ctx, span) {
+		if errors.Is(err, archive.ErrUnderSecret) {
+			continue // The siblings' pins bring its key.
+		}
 		digest := sha256.Sum256(manifest.Encode())
 		if err == nil && !try.rejected[digest] {
 			if err = a.check(ctx, span, manifest); err == nil {
@@ -165,7 +168,8 @@ func (a *archiver) candidates(ctx context.Context, span uint64) iter.Seq2[archiv
 		}
 		for answer := range a.askSpan(ctx, span) {
 			pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
-			if err == nil && !yield(pin, nil) {
+			// A sibling that came back empty may have pinned no summary.
+			if err == nil && len(pin.Note) > 0 && !yield(pin, nil) {
 				return
 			}
 		}

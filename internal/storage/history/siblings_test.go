@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,8 @@ type group struct {
 	places    []ledger.Node
 	listeners []net.Listener
 	needed    atomic.Pointer[[]uint64]
+	// secret is given to the nodes that start from now on.
+	secret string
 }
 
 func newGroup(t *testing.T) *group {
@@ -50,7 +53,7 @@ func newGroup(t *testing.T) *group {
 }
 
 func (g *group) archiveOf(rank int) *archive.Archive {
-	config := archive.Config{Dir: g.dir, Network: "harbour", Ledger: "port", Key: g.keys[rank]}
+	config := archive.Config{Dir: g.dir, Network: "harbour", Ledger: "port", Key: g.keys[rank], Secret: g.secret}
 	for _, place := range g.places {
 		config.Nodes = append(config.Nodes, place.Key)
 	}
@@ -161,6 +164,25 @@ func TestAReturningNodeNeedsNoArchive(t *testing.T) {
 			must(t, os.Rename(g.dir+".down", g.dir))
 			g.checkServes(n)
 		})
+	}
+}
+
+func TestANodeWithoutTheSharedSecretFindsNothingWrong(t *testing.T) {
+	g := newGroup(t)
+	g.secret = "a secret of more than 26 characters"
+	g.startThree()
+	written := objects(g.dir, "blocks")
+	g.secret = ""
+	n, d := g.start(3, 0)
+	awaitForgotten(t, n, d)
+	g.checkServes(n)
+	for len(n.warnings) > 0 {
+		if warning := <-n.warnings; strings.Contains(warning, "wrong copy") {
+			t.Errorf("it said %s", warning)
+		}
+	}
+	if now := objects(g.dir, "blocks"); !slices.Equal(now, written) {
+		t.Errorf("the archive had %q, and has %q", written, now)
 	}
 }
 
