@@ -66,7 +66,12 @@ func askSiblings[Answer any](
 
 func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq[*historyv1.SpanResponse] {
 	return askSiblings(ctx, h, func(ctx context.Context, s sibling) (*historyv1.SpanResponse, error) {
-		return s.Span(ctx, &historyv1.SpanRequest{Span: span})
+		answer, err := s.Span(ctx, &historyv1.SpanRequest{Span: span})
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			// A node of the second release vouches for nothing, like one that has lost its index.
+			return &historyv1.SpanResponse{}, nil
+		}
+		return answer, err
 	})
 }
 
