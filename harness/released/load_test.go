@@ -2,20 +2,32 @@ package released_test
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/cli/clitest"
 )
 
-// lanes is the number of callers between two services. Those on even lanes make their own keys.
-const lanes = 4
+const (
+	// lanes is the number of callers between two services. Those on even lanes make their own keys.
+	lanes = 4
+	// The results of so many calls of this size are more than the 16 MiB of a history's first file.
+	fillers     = 70
+	fillerBytes = 250_000
+)
 
 // load is the apps and workers of a network that upgrades.
 type load struct {
@@ -211,6 +223,36 @@ func (l *load) leaveCallsOpen() {
 		l.Must(err)
 		call.Key = saved.Key
 		l.open = append(l.open, &made{Call: call})
+	}
+}
+
+// leaveFirstBlocksToTheArchive fills the first file of each node's history, and waits until the node has deleted that.
+func (l *load) leaveFirstBlocksToTheArchive() {
+	replicated, _ := filepath.Glob(filepath.Join(l.Layout.Data, "*", "ledger", "history"))
+	simulated, _ := filepath.Glob(filepath.Join(l.Layout.Data, "*", "history"))
+	firstFiles := append(replicated, simulated...)
+	if len(firstFiles) != 4+4+1 {
+		l.Fatalf("the nodes' histories are %q", firstFiles)
+	}
+	var calling errgroup.Group
+	calling.SetLimit(12)
+	for i := range fillers * len(members) {
+		call := client.Call{
+			From: members[i%len(members)] + "/echo", To: members[(i+1)%len(members)] + "/echo", Lane: lanes,
+			Payload: make([]byte, fillerBytes),
+		}
+		_, _ = rand.Read(call.Payload) // A node would compress anything else.
+		calling.Go(func() error {
+			_, err := l.clientOf(call.From).Call(l.ctx, call)
+			return err
+		})
+	}
+	l.Must(calling.Wait())
+	for _, file := range firstFiles {
+		l.until(file+" is deleted", func() bool {
+			_, err := os.Stat(file)
+			return errors.Is(err, fs.ErrNotExist)
+		})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,14 +37,19 @@ func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	for _, member := range members {
 		n.old.OK("admin", "rotate", member, "--replace", "1")
 	}
-	n.awaitArchivedSpans(4) // by then the nodes have deleted their copies of the first
+	load.leaveFirstBlocksToTheArchive()
 	load.exportProofs(n.old)
 
 	t.Log("bank tries this build, and puts the old one back")
 	tried := []string{"bank.relay-0", "bank.gateway0", "bank.node0", "bank.node1", "bank.node2"}
 	load.replace(n.Operator, crash, tried...)
 	n.Eventually("admin upgrade bank", "bank.node3 lacks rules")
+	spans := n.spans("bank")
+	n.OK("admin", "rotate", "bank", "--replace", "2")
+	n.old.OK("admin", "rotate", "bank", "--replace", "2")
 	load.exportProofs(n.Operator)
+	n.until("both builds have seen a span archived", func() bool { return n.spans("bank") > spans })
+	load.replace(n.old, wipe, "bank.node3")
 	load.replace(n.old, shutDown, tried[:3]...)
 	load.replace(n.old, crash, tried[3:]...)
 
@@ -56,17 +62,18 @@ func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	load.exportProofs(n.Operator)
 	load.review()
 
-	t.Log("carrier upgrades at its second try, and then bank")
+	t.Log("carrier upgrades at its second try, and bank after all its nodes have crashed")
 	load.replace(n.Operator, crash, "carrier.node0")
 	load.replace(n.old, crash, "carrier.node0")
 	load.replace(n.Operator, shutDown, "carrier.gateway0", "carrier.node0")
 	n.raiseRules("carrier")
-	load.replace(n.Operator, crash, append(tried, "bank.node3", "bank.gateway1")...)
+	n.restart(n.Operator, crash, "bank.node0", "bank.node1", "bank.node2", "bank.node3")
+	load.replace(n.Operator, crash, "bank.relay-0", "bank.gateway0", "bank.gateway1")
 	n.raiseRules("bank")
 
-	t.Log("port changes its keys, and every disk")
+	t.Log("port changes its keys, and every machine")
 	n.OK("admin", "rotate", "port", "--replace", "1")
-	load.replace(n.Operator, wipe, "port.node0", "port.node1", "port.node2", "port.node3")
+	load.replace(n.Operator, keepOnlyKeys, "port.node0", "port.node1", "port.node2", "port.node3")
 	load.finishOpenCalls()
 	load.exportProofs(n.Operator)
 	load.stop()
@@ -74,6 +81,7 @@ func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	load.checkDestinations()
 	load.verifyProofs()
 	n.Eventually("doctor", "Found 0 problems")
+	n.checkLogs()
 }
 
 // upgrading is a running network. Its operator has this build, and old is the same operator with the last release.
@@ -157,15 +165,10 @@ func (n *upgrading) until(what string, holds func() bool) {
 	}
 }
 
-func (n *upgrading) awaitArchivedSpans(spans int) {
-	for span := range spans {
-		for _, member := range members {
-			n.until(fmt.Sprint(member, " has archived span ", span), func() bool {
-				found, _ := filepath.Glob(filepath.Join(n.Layout.Dir, "archive", member, "*", "*.manifest"))
-				return len(found) > span
-			})
-		}
-	}
+// spans counts those in a member's archive.
+func (n *upgrading) spans(member string) int {
+	manifests, _ := filepath.Glob(filepath.Join(n.Layout.Dir, "archive", member, "*", "*.manifest"))
+	return len(manifests)
 }
 
 // An ending is how a process goes before another build takes its place.
@@ -180,20 +183,36 @@ func wipe(n *upgrading, p *launch.Process) {
 	n.Must(os.RemoveAll(n.Layout.NodeData(p.Name)))
 }
 
-// restart ends a process, and runs it again with an operator's build.
-func (n *upgrading) restart(build *clitest.Operator, end ending, name string) {
-	n.Helper()
-	before := n.Group.Process(name)
-	if before.State() != nil {
-		n.Fatal(before.Failure())
-	}
-	end(n, before)
-	spec := before.Spec
-	spec.Binary = build.Binary
-	after, err := n.Group.Start(spec)
+// keepOnlyKeys leaves a node what a new one is given under the newest rules.
+func keepOnlyKeys(n *upgrading, p *launch.Process) {
+	wipe(n, p)
+	entries, err := os.ReadDir(n.Layout.ProcessKeys(p.Name))
 	n.Must(err)
-	n.Must(after.WaitReady(n.ctx))
-	n.until(name+" is ready", func() bool { return isReady(n.ctx, after) })
+	for _, entry := range entries {
+		if name := entry.Name(); name != "identity.key" && name != "validators" {
+			n.Must(os.RemoveAll(filepath.Join(n.Layout.ProcessKeys(p.Name), name)))
+		}
+	}
+}
+
+// restart ends processes together, and runs them again with an operator's build.
+func (n *upgrading) restart(build *clitest.Operator, end ending, names ...string) {
+	n.Helper()
+	var specs []launch.Spec
+	for _, name := range names {
+		p := n.Group.Process(name)
+		if p.State() != nil {
+			n.Fatal(p.Failure())
+		}
+		end(n, p)
+		spec := p.Spec
+		spec.Binary = build.Binary
+		specs = append(specs, spec)
+	}
+	n.Must(n.Group.StartAll(n.ctx, specs))
+	for _, name := range names {
+		n.until(name+" is ready", func() bool { return isReady(n.ctx, n.Group.Process(name)) })
+	}
 }
 
 func isReady(ctx context.Context, p *launch.Process) bool {
@@ -211,4 +230,19 @@ func (n *upgrading) raiseRules(member string) {
 	n.Expect("admin show "+member, 0, "in force rules 2")
 	n.Expect("admin upgrade "+member, 0)
 	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
+}
+
+// trouble is what a ledger outlasts with no sign to its apps: a double vote, or a span that one build cannot use.
+var trouble = regexp.MustCompile("conflicting vote|it is damaged|the archive has another")
+
+func (n *upgrading) checkLogs() {
+	for _, p := range n.Group.Processes() {
+		log, err := os.ReadFile(p.Log)
+		n.Must(err)
+		for line := range strings.Lines(string(log)) {
+			if trouble.MatchString(line) {
+				n.Error(line)
+			}
+		}
+	}
 }
