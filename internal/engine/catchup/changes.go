@@ -11,6 +11,7 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -146,7 +147,7 @@ func (s *session) confirmChain(
 	ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block,
 ) error {
 	for i, record := range records {
-		report := reportDigest(previous, record)
+		report := event.Report(previous, record)
 		if !chained(record) || !bytes.HasSuffix(lastStatement(record), report[:]) {
 			return fmt.Errorf("block %d does not follow the one before", first+uint64(i))
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -15,7 +16,7 @@ func Follows(previous, untrusted *ledgerv1.Block) error {
 	if previous != nil {
 		commitment = commitmentOf(previous)
 	}
-	report := reportDigest(commitment, untrusted)
+	report := event.Report(commitment, untrusted)
 	if chained(untrusted) && !bytes.HasSuffix(lastStatement(untrusted), report[:]) {
 		return fmt.Errorf("the events of block %d are not those of its state statement", untrusted.GetHeight())
 	}

@@ -7,6 +7,7 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -79,6 +80,6 @@ func newHistoryDigest(root []byte) historyDigest {
 }
 
 func (d *historyDigest) add(record *ledgerv1.Block) {
-	report := reportDigest(commitmentOf(record), record)
+	report := event.Report(commitmentOf(record), record)
 	*d = sha256.Sum256(append(d[:], report[:]...))
 }

@@ -42,7 +42,7 @@ func WritesDigest(draft *store.Draft, rules uint32) route.Hash {
 // states reports whether a block's state statement is that of its events and of a draft's writes. Each kind of digest
 // has its own prefix, so one cannot pass for the other, and the block's rules need not be known.
 func states(previous route.Hash, record *ledgerv1.Block, draft *store.Draft) bool {
-	report := reportDigest(previous, record)
+	report := event.Report(previous, record)
 	rest, reported := bytes.CutSuffix(lastStatement(record), report[:])
 	wrote := func(digest route.Hash) bool { return bytes.HasSuffix(rest, digest[:]) }
 	return reported && (wrote(draft.Digest()) || wrote(draft.SortedDigest()))
@@ -53,8 +53,6 @@ func stateDigests(previous route.Hash, record *ledgerv1.Block, writes route.Hash
 	report := event.Report(previous, record)
 	return append(writes[:], report[:]...)
 }
-
-var reportDigest = event.Report
 
 // chained reports whether a block ends with a state statement. Those made under rules version 1 have none,
 // or a shorter one that their logged writes cannot be checked against.
