@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,8 @@ type disk struct {
 	locks []io.Closer
 	// slowUntil is when its syncs are quick again.
 	slowUntil time.Duration
+	// failing makes every sync of a file's data fail.
+	failing bool
 }
 
 func newDisk(m *machine) *disk {
@@ -102,7 +105,12 @@ type timedFile struct {
 	disk *disk
 }
 
-func (f timedFile) SyncData() error { return f.Sync() }
+func (f timedFile) SyncData() error {
+	if f.disk.failing {
+		return syscall.EIO
+	}
+	return f.Sync()
+}
 
 func (f timedFile) Sync() error {
 	m := f.disk.machine

@@ -3,8 +3,10 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,7 +62,8 @@ func (m *machine) start() {
 	m.terminate, m.exited = terminate, make(chan struct{})
 	m.process = seeded.Start(func() {
 		err := m.program(ctx)
-		if ctx.Err() == nil || err != nil {
+		endedAsAsked := ctx.Err() != nil && err == nil
+		if !endedAsAsked && !errors.Is(err, syscall.EIO) {
 			w.check(fmt.Errorf("%s exited: %w", m.name, err))
 		}
 		close(m.exited)

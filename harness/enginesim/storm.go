@@ -18,12 +18,13 @@ const (
 	partition fault = "a partition"
 	reset     fault = "a broken connection"
 	slowDisk  fault = "a slow disk"
+	badDisk   fault = "a failing disk"
 	clockStep fault = "a wrong clock"
 	rotation  fault = "a rotation"
 )
 
 var faults = []fault{
-	kill, restart, powerCut, blackout, lostDisk, pause, partition, reset, slowDisk, clockStep, rotation,
+	kill, restart, powerCut, blackout, lostDisk, pause, partition, reset, slowDisk, badDisk, clockStep, rotation,
 }
 
 func (w *world) storm() {
@@ -81,6 +82,11 @@ func (w *world) strike(kind fault) {
 		w.network.reset(route{m, other})
 	case slowDisk:
 		m.disk.slowUntil = w.now() + length
+	case badDisk:
+		m.disk.failing = true
+		time.Sleep(2 * w.shape.interval)
+		oneOf(m.kill, m.cutPower)()
+		m.disk.failing = false
 	case clockStep:
 		m.process.SetSkew(oneOf[time.Duration](1, -1) * spread(100*time.Millisecond, time.Minute))
 		defer m.process.SetSkew(0)
