@@ -55,7 +55,7 @@ Seed numbers belong to the commit at which they failed.
 |---|---|---|
 | 140 | **A lost lock.** The log leaves out a liar's first prevote if its second backed a block. The first had moved the machine to that round, so the replay stayed behind. The seed panicked on a later timeout; a test by hand then showed the lock lost. The second release has it too. | The log now spells out the end of each round. |
 | 206, 314, 338 | **A panic.** A ballot's event ran after the node had dropped its ballot to copy its peers' state. | The driver drops an event whose context has ended. |
-| 299 | **A hang for good.** CometBFT stops its ticker before its loop, which then blocked in scheduling a timeout. The driver waited for it. | The machine stops the ticker itself, afterwards. |
+| 299 | **A hang for good.** CometBFT stops its ticker before its loop, which then blocked in scheduling a timeout. The driver waited for it. Before the fix had landed, the same hang halted a ledger in a run on 30 real hosts. | The machine stops the ticker itself, afterwards. |
 | 103 | **A stale answer.** A node back from an old disk answered at block 7 after 8 was shown. Its witnesses had signed 8, and reported 7. | Reports name the last decided block. |
 | 105 | **One height took 58 s,** with 2 s of handlers and a validator down. A round's last wait grew with how long each node had held its prevote, so one node began each round seconds before its proposer. | That wait is the same on all. |
 | 1831, 87 | On a ledger of two or three nodes a gateway read at block 4 and then at 3. | It remembers its last read. |

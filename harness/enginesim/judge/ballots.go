@@ -78,7 +78,7 @@ func (b *Ballots) LoseData(validator int) {
 	}
 }
 
-// LoseSignatures leaves a validator's votes so far in the memories of the others alone, which they may not have reached.
+// LoseSignatures leaves a validator's votes so far only in the others' memories, which they may not have reached.
 // Each binds it again once it is seen again. Its signatures of blocks always do: only one block can be decided.
 func (b *Ballots) LoseSignatures(validator int) {
 	for _, vote := range b.binding {

@@ -100,7 +100,7 @@ func startMachine(
 	executor := state.NewBlockExecutor(stateStore{epoch: e}, log, app, &mempool.NopMempool{}, evidence, blocks)
 	m.state = consensus.NewState(m.settings, before, executor, blocks, m, evidence)
 	m.ticker = consensus.NewTimeoutTicker()
-	m.state.SetTimeoutTicker(m.ticker)
+	m.state.SetTimeoutTicker(lasting{m.ticker})
 	m.state.SetLogger(log)
 	m.state.SetPrivValidator(loggedVoter{voter{key, m}, writer, file.contents})
 	writer.install(m.state)
@@ -139,7 +139,7 @@ func (m *machine) run(reactor *consensus.Reactor) {
 		}
 	}()
 	<-m.ctx.Done()
-	_ = reactor.Stop() // it was started just above
+	_, _ = reactor.Stop(), m.ticker.Stop() // both were started just above
 }
 
 // stop returns once the machine has closed its log, and can sign no more.
@@ -236,7 +236,9 @@ func (m *machine) setTimeouts(now *cstypes.RoundState) {
 		propose = 0
 	}
 	stragglers := (view.patience/10 + view.held/2) * time.Duration(1+now.Round)
-	m.settings.TimeoutPropose, m.settings.TimeoutPrevote, m.settings.TimeoutPrecommit = propose, stragglers, stragglers
+	m.settings.TimeoutPropose, m.settings.TimeoutPrevote = propose, stragglers
+	// A round's last wait is the same on every node, whatever each has held, so that they begin the next together.
+	m.settings.TimeoutPrecommit = view.patience / 10 * time.Duration(1+now.Round)
 	if id, _ := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); firstPass && id.IsZero() &&
 		now.Step >= cstypes.RoundStepPrecommit {
 		m.settings.TimeoutPrecommit = 0

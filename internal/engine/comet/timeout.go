@@ -28,3 +28,9 @@ func endOfRound(height int64, round int32) consensus.WALMessage {
 
 // schedule names the type of a timeout, which CometBFT does not export.
 func schedule[Timeout any](on func(Timeout), timeout consensus.WALMessage) { on(timeout.(Timeout)) }
+
+// lasting is a ticker that CometBFT cannot stop. It would do so before its loop has ended, and that loop would then
+// wait for ever to schedule a timeout.
+type lasting struct{ consensus.TimeoutTicker }
+
+func (lasting) Stop() error { return nil }
