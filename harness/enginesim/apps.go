@@ -23,8 +23,9 @@ type app struct {
 	gateway *client.Link
 	stream  *judge.Stream
 	// calls are those that it has sent.
-	calls []client.Call
-	host  *machine
+	calls  []client.Call
+	padded int
+	host   *machine
 	// said is the highest block that its own gateway has named, and saidBy the process that did.
 	said   uint64
 	saidBy seeded.Process
@@ -49,10 +50,13 @@ func (w *world) newApps() (apps []*app) {
 	return apps
 }
 
+// Nothing is collected in a run, so these bound its memory: the calls that wait at once, and those that are padded.
+const maxUnanswered, maxPadded = 64, 6
+
 // keepBusy calls, resends and reads for as long as the storm lasts.
 func (a *app) keepBusy() {
 	for w := a.world; w.stormy; time.Sleep(spread(w.shape.interval/4, 4*w.shape.interval)) {
-		for range 1 + rand.N(w.shape.burst) {
+		for range min(1+rand.N(w.shape.burst), maxUnanswered-w.unanswered) {
 			go func() { w.check(a.call(context.Background())) }()
 		}
 		go a.read(oneOf(a.calls[max(0, len(a.calls)-4):]...).Key)
@@ -66,7 +70,11 @@ func (a *app) call(ctx context.Context) error {
 	key := fmt.Sprint(a.name, "-", len(a.calls))
 	call := client.Call{
 		From: "count", To: "port/count", Lane: oneOf[uint8](0, 1), Key: key, Timeout: time.Hour,
-		Payload: []byte(key + strings.Repeat(" ", rand.N(1+a.world.shape.padding))),
+		Payload: []byte(key),
+	}
+	if a.padded < maxPadded && chance(0.3) {
+		a.padded++
+		call.Payload = append(call.Payload, strings.Repeat(" ", a.world.shape.padding)...)
 	}
 	a.calls = append(a.calls, call)
 	a.world.calls.Send(key, uint32(call.Lane))

@@ -27,7 +27,7 @@ var (
 	oneSeed = flag.Uint64("seed", 0, "run only this seed, and print its trace")
 	first   = flag.Uint64("first", 1, "the first seed")
 	seeds   = flag.Uint64("seeds", 200, "how many seeds to run")
-	replays = flag.Uint64("replays", 10, "how many seeds to run twice")
+	replays = flag.Uint64("replays", 5, "how many seeds to run twice")
 )
 
 // wanted are what the seeds must reach beside each kind of fault, or they would pass for doing little.

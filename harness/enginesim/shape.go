@@ -10,7 +10,7 @@ type shape struct {
 	// latency is one way. handlerTime is that of each call's Send.
 	latency, syncTime, handlerTime time.Duration
 
-	// An app sends up to burst calls at once, with up to padding bytes in each.
+	// An app sends up to burst calls at once, with padding bytes in a few.
 	burst, padding, blockSteps int
 
 	storm, faultEvery time.Duration
@@ -29,9 +29,12 @@ func drawShape() shape {
 		syncTime:    spread(100*time.Microsecond, 10*time.Millisecond),
 		handlerTime: oneOf(0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond),
 		burst:       oneOf(1, 1, 4),
-		padding:     oneOf(0, 0, 0, 0, 0, 0, 0, 1000, 1000, 200_000),
+		padding:     oneOf(0, 1000, 1000, 20_000, 20_000, 20_000, 20_000, 150_000),
 		blockSteps:  oneOf(16, 20_000, 20_000),
 		stalls:      oneOf(0, 0, 0.03, 0.1, 0.3),
+	}
+	if slow := s.handlerTime > 5*time.Millisecond; slow {
+		s.padding = 0 // Its calls are refused, and sent many times.
 	}
 	s.storm = between(4*time.Second, 8*time.Second) + 20*s.interval
 	s.faultEvery = spread(200*time.Millisecond, 2*time.Second)
