@@ -21,12 +21,28 @@ An attestation is not free, so one is enough, and its bearer need not be trusted
 
 A quorum's word also waits 1.5 s after a start, unless every validator has reported. Three old nodes otherwise find each other before the fourth has dialled.
 
+## Data from before a rotation
+
+Such data can check only what its own validators signed. The audit lost every disk of a ledger after nine rotations, and again after one that came before
+the upgrade. Its peer had no attestation by the first validators either time, and an executed call became `WITHDRAWN`.
+
+Each node now leaves the last block of each earlier set, its *handovers*, with its share of each peer's nodes and on its own disk. A starting node asks for the
+first handover from its next block on, of its own ledger's nodes too. The test of a proof is unchanged, so retired keys gain nothing. These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| Keep more roots for each peer | A peer that joined or upgraded later never saw them. |
+| Delete retired keys | Key directories may be read-only, and a backup brings the keys back. |
+| Believe any signature by a key that the node holds | A backup lacks the later keys, and a stolen key that no rotation named would stop the node for good. |
+| Believe the later sets in the network file | A file as old as the backup lacks them. |
+
 ## Limits
 
+- A node that passes a rotation while it holds a proof asks again, and may answer until the reply comes.
 - A proof is kept in memory. A node that restarts must be shown it again.
 - A second history that has already passed the proof's height is left to R15. To stop on any other block at a height would let whoever kept a fork's
   attestation stop the true ledger after a thaw.
-- A peer that took segments of a false history as sound shows them as later blocks. Its `sightings.json` may be deleted while its node is stopped.
+- A peer that took segments of a false history as sound shows them as later blocks. Its `sightings.json` and `handovers` may be deleted while its node is stopped.
 
 ## Restoring
 

@@ -64,8 +64,8 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 	if peer.Name == l.Name {
 		peer = &w.file.Ledgers[1]
 	}
-	askPeer := func(ctx context.Context, _ uint64) ([][]byte, error) {
-		return sighting.Ask(ctx, oneOf(ledger.NodesOf(peer)...), key)
+	askPeer := func(ctx context.Context, next uint64) ([][]byte, error) {
+		return sighting.Ask(ctx, oneOf(ledger.NodesOf(peer)...), key, next)
 	}
 	config := comet.Config{
 		Network: w.file.Name, Ledger: l.Name, Genesis: w.file.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),

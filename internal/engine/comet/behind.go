@@ -73,9 +73,17 @@ func (n *node) takeProof(source string, untrusted []byte) (taken bool) {
 	return true
 }
 
-// reviewProof forgets a proof once the node has that block, or its validators have handed over.
+// reviewProof forgets a proof once the node has that block, or its validators have handed over. The sources are then
+// asked again, since the node could not check what the new validators had signed.
 func (n *node) reviewProof() {
-	if n.proof != nil && (n.standing.proven <= n.chain.attested() || !n.proof.Root.Equal(n.chain.epoch.root)) {
+	if n.proof == nil {
+		return
+	}
+	handedOver := !n.proof.Root.Equal(n.chain.epoch.root)
+	if handedOver {
+		n.lookAround()
+	}
+	if handedOver || n.standing.proven <= n.chain.attested() {
 		n.proof, n.standing.proven = nil, 0
 		n.standing.judge()
 	}

@@ -1,5 +1,7 @@
 // Package sighting keeps the latest attestations that a node has seen of its ledger's peers, and shows each
 // peer its own. A peer whose disks went back in time learns that from them, before it signs a second history.
+// Data from before a rotation can check only what the validators of its time signed, so nodes also leave the last
+// block of each earlier set with their peers.
 //
 // The book is a help and no promise. It is written every few seconds and never synced, and may be deleted.
 package sighting
@@ -7,6 +9,7 @@ package sighting
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -17,12 +20,13 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
-	// keptRoots is how many of a peer's trust roots have an entry. An old disk can check only the root of its time.
+	// keptRoots is how many of a peer's trust roots have an entry. Handovers stand for the earlier ones.
 	keptRoots  = 8
 	writeEvery = 5 * time.Second
 )
@@ -32,6 +36,9 @@ type Config struct {
 	File string
 	// LedgerOf names the ledger that has a node with this key, or returns "".
 	LedgerOf func(identity.PublicKey) string
+	// Keepers, if set, lists the nodes with which this one, under Key, leaves its ledger's handovers.
+	Keepers func() []ledger.Node
+	Key     ed25519.PrivateKey
 }
 
 // Book is safe for concurrent use.
@@ -43,6 +50,9 @@ type Book struct {
 	// byPeer has each peer's entries, oldest first.
 	byPeer  map[string][]entry
 	changed bool
+
+	// keeping is held while a list of handovers is replaced.
+	keeping sync.Mutex
 }
 
 // entry is the attestation of the last segment that was seen under one trust root.
@@ -112,8 +122,12 @@ func (b *Book) write() error {
 	encoded, _ := json.Marshal(b.byPeer) // every field has a type that marshals
 	b.changed = false
 	b.mu.Unlock()
-	if err := os.WriteFile(b.config.File+".new", encoded, 0o600); err != nil {
+	return replace(b.config.File, encoded)
+}
+
+func replace(path string, content []byte) error {
+	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(b.config.File+".new", b.config.File)
+	return os.Rename(path+".new", path)
 }

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -53,12 +55,53 @@ func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 		served <- rpcserver.Serve(ctx, listener, services, rpcserver.ServerConfig{Key: own, Logger: quiet})
 	}()
 	node := ledger.Node{Address: listener.Addr().String(), Key: identity.Public(own)}
-	if got, err := Ask(ctx, node, port); fmt.Sprintf("%s", got) != "[12 22 32 42 52 62 72 82]" {
+	if got, err := Ask(ctx, node, port, 1); fmt.Sprintf("%s", got) != "[12 22 32 42 52 62 72 82]" {
 		t.Errorf("got %s, %v", got, err)
 	}
-	if _, err := Ask(ctx, node, identity.NewKey()); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if _, err := Ask(ctx, node, identity.NewKey(), 1); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a stranger got %v", err)
 	}
 	cancel()
 	must(t, <-served)
+}
+
+func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) {
+	sound, liar, successor := identity.PublicKey{1}, identity.PublicKey{2}, identity.PublicKey{3}
+	nodes := map[identity.PublicKey]string{sound: "port", liar: "port", successor: "port"}
+	book := Open(Config{
+		File: filepath.Join(t.TempDir(), "book"), LedgerOf: func(key identity.PublicKey) string { return nodes[key] },
+	}, slog.New(slog.DiscardHandler))
+	list := func(size int, heights ...uint64) *sightingv1.KeepRequest {
+		list, err := listHandovers(heights, func(height uint64) (*ledgerv1.Block, error) {
+			return &ledgerv1.Block{Attestation: append(fmt.Append(nil, height), make([]byte, size)...)}, nil
+		})
+		must(t, err)
+		return list
+	}
+	expect := func(from uint64, want string) {
+		t.Helper()
+		if got := fmt.Sprintf("%s", book.handoversFrom("port", from)); got != want {
+			t.Errorf("from block %d: got %.80s, want %s", from, got, want)
+		}
+	}
+	must(t, book.keep(sound, list(0, 10, 20, 30)))
+	must(t, book.keep(sound, list(0, 10)))
+	must(t, book.keep(liar, list(route.MaxAttestationBytes, 99)))
+	expect(1, "[10]")
+	expect(20, "[20]")
+	expect(21, "[30]")
+	expect(31, "[]")
+
+	long := list(mostListBytes/3, 10, 20, 30, 40)
+	if kept := long.GetHandovers(); len(kept) != 2 || kept[0].GetHeight() != 10 || kept[1].GetHeight() != 40 {
+		t.Errorf("a list that is too long kept %d handovers, and not its first and last", len(kept))
+	}
+	long.Handovers = append(long.Handovers, long.GetHandovers()...)
+	if book.keep(liar, long) == nil {
+		t.Error("an oversized list was kept")
+	}
+
+	delete(nodes, sound)
+	must(t, book.keep(successor, list(0, 10, 20, 30, 40)))
+	expect(21, "[30]")
 }

@@ -14,6 +14,9 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// mostAttestations bounds an answer: one for each kept root, and a handover from each of several nodes.
+const mostAttestations = 4 * keptRoots
+
 // Register adds the SightingService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
 func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
@@ -42,23 +45,35 @@ func (b *Book) ledgerOfCaller(ctx context.Context) string {
 type service struct{ *Book }
 
 func (s service) Attestations(
-	ctx context.Context, _ *sightingv1.AttestationsRequest,
+	ctx context.Context, request *sightingv1.AttestationsRequest,
 ) (*sightingv1.AttestationsResponse, error) {
-	return &sightingv1.AttestationsResponse{Attestations: s.attestationsOf(s.ledgerOfCaller(ctx))}, nil
+	peer := s.ledgerOfCaller(ctx)
+	return &sightingv1.AttestationsResponse{
+		Attestations: append(s.attestationsOf(peer), s.handoversFrom(peer, request.GetNext())...),
+	}, nil
 }
 
-// Ask returns what another ledger's node says that it has seen of the ledger whose node has this key.
-func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey) (untrusted [][]byte, err error) {
-	link, err := rpc.NewMuxClient(rpc.ClientConfig{
-		Address: node.Address, Server: node.Key, Key: key,
-		MaxMessageBytes: keptRoots * (route.MaxAttestationBytes + 8),
-	})
+func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (*sightingv1.KeepResponse, error) {
+	caller, _ := rpcserver.Caller(ctx)
+	return &sightingv1.KeepResponse{}, s.keep(caller, request)
+}
+
+// Ask returns what a node says that it has seen, from a block on, of the ledger whose node has this key.
+func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, next uint64) (untrusted [][]byte, err error) {
+	link, err := dial(node, key)
 	if err != nil {
 		return nil, err
 	}
 	defer link.Close()
 	response, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
-		&sightingv1.AttestationsRequest{})
+		&sightingv1.AttestationsRequest{Next: next})
 	untrusted = response.GetAttestations()
-	return untrusted[:min(len(untrusted), keptRoots)], err
+	return untrusted[:min(len(untrusted), mostAttestations)], err
+}
+
+func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
+	return rpc.NewMuxClient(rpc.ClientConfig{
+		Address: node.Address, Server: node.Key, Key: key,
+		MaxMessageBytes: mostAttestations * (route.MaxAttestationBytes + 8),
+	})
 }

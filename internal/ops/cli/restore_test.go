@@ -98,3 +98,49 @@ func TestALedgerThatLostEveryDiskMakesNoSecondGenesisBesideItsArchive(t *testing
 	o.Start(nodes...)
 	o.Eventually("doctor", "the archive holds an attestation of block 1, and this data is empty")
 }
+
+// Promises 1 and 6: customs saw nothing that the first validators signed, as when it upgrades after a rotation.
+func TestALedgerThatRotatedUnseenMakesNoSecondGenesis(t *testing.T) {
+	o := clitest.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	port := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	customs := []string{"customs.node0", "customs.node1", "customs.node2", "customs.node3"}
+	backup := filepath.Join(t.TempDir(), "keys")
+	o.Stop(port...)
+	copyDir(o, filepath.Dir(o.Layout.ProcessKeys(port[0])), backup)
+	o.Start()
+	o.OK("admin", "rotate", "port")
+	o.Expect("call port/echo customs/echo pay", 0, "executed")
+	o.Stop(append(port, customs...)...)
+	for _, node := range customs {
+		o.Must(os.Remove(filepath.Join(o.Layout.NodeData(node), "sightings.json")))
+		o.Must(os.RemoveAll(filepath.Join(o.Layout.NodeData(node), "handovers")))
+	}
+	o.Start()
+	for lists := []string(nil); len(lists) < len(port); o.Eventually("status", "port") {
+		var err error
+		lists, err = filepath.Glob(filepath.Join(o.Layout.NodeData("customs.node*"), "handovers", "port", "*"))
+		o.Must(err)
+	}
+	lose := func(nodes ...string) {
+		for _, node := range nodes {
+			o.Must(os.RemoveAll(o.Layout.NodeData(node)))
+			copyDir(o, filepath.Join(backup, node), o.Layout.ProcessKeys(node))
+			for _, name := range []string{"watermark", "last-signed", "last-passed"} {
+				o.Must(os.RemoveAll(filepath.Join(o.Layout.ProcessKeys(node), name)))
+			}
+		}
+	}
+
+	o.Stop(append(port, customs...)...)
+	lose(port[:3]...)
+	o.Start(port[3])
+	o.Start(port[:3]...)
+	o.Eventually("doctor", "holds an attestation of block", "this data is empty")
+
+	o.Stop(port...)
+	lose(port...)
+	o.Start(customs...)
+	o.Start(port...)
+	o.Eventually("doctor", "node customs.node", "holds an attestation of block", "this data is empty")
+}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,11 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // A restore works inside a node's data directory, which may be a mount point.
@@ -139,15 +142,17 @@ func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, done *
 	if err != nil {
 		return err
 	}
-	sources := append(peerSources(p.Network, p.Ledger, p.PrivateKey, func(int, int) bool { return true }),
-		archiveSource(past))
-	for _, node := range p.Ledger.Nodes {
+	peers := peerNodes(p.Network, p.Ledger, func(int, int) bool { return true })
+	sources := append(nodeSources(peers, p.PrivateKey), archiveSource(past))
+	for _, node := range ledger.NodesOf(p.Ledger) {
 		if slices.Contains(done.Elsewhere, node.Name) {
 			peer := catchup.Peer{Name: node.Name, Address: node.Address, Key: node.Key}
 			sources = append(sources, hindsight.Source{
 				Name: "node " + node.Name,
 				Ask: func(ctx context.Context, next uint64) ([][]byte, error) {
-					return catchup.Attestations(ctx, peer, p.PrivateKey, next)
+					blocks, errBlocks := catchup.Attestations(ctx, peer, p.PrivateKey, next)
+					handovers, errHandovers := sighting.Ask(ctx, node, p.PrivateKey, next)
+					return append(blocks, handovers...), cmp.Or(errBlocks, errHandovers)
 				},
 			})
 		}

@@ -24,7 +24,9 @@ const (
 )
 
 type AttestationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first block that the caller lacks.
+	Next          uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,9 +61,16 @@ func (*AttestationsRequest) Descriptor() ([]byte, []int) {
 	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *AttestationsRequest) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type AttestationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each of that ledger's last few trust roots.
+	// One for each of that ledger's last few trust roots, and the next handover of each list that its nodes have left.
 	Attestations  [][]byte `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -104,16 +113,158 @@ func (x *AttestationsResponse) GetAttestations() [][]byte {
 	return nil
 }
 
+// Handover is the last block that one set of validators attested.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Attestation   []byte                 `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Handover) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Handover) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+type KeepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Handovers     []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRequest) Reset() {
+	*x = KeepRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRequest) ProtoMessage() {}
+
+func (x *KeepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
+func (*KeepRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeepRequest) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+type KeepResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepResponse) Reset() {
+	*x = KeepResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepResponse) ProtoMessage() {}
+
+func (x *KeepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepResponse.ProtoReflect.Descriptor instead.
+func (*KeepResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{4}
+}
+
 var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\n" +
-	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"\x15\n" +
-	"\x13AttestationsRequest\":\n" +
+	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\")\n" +
+	"\x13AttestationsRequest\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\":\n" +
 	"\x14AttestationsResponse\x12\"\n" +
-	"\fattestations\x18\x01 \x03(\fR\fattestations2r\n" +
+	"\fattestations\x18\x01 \x03(\fR\fattestations\"D\n" +
+	"\bHandover\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
+	"\vattestation\x18\x02 \x01(\fR\vattestation\"H\n" +
+	"\vKeepRequest\x129\n" +
+	"\thandovers\x18\x01 \x03(\v2\x1b.ferry.sighting.v1.HandoverR\thandovers\"\x0e\n" +
+	"\fKeepResponse2\xbb\x01\n" +
 	"\x0fSightingService\x12_\n" +
-	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
+	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
+	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
 
 var (
 	file_ferry_sighting_v1_sighting_proto_rawDescOnce sync.Once
@@ -127,19 +278,25 @@ func file_ferry_sighting_v1_sighting_proto_rawDescGZIP() []byte {
 	return file_ferry_sighting_v1_sighting_proto_rawDescData
 }
 
-var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*AttestationsRequest)(nil),  // 0: ferry.sighting.v1.AttestationsRequest
 	(*AttestationsResponse)(nil), // 1: ferry.sighting.v1.AttestationsResponse
+	(*Handover)(nil),             // 2: ferry.sighting.v1.Handover
+	(*KeepRequest)(nil),          // 3: ferry.sighting.v1.KeepRequest
+	(*KeepResponse)(nil),         // 4: ferry.sighting.v1.KeepResponse
 }
 var file_ferry_sighting_v1_sighting_proto_depIdxs = []int32{
-	0, // 0: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
-	1, // 1: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
+	0, // 1: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
+	3, // 2: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
+	1, // 3: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
+	4, // 4: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_ferry_sighting_v1_sighting_proto_init() }
@@ -153,7 +310,7 @@ func file_ferry_sighting_v1_sighting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_sighting_v1_sighting_proto_rawDesc), len(file_ferry_sighting_v1_sighting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

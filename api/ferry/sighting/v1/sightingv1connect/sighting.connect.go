@@ -28,6 +28,8 @@ const (
 	// SightingServiceAttestationsProcedure is the procedure name of the SightingService's Attestations
 	// RPC.
 	SightingServiceAttestationsProcedure = "/ferry.sighting.v1.SightingService/Attestations"
+	// SightingServiceKeepProcedure is the procedure name of the SightingService's Keep RPC.
+	SightingServiceKeepProcedure = "/ferry.sighting.v1.SightingService/Keep"
 )
 
 var (
@@ -38,12 +40,21 @@ var (
 			Procedure:  SightingServiceAttestationsProcedure,
 		}
 	})
+	sightingServiceKeepSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Keep"),
+			Procedure:  SightingServiceKeepProcedure,
+		}
+	})
 )
 
 // SightingServiceClient is a client for the ferry.sighting.v1.SightingService service.
 type SightingServiceClient interface {
 	// Attestations returns the latest that this node has seen of the caller's ledger.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
+	// Keep stores the caller's handovers, unless it has left more of them before.
+	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
 }
 
 // NewSightingServiceClient constructs a client for the ferry.sighting.v1.SightingService service.
@@ -56,6 +67,8 @@ func NewSightingServiceClient(client *connect.Client) SightingServiceClient {
 type SightingServiceHandler interface {
 	// Attestations returns the latest that this node has seen of the caller's ledger.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
+	// Keep stores the caller's handovers, unless it has left more of them before.
+	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
 }
 
 // RegisterSightingServiceHandler registers svc as the ferry.sighting.v1.SightingService
@@ -64,6 +77,7 @@ func RegisterSightingServiceHandler(server *connect.Server, svc SightingServiceH
 	adapter := sightingServiceHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: sightingServiceAttestationsSpec(), Handler: adapter.attestations},
+		connect.Method{Spec: sightingServiceKeepSpec(), Handler: adapter.keep},
 	)
 }
 
@@ -72,6 +86,10 @@ type UnimplementedSightingServiceHandler struct{}
 
 func (UnimplementedSightingServiceHandler) Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Attestations is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Keep is not implemented")
 }
 
 type sightingServiceClient struct {
@@ -86,6 +104,14 @@ func (c *sightingServiceClient) Attestations(ctx context.Context, req *v1.Attest
 	return &res, nil
 }
 
+func (c *sightingServiceClient) Keep(ctx context.Context, req *v1.KeepRequest) (*v1.KeepResponse, error) {
+	var res v1.KeepResponse
+	if err := c.client.CallUnary(ctx, sightingServiceKeepSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 type sightingServiceHandler struct{ svc SightingServiceHandler }
 
 func (h sightingServiceHandler) attestations(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -94,6 +120,18 @@ func (h sightingServiceHandler) attestations(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.Attestations(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) keep(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.KeepRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Keep(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,164 @@
+package sighting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// mostListBytes holds 4,000 handovers of four validators, or 80 of the largest set.
+	mostListBytes = 1 << 20
+	tellWithin    = 10 * time.Second
+	// The wait before a keeper is tried again doubles from firstTell to lastTell.
+	firstTell = 250 * time.Millisecond
+	lastTell  = time.Minute
+	// retellEvery is how long a keeper that has lost its data may be without the list.
+	retellEvery = time.Hour
+)
+
+// Spread leaves the ledger's handovers in this book and with every keeper, until ctx ends. A keeper that joined or
+// upgraded after a rotation has seen nothing of the earlier validators. See journal/later-blocks.md.
+func (b *Book) Spread(ctx context.Context, rotations func() []uint64, block func(uint64) (*ledgerv1.Block, error)) {
+	var listed int
+	var listedAt, tellAt time.Time
+	var told map[ledger.Node]bool
+	wait := firstTell
+	for ; b.config.Keepers != nil && ctx.Err() == nil; wake.Sleep(ctx, firstTell) {
+		heights := rotations()
+		if len(heights) != listed || time.Since(listedAt) > retellEvery {
+			listed, listedAt = len(heights), time.Now()
+			told, tellAt, wait = map[ledger.Node]bool{}, time.Time{}, firstTell
+		}
+		if len(heights) == 0 || time.Now().Before(tellAt) {
+			continue
+		}
+		list, err := listHandovers(heights, block)
+		if err == nil {
+			err = b.keep(identity.Public(b.config.Key), list)
+			b.tell(ctx, list, told)
+		}
+		if err != nil {
+			b.logger.Debug("cannot record the blocks in which the validators changed", "error", err)
+		}
+		tellAt, wait = time.Now().Add(wait), min(2*wait, lastTell)
+	}
+}
+
+// listHandovers keeps the first, which an empty node needs, and as many of the latest as fit.
+func listHandovers(heights []uint64, block func(uint64) (*ledgerv1.Block, error)) (*sightingv1.KeepRequest, error) {
+	list := new(sightingv1.KeepRequest)
+	for _, height := range heights {
+		record, err := block(height)
+		if err != nil {
+			return nil, err
+		}
+		handover := &sightingv1.Handover{Height: height, Attestation: record.GetAttestation()}
+		list.Handovers = append(list.Handovers, handover)
+	}
+	for proto.Size(list) > mostListBytes {
+		list.Handovers = slices.Delete(list.Handovers, 1, 2)
+	}
+	return list, nil
+}
+
+// tell gives the list to each keeper that is not yet in told, and adds those that take it.
+func (b *Book) tell(ctx context.Context, list *sightingv1.KeepRequest, told map[ledger.Node]bool) {
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	var mu sync.Mutex
+	var telling sync.WaitGroup
+	for _, node := range slices.DeleteFunc(b.config.Keepers(), func(node ledger.Node) bool { return told[node] }) {
+		telling.Go(func() {
+			link, err := dial(node, b.config.Key)
+			if err != nil {
+				return
+			}
+			defer link.Close()
+			_, err = sightingv1connect.NewSightingServiceClient(link.Client).Keep(ctx, list)
+			mu.Lock()
+			defer mu.Unlock()
+			told[node] = err == nil
+		})
+	}
+	telling.Wait()
+}
+
+// keep stores a node's list unchecked, in a file of its own, so that a liar can spoil no other. Whoever is shown a
+// handover checks it. A node whose disk went back has a list that ends earlier, which replaces nothing.
+func (b *Book) keep(node identity.PublicKey, untrusted *sightingv1.KeepRequest) error {
+	peer := b.config.LedgerOf(node)
+	encoded, err := proto.Marshal(untrusted)
+	if err != nil || len(encoded) > mostListBytes {
+		return fmt.Errorf("a list of handovers may have %d bytes", mostListBytes)
+	}
+	b.keeping.Lock()
+	defer b.keeping.Unlock()
+	path := filepath.Join(b.listsOf(peer), node.String())
+	if lastHeight(untrusted) <= lastHeight(readList(path)) {
+		return nil
+	}
+	if err := os.MkdirAll(b.listsOf(peer), 0o700); err != nil {
+		return err
+	}
+	// The lists of nodes that have left make room.
+	lists, err := os.ReadDir(b.listsOf(peer))
+	for _, list := range lists {
+		if key, _ := identity.ParsePublicKey(list.Name()); b.config.LedgerOf(key) != peer {
+			err = errors.Join(err, os.Remove(filepath.Join(b.listsOf(peer), list.Name())))
+		}
+	}
+	return errors.Join(err, replace(path, encoded))
+}
+
+// handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left.
+func (b *Book) handoversFrom(peer string, height uint64) (untrusted [][]byte) {
+	lists, err := os.ReadDir(b.listsOf(peer))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		b.logger.Warn("cannot read the handovers of a ledger", "peer", peer, "error", err)
+	}
+	for _, list := range lists {
+		handovers := readList(filepath.Join(b.listsOf(peer), list.Name())).GetHandovers()
+		at := slices.IndexFunc(handovers, func(h *sightingv1.Handover) bool { return h.GetHeight() >= height })
+		if at >= 0 && len(handovers[at].GetAttestation()) <= route.MaxAttestationBytes {
+			untrusted = append(untrusted, handovers[at].GetAttestation())
+		}
+	}
+	return untrusted
+}
+
+func (b *Book) listsOf(peer string) string {
+	return filepath.Join(filepath.Dir(b.config.File), "handovers", peer)
+}
+
+// readList returns nil for a file that is missing or torn.
+func readList(path string) *sightingv1.KeepRequest {
+	list := new(sightingv1.KeepRequest)
+	if stored, err := os.ReadFile(path); err != nil || proto.Unmarshal(stored, list) != nil {
+		return nil
+	}
+	return list
+}
+
+func lastHeight(list *sightingv1.KeepRequest) (height uint64) {
+	for _, handover := range list.GetHandovers() {
+		height = handover.GetHeight()
+	}
+	return height
+}
