@@ -164,7 +164,7 @@ func (h *History) Close() {
 	for _, link := range h.links {
 		link.Close()
 	}
-	if err := errors.Join(h.index.db.Flush(), h.index.db.Close()); err != nil {
+	if err := errors.Join(h.index.sync(), h.index.db.Close()); err != nil {
 		h.logger.Warn("cannot close the index of the history", "error", err)
 	}
 }

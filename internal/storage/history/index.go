@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +41,10 @@ const (
 
 // index holds the summaries of whole spans. All of it can be made again, so it keeps no log, and
 // whatever a crash takes from its end is indexed anew.
-type index struct{ db *pebble.DB }
+type index struct {
+	db      *pebble.DB
+	trouble *trouble
+}
 
 // openIndex starts afresh if what is there cannot be opened. With no directory it lives in memory.
 func openIndex(config Config, logger *slog.Logger) (index, error) {
@@ -48,11 +52,11 @@ func openIndex(config Config, logger *slog.Logger) (index, error) {
 	if dir == "" {
 		disk = vfs.NewMem()
 	}
+	trouble := &trouble{logger: logger.With("dir", dir)}
 	open := func() (*pebble.DB, error) {
-		options := store.PebbleOptions(disk, logger, func(err error) {
-			logger.Error("the index of the history is failing: stop the node and delete it, and it is made again",
-				"dir", dir, "error", err)
-		})
+		options := store.PebbleOptions(disk, logger, trouble.note)
+		// Nothing can end a write that Pebble holds back, so it holds none. They are refused while it is in trouble.
+		options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = math.MaxInt32, math.MaxInt32
 		options.CacheSize, options.MemTableSize = indexMemoryBytes, indexMemoryBytes
 		// Each flush is small and covers every key, so it must not have much to be merged with.
 		options.LBaseMaxBytes = indexMemoryBytes
@@ -65,7 +69,7 @@ func openIndex(config Config, logger *slog.Logger) (index, error) {
 			db, err = open()
 		}
 	}
-	return index{db}, err
+	return index{db, trouble}, err
 }
 
 func key(kind byte, name []byte, span uint64) []byte {
@@ -80,7 +84,7 @@ func number(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, val
 func (x index) add(span uint64, s *summary) error {
 	batch := x.db.NewBatch()
 	defer batch.Close()
-	err := errors.Join(
+	err := errors.Join(x.trouble.err(),
 		batch.Set(key(indexedKind, nil, span), nil, nil),
 		batch.Set(key(timesKind, number(uint64(s.timesMs[SpanBlocks-1])), span), appendTimes(nil, s.timesMs), nil))
 	for question, blocks := range s.answers() {
@@ -107,7 +111,12 @@ func (x index) pinned(span uint64) (archive.Manifest, error) {
 	return archive.DecodeManifest(encoded, firstOf(span), lastOf(span))
 }
 
-func (x index) set(key, value []byte) error { return x.db.Set(key, value, pebble.NoSync) }
+func (x index) set(key, value []byte) error {
+	if err := x.trouble.err(); err != nil {
+		return err
+	}
+	return x.db.Set(key, value, pebble.NoSync)
+}
 
 // settle deletes some nameless keys, and returns once the whole index is on the disk.
 func (x index) settle(kind byte, unwanted iter.Seq[uint64]) error {
@@ -116,7 +125,23 @@ func (x index) settle(kind byte, unwanted iter.Seq[uint64]) error {
 			return err
 		}
 	}
-	return x.db.Flush()
+	return x.sync()
+}
+
+// sync returns once the whole index is on the disk, or Pebble has failed to put it there.
+func (x index) sync() error {
+	if err := x.trouble.err(); err != nil {
+		return err
+	}
+	flushed, err := x.db.AsyncFlush()
+	for ; err == nil; err = x.trouble.err() {
+		select {
+		case <-flushed:
+			return nil
+		case <-time.After(troublePause):
+		}
+	}
+	return err
 }
 
 // numbers returns those of a kind's nameless keys.
@@ -142,6 +167,9 @@ func (x index) get(key []byte) ([]byte, error) {
 
 // flush starts to write what is in memory to the disk.
 func (x index) flush() error {
+	if err := x.trouble.err(); err != nil {
+		return err
+	}
 	_, err := x.db.AsyncFlush()
 	return err
 }
