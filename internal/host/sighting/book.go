@@ -3,7 +3,7 @@
 // Data from before a rotation can check only what the validators of its time signed, so nodes also leave the last
 // block of each earlier set with their peers.
 //
-// The book is a help and no promise. It is written every few seconds and never synced, and may be deleted.
+// The book is a help and no promise. It is written every few seconds, and may be deleted.
 package sighting
 
 import (
@@ -62,7 +62,7 @@ type entry struct {
 	Attestation []byte `json:"attestation"`
 }
 
-// Open reads the file. One that a crash has torn gives an empty book.
+// Open reads the file. One that is damaged gives an empty book.
 func Open(config Config, logger *slog.Logger) *Book {
 	b := &Book{config: config, logger: logger}
 	stored, err := os.ReadFile(config.File)
@@ -125,8 +125,14 @@ func (b *Book) write() error {
 	return replace(b.config.File, encoded)
 }
 
+// replace syncs first, since a power cut could otherwise leave neither the old content nor the new.
 func replace(path string, content []byte) error {
-	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)
