@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "{{ $labels.process }} sees a validator that does not sign. Restart no other until it does."
 
+      - alert: FerryOneFailureFromHalt
+        expr: ferry_ledger_tolerated_failures == 0 and ferry_comet_signing_validators < ferry_comet_validators
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} sees so few validators sign that one more failure halts its ledger."
+
       - alert: FerryDoubleSigner
         expr: increase(ferry_comet_double_signatures_total[1h]) > 0
         labels: { severity: page }
@@ -58,6 +65,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.process }} has frozen {{ $labels.peer }}."
+
+      - alert: FerryPeerSuspended
+        expr: ferry_ledger_peer_suspended == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} has suspended {{ $labels.peer }}, and refuses every call to and from it."
 
       # Segments also stay unacked on a quiet route, so the age counts only while calls are open.
       - alert: FerryRouteUnanswered

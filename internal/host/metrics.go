@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/envelope"
 )
 
@@ -81,6 +82,10 @@ func (c collector) collectTraffic(emit emitter) {
 	emit("streams", "Open Carry and Follow streams.", float64(open), nil)
 	emit("serving", "0 while the node refuses requests because it is catching up.",
 		oneIf(!c.streams.paused.Load()), nil)
+	if seen := c.validators.Load(); seen != nil {
+		emit("tolerated_failures", "How many more validators may stop signing before the ledger halts.",
+			float64(seen.GetSigning())-float64(quorum.Threshold(int(seen.GetTotal()))), nil)
+	}
 }
 
 func (c collector) collectState(p reading, emit emitter) {
@@ -112,6 +117,8 @@ func (c collector) collectState(p reading, emit emitter) {
 			"When the peer adopted the key that this ledger encrypts to; 0 while it awaits one.",
 			float64(receiver.Key.Number)/1e3, peer)
 		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
+		emit("peer_suspended", "1 while this ledger's admin has the peer suspended.",
+			oneIf(p.roles.registry.Suspended(status.GetPeer())), peer)
 	}
 }
 

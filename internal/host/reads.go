@@ -182,8 +182,12 @@ func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
 		cannotSubmit, _ := s.intake.cannotSubmit.Load().(string)
 		stuck, order := s.stuckRun(r.Publication)
+		routes := r.Routes()
+		for _, status := range routes {
+			status.Suspended = r.roles.registry.Suspended(status.GetPeer())
+		}
 		return &ledgerv1.RoutesResponse{
-			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: r.Routes(),
+			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: routes,
 			StuckHandler: stuck, StuckOrder: order, Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
 			CannotSubmit: cannotSubmit,
 		}, nil

@@ -813,7 +813,9 @@ type RouteStatus struct {
 	HeadLink   []byte `protobuf:"bytes,15,opt,name=head_link,json=headLink,proto3" json:"head_link,omitempty"`
 	CursorLink []byte `protobuf:"bytes,16,opt,name=cursor_link,json=cursorLink,proto3" json:"cursor_link,omitempty"`
 	// Those of the unsettled calls whose receipts have arrived.
-	Answered      uint64 `protobuf:"varint,17,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered uint64 `protobuf:"varint,17,opt,name=answered,proto3" json:"answered,omitempty"`
+	// This ledger's admin has stopped new calls to and from the peer.
+	Suspended     bool `protobuf:"varint,18,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *RouteStatus) GetAnswered() uint64 {
 	return 0
 }
 
+func (x *RouteStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
 // WaitingCall is an undecided call in a pair's inbox.
 type WaitingCall struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1083,7 +1092,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"holdDetail\x12\x14\n" +
 	"\x05round\x18\r \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\x92\x04\n" +
+	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\xb0\x04\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1103,7 +1112,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\thead_link\x18\x0f \x01(\fR\bheadLink\x12\x1f\n" +
 	"\vcursor_link\x18\x10 \x01(\fR\n" +
 	"cursorLink\x12\x1a\n" +
-	"\banswered\x18\x11 \x01(\x04R\banswered\"g\n" +
+	"\banswered\x18\x11 \x01(\x04R\banswered\x12\x1c\n" +
+	"\tsuspended\x18\x12 \x01(\bR\tsuspended\"g\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +

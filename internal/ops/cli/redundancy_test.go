@@ -15,7 +15,7 @@ func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
 
 	keys, aside := o.Layout.SigningKeys(o.Network().Ledger("port"), 2), filepath.Join(o.TempDir(), "validators")
 	o.Stop("port.node2")
-	diagnoses(o, "process down: port.node2")
+	o.Eventually("doctor", "process down: port.node2", "one more failure halts it", "2 problems")
 	o.Must(os.Rename(keys, aside))
 	o.Must(os.Mkdir(keys, 0o700))
 	o.Start("port.node2")
@@ -23,5 +23,13 @@ func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
 
 	o.Must(os.Remove(keys))
 	o.Must(os.Rename(aside, keys))
+	o.Eventually("doctor", "0 problems")
+}
+
+func TestDoctorNamesASuspendedRouteUntilItIsResumed(t *testing.T) {
+	o := clitest.Running(t)
+	o.OK("admin", "peer", "suspend", "port", "customs")
+	o.Eventually("doctor", "suspended route: port -> customs", "ferry admin peer resume port customs", "1 problem")
+	o.OK("admin", "peer", "resume", "port", "customs")
 	o.Eventually("doctor", "0 problems")
 }

@@ -178,6 +178,9 @@ func (v *visit) ledger(l *Ledger) {
 }
 
 func (v *visit) route(r *Route) {
+	if r.Source != nil && r.Source.Suspended {
+		v.add(suspended(r))
+	}
 	if r.Destination != nil && r.Destination.Frozen != "" {
 		v.add(frozen(r))
 		return

@@ -18,6 +18,7 @@ const (
 	StuckHandler      Kind = "stuck handler"
 	HaltedLedger      Kind = "halted ledger"
 	FrozenRoute       Kind = "frozen route"
+	SuspendedRoute    Kind = "suspended route"
 	UnregisteredPeer  Kind = "unregistered peer"
 	NeglectedRoute    Kind = "neglected route"
 	FailingHandler    Kind = "failing handler"
@@ -30,7 +31,7 @@ const (
 )
 
 var kindOrder = []Kind{
-	UnreachableLedger, StuckHandler, HaltedLedger, FrozenRoute, UnregisteredPeer, NeglectedRoute,
+	UnreachableLedger, StuckHandler, HaltedLedger, FrozenRoute, SuspendedRoute, UnregisteredPeer, NeglectedRoute,
 	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown, LostRedundancy, DoubleSigner,
 }
 
@@ -94,6 +95,13 @@ func frozen(r *Route) Finding {
 			"it was restored or its keys were stolen; "+
 			"once it continues from segment %[3]d of the true route, run `ferry admin thaw %[2]s %[1]s`", r.From, r.To,
 			r.Destination.Cursor))
+}
+
+func suspended(r *Route) Finding {
+	return routeFinding(SuspendedRoute, r,
+		fmt.Sprintf("%s has suspended %s, so it refuses every new call to it and rolls back every call from it",
+			r.From, r.To),
+		fmt.Sprintf("to take calls again, run `ferry admin peer resume %s %s`", r.From, r.To))
 }
 
 func unregistered(r *Route) Finding {

@@ -103,6 +103,8 @@ type RouteSource struct {
 	Window        Window    `json:"window"`
 	Answered      uint64    `json:"answered"`
 	OldestUnacked time.Time `json:"oldest_unacked,omitzero"`
+	// Suspended says that the source's admin has stopped new calls both ways (R21).
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // Unanswered counts the calls that wait for the destination. The others wait for the source's own handlers.
@@ -264,7 +266,7 @@ func (s *Snapshot) merge(readings []*reading) {
 			r.Undecided += status.Undecided
 			route(r.Name, status.Peer).Source = &RouteSource{
 				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
-				Unsealed: status.Unsealed, Answered: status.Answered,
+				Unsealed: status.Unsealed, Answered: status.Answered, Suspended: status.Suspended,
 				Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
 			}
 			route(status.Peer, r.Name).Destination = &RouteDestination{

@@ -6,6 +6,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // Validators is how a replicated ledger's validators look from one of its nodes.
@@ -39,21 +40,37 @@ func (v *visit) validators(l *Ledger) {
 				l.Name),
 		})
 	}
+	if seen.Signing >= seen.Total {
+		return
+	}
+	if _, late := v.overdue(waitKey{LostRedundancy, l.Name, ""}, 0, leg(v.ledgers[l.Name])); late {
+		v.add(lostRedundancy(l))
+	}
+}
+
+func lostRedundancy(l *Ledger) Finding {
+	seen := l.Validators
+	f := Finding{
+		Kind: LostRedundancy, Subject: l.Name, From: l.Name,
+		Problem: fmt.Sprintf("%d of its %d validators sign, so ", seen.Signing, seen.Total),
+		Next:    "start the nodes that are down, and stop no other until they sign",
+	}
+	switch tolerated := int(seen.Signing) - quorum.Threshold(int(seen.Total)); {
+	case tolerated < 0:
+		f.Problem += "it can make no block"
+	case tolerated == 0:
+		f.Problem += "one more failure halts it"
+	default:
+		f.Problem += fmt.Sprint(tolerated+1, " more failures halt it")
+	}
 	// A node that is down has a finding of its own.
 	running := slices.DeleteFunc(slices.Clone(seen.Idle), func(name string) bool {
 		return slices.ContainsFunc(l.Down, func(d Down) bool { return d.Role == netfile.RoleLedger && d.Name == name })
 	})
-	if down := uint64(len(seen.Idle) - len(running)); seen.Signing+down >= seen.Total {
-		return
+	if down := uint64(len(seen.Idle) - len(running)); seen.Signing+down < seen.Total {
+		f.Problem += fmt.Sprintf("; running but not signing: %q", running)
+		f.Next = "read those nodes' logs: each needs a key of the present set, and a path to the others' " +
+			"consensus ports"
 	}
-	if _, late := v.overdue(waitKey{LostRedundancy, l.Name, ""}, 0, leg(v.ledgers[l.Name])); late {
-		v.add(Finding{
-			Kind: LostRedundancy, Subject: l.Name, From: l.Name,
-			Problem: fmt.Sprintf("%d of its %d validators sign, and a block needs over two thirds; running but not "+
-				"signing: %q",
-				seen.Signing, seen.Total, running),
-			Next: "read those nodes' logs: each needs a key of the present set, and a path to the others' " +
-				"consensus ports",
-		})
-	}
+	return f
 }
