@@ -58,7 +58,10 @@ func (j *pairJudge) judge(pair uint32) {
 	}
 	service := j.Pair(pair).To.Service
 	j.due, j.served = j.destination.Workers[service]
-	j.stalls = stalls{limitMs: j.destination.StallLimitsMs[service], arrivals: history.arrivals}
+	j.stalls = stalls{
+		limitMs: j.destination.StallLimitsMs[service], arrivals: history.arrivals,
+		firstOffered: j.firstOffered(history.offers),
+	}
 	j.slots = j.slots[:0]
 	runIndex := func(run *record.Run) uint32 { return run.Index }
 	verdictIndex := func(verdict *record.Verdict) uint32 { return verdict.Index }

@@ -21,13 +21,41 @@ type stalls struct {
 	arrivals []uint32
 	// previousMs is the block time of the last verdict. The next call cannot have held the pair before it.
 	previousMs int64
-	// marginMs and cutoffMs are the most that W4 allows: as if the worker had been voting at every expiry.
+	// firstOffered is the lowest index that the worker was shown, or 0. It cannot have voted before that one arrived.
+	firstOffered uint32
+	// marginMs and cutoffMs are the most that W4 allows. Votes that come late leave no record, so a worker that could
+	// have been voting at an expiry is taken to have been.
 	marginMs, cutoffMs int64
 	// expiredAt is the last block in which a call expired. A block ends one round that way at most.
 	expiredAt uint32
 }
 
 func (j *pairJudge) blockTimeMs(height uint32) int64 { return j.destination.Blocks[height-1].TimeMs }
+
+func (j *pairJudge) firstOffered(offers []uint32) (lowest uint32) {
+	for _, position := range offers {
+		if index := j.destination.Offers[position].Index; lowest == 0 || index < lowest {
+			lowest = index
+		}
+	}
+	return lowest
+}
+
+// couldBeVoting reports whether the worker may have been shown a call of the pair before a block.
+func (j *pairJudge) couldBeVoting(height uint32) bool {
+	arrived, seen := j.arrivalOf(j.stalls.firstOffered)
+	return j.stalls.firstOffered > 0 && (!seen || arrived < height)
+}
+
+// arrivalOf returns the block by whose end a worker's call was seen to wait.
+func (j *pairJudge) arrivalOf(index uint32) (height uint32, seen bool) {
+	arrivals := j.stalls.arrivals
+	at := sort.Search(len(arrivals), func(i int) bool { return j.destination.Arrivals[arrivals[i]].Last >= index })
+	if at == len(arrivals) {
+		return 0, false
+	}
+	return j.destination.Arrivals[arrivals[at]].Height, true
+}
 
 // noteVerdict comes after the verdict has been judged.
 func (j *pairJudge) noteVerdict(verdict *record.Verdict) {
@@ -36,7 +64,7 @@ func (j *pairJudge) noteVerdict(verdict *record.Verdict) {
 	switch {
 	case verdict.Reason == contract.Executed || verdict.Reason == contract.Refused:
 		s.marginMs = 0
-	case verdict.Reason == contract.Expired && j.served && verdict.Height != s.expiredAt:
+	case verdict.Reason == contract.Expired && verdict.Height != s.expiredAt && j.couldBeVoting(verdict.Height):
 		s.marginMs = min(max(2*s.marginMs, marginBlocks*j.destination.IntervalMs, leastMarginMs), s.limitMs)
 		s.cutoffMs, s.expiredAt = max(s.cutoffMs, s.previousMs+s.marginMs), verdict.Height
 	}
@@ -63,12 +91,10 @@ func (j *pairJudge) judgeStall(index uint32, s *slot, spec *app.Spec, deadlineMs
 // earliestArrival is a block of the destination before which the call was not there.
 func (j *pairJudge) earliestArrival(index uint32, s *slot) uint32 {
 	if j.served {
-		arrivals := j.stalls.arrivals
-		at := sort.Search(len(arrivals), func(i int) bool { return j.destination.Arrivals[arrivals[i]].Last >= index })
-		if at == len(arrivals) {
-			return s.verdict.Height
+		if arrived, seen := j.arrivalOf(index); seen {
+			return min(arrived, s.verdict.Height)
 		}
-		return min(j.destination.Arrivals[arrivals[at]].Height, s.verdict.Height)
+		return s.verdict.Height
 	}
 	// Nothing announces a contract's call, but it cannot arrive before it is saved. The two blocks that were
 	// planned last before then may have been cut late.

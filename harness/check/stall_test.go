@@ -19,8 +19,9 @@ type turn struct {
 
 const stallLimitS = 10
 
-// wrongVerdicts judges a pair's calls, and counts the verdicts that had no grounds.
-func wrongVerdicts(worker bool, turns []turn) uint64 {
+// wrongVerdicts judges a pair's calls, and counts the verdicts that had no grounds. A worker is shown the
+// calls from an index on.
+func wrongVerdicts(worker bool, shownFrom uint32, turns []turn) uint64 {
 	r, port, bank := twoLedgers([]contract.Pair{portToBank("gate", 0)})
 	port.Blocks = nil
 	for second := range int64(100) {
@@ -40,6 +41,9 @@ func wrongVerdicts(worker bool, turns []turn) uint64 {
 		})
 		if worker && call.arrived < call.decided {
 			bank.Arrivals = append(bank.Arrivals, record.Arrival{Last: index, Height: call.arrived})
+		}
+		if worker && index >= shownFrom {
+			bank.Offers = append(bank.Offers, record.Offer{Index: index})
 		}
 		bank.Verdicts = append(bank.Verdicts, record.Verdict{Index: index, Height: call.decided, Reason: call.reason})
 	}
@@ -80,8 +84,21 @@ func TestR5AndW4AreTheOnlyGroundsForAStall(t *testing.T) {
 		{"a full window for the limit", false, []turn{{20, 21, 90, 31, stalled, sends}}, 0},
 		{"a full window for a block", false, []turn{{20, 21, 90, 22, stalled, sends}}, 1},
 	} {
-		if got := wrongVerdicts(test.worker, test.turns); got != test.wrong {
+		if got := wrongVerdicts(test.worker, 1, test.turns); got != test.wrong {
 			t.Errorf("%s: %d wrong verdicts, want %d", test.name, got, test.wrong)
+		}
+	}
+}
+
+func TestW4GivesNoMarginToAWorkerThatCannotHaveBeenVoting(t *testing.T) {
+	turns := []turn{
+		{1, 2, 5, 6, contract.Expired, app.Spec{}},
+		{1, 2, 8, 6, contract.Stalled, app.Spec{}},
+		{19, 20, 90, 23, contract.Executed, app.Spec{}},
+	}
+	for shownFrom, want := range map[uint32]uint64{1: 0, 2: 0, 3: 1, 4: 1} {
+		if got := wrongVerdicts(true, shownFrom, turns); got != want {
+			t.Errorf("shown the calls from %d on: %d wrong verdicts, want %d", shownFrom, got, want)
 		}
 	}
 }
