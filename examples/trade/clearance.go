@@ -39,12 +39,13 @@ func cleared(ctx contract.Context, outcome contract.Outcome) error {
 		return nil
 	}
 	setStatus(ctx, shipment, "cleared")
-	// If the pair is full this returns "not ready", and the whole callback is tried again.
 	notice, err := ctx.Send(contract.Request{To: Carrier, Payload: []byte(shipment), Timeout: 7 * 24 * time.Hour})
 	if err != nil {
-		return err
+		// A callback that failed would hold up every later outcome from customs until the carrier is back.
+		setStatus(ctx, shipment, "held")
+	} else {
+		ctx.Set("open/"+notice.Key, []byte(shipment))
 	}
-	ctx.Set("open/"+notice.Key, []byte(shipment))
 	return nil
 }
 

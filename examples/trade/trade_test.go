@@ -95,3 +95,14 @@ func TestSourceRefuses(t *testing.T) {
 	}
 	expectAccounts(t, network, trade.Account{Balance: 1000}, trade.Account{Balance: 1000})
 }
+
+func TestACarrierThatTakesNoCallsHoldsUpNoOutcomeFromCustoms(t *testing.T) {
+	network := contracttest.New(t, map[string]contract.Contract{
+		trade.Port.String():    trade.Contracts()[trade.Port.Ledger],
+		trade.Customs.String(): trade.Contracts()[trade.Customs.Ledger],
+	})
+	network.Call(declare("coffee"))
+	if status := network.Query(trade.Port.String(), []byte("S1")); !strings.Contains(string(status), "held") {
+		t.Errorf("the shipment is %s", status)
+	}
+}
