@@ -10,14 +10,6 @@ func (h *Host) historyConfig() history.Config {
 	return config
 }
 
-// rotations lists the published blocks in which the validators changed.
-func (h *Host) rotations() []uint64 {
-	if p := h.chain.latest.Load(); p != nil {
-		return p.roles.registry.Rotations
-	}
-	return nil
-}
-
 // neededProofs lists the blocks that prove the ledger's validators, its encryption key, and each segment that is not
 // acked (R13). Calls would stall without them, so they never depend on the archive.
 func (h *Host) neededProofs() (heights []uint64, err error) {

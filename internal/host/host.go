@@ -171,7 +171,7 @@ func New(config Config) (*Host, error) {
 	h.stopRing = stop
 	h.sightings = sighting.Open(config.Sightings, config.Logger)
 	h.readers.Go(func() { h.sightings.Run(ctx) })
-	h.readers.Go(func() { h.sightings.Spread(ctx, h.rotations, h.Kept) })
+	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
 	return h, nil
 }

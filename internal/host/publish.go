@@ -129,6 +129,7 @@ func (h *Host) Publish(p *Publication) {
 	}
 	if last == nil || last.roles != p.roles {
 		h.review()
+		h.sightings.Rotated(p.roles.registry.Rotations)
 	}
 	h.feed.publish(p.block.GetHeight(), p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)

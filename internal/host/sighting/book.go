@@ -50,6 +50,9 @@ type Book struct {
 	// byPeer has each peer's entries, oldest first.
 	byPeer  map[string][]entry
 	changed bool
+	// rotations are the heights of this ledger's own, and rotated is raised when there are more.
+	rotations []uint64
+	rotated   wake.Signal
 
 	// keeping is held while a list of handovers is replaced.
 	keeping sync.Mutex
@@ -64,7 +67,7 @@ type entry struct {
 
 // Open reads the file. One that is damaged gives an empty book.
 func Open(config Config, logger *slog.Logger) *Book {
-	b := &Book{config: config, logger: logger}
+	b := &Book{config: config, logger: logger, rotated: wake.NewSignal()}
 	stored, err := os.ReadFile(config.File)
 	if err == nil {
 		err = json.Unmarshal(stored, &b.byPeer)

@@ -26,29 +26,43 @@ const (
 	// mostListBytes holds 4,000 handovers of four validators, or 80 of the largest set.
 	mostListBytes = 1 << 20
 	tellWithin    = 10 * time.Second
-	// The wait before a keeper is tried again doubles from firstTell to lastTell.
+	// The wait before keepers that are silent or new are tried doubles from firstTell to lastTell.
 	firstTell = 250 * time.Millisecond
 	lastTell  = time.Minute
 	// retellEvery is how long a keeper that has lost its data may be without the list.
 	retellEvery = time.Hour
 )
 
+// Rotated is told the published blocks in which the ledger's validators changed. It does not wait.
+func (b *Book) Rotated(heights []uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(heights) != len(b.rotations) {
+		b.rotations = heights
+		wake.Raise(b.rotated)
+	}
+}
+
 // Spread leaves the ledger's handovers in this book and with every keeper, until ctx ends. A keeper that joined or
 // upgraded after a rotation has seen nothing of the earlier validators. See journal/later-blocks.md.
-func (b *Book) Spread(ctx context.Context, rotations func() []uint64, block func(uint64) (*ledgerv1.Block, error)) {
-	var listed int
-	var listedAt, tellAt time.Time
+func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.Block, error)) {
+	var retry <-chan time.Time
 	var told map[ledger.Node]bool
-	wait := firstTell
-	for ; b.config.Keepers != nil && ctx.Err() == nil; wake.Sleep(ctx, firstTell) {
-		heights := rotations()
-		if len(heights) != listed || time.Since(listedAt) > retellEvery {
-			listed, listedAt = len(heights), time.Now()
-			told, tellAt, wait = map[ledger.Node]bool{}, time.Time{}, firstTell
+	var since time.Time
+	for wait := firstTell; b.config.Keepers != nil; wait = min(2*wait, lastTell) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.rotated:
+			since, wait = time.Time{}, firstTell
+		case <-retry:
 		}
-		if len(heights) == 0 || time.Now().Before(tellAt) {
-			continue
+		if time.Since(since) > retellEvery {
+			since, told = time.Now(), map[ledger.Node]bool{}
 		}
+		b.mu.Lock()
+		heights := b.rotations
+		b.mu.Unlock()
 		list, err := listHandovers(heights, block)
 		if err == nil {
 			err = b.keep(identity.Public(b.config.Key), list)
@@ -57,7 +71,7 @@ func (b *Book) Spread(ctx context.Context, rotations func() []uint64, block func
 		if err != nil {
 			b.logger.Debug("cannot record the blocks in which the validators changed", "error", err)
 		}
-		tellAt, wait = time.Now().Add(wait), min(2*wait, lastTell)
+		retry = time.After(wait)
 	}
 }
 
