@@ -88,7 +88,7 @@ func TestALedgerThatLostEveryDiskMakesNoSecondGenesisBesideItsArchive(t *testing
 	copyDir(o, o.Layout.Keys, backup)
 	nodes := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
 	o.Start(nodes...)
-	for manifests := []string(nil); len(manifests) == 0; o.OK("status") {
+	for manifests := []string(nil); len(manifests) == 0; o.Eventually("status", "port") {
 		manifests, err = filepath.Glob(filepath.Join(archive, "port", "*", "*.manifest"))
 		o.Must(err)
 	}
