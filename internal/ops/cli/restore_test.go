@@ -109,6 +109,7 @@ func TestALedgerThatRotatedUnseenMakesNoSecondGenesis(t *testing.T) {
 	o.Stop(port...)
 	copyDir(o, filepath.Dir(o.Layout.ProcessKeys(port[0])), backup)
 	o.Start()
+	o.Expect("call port/echo customs/echo first", 0, "executed")
 	o.OK("admin", "rotate", "port")
 	o.Expect("call port/echo customs/echo pay", 0, "executed")
 	o.Stop(append(port, customs...)...)
