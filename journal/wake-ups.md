@@ -117,3 +117,5 @@ Gateways on one thread, and `smoke.toml` on simulated ledgers, showed no differe
 
 With 250 ms blocks, of a validator's samples: allocation 7%, sending 6%, the scheduler and poller 9%. A relay's timers are
 about half of its wake-ups, by arithmetic. A node's report to its peers, once a block, is an eighth of the messages between nodes.
+At the peak on 30 hosts, with slack on all threads, Go's own profile of validators gave 7% to the scheduler, 6% to allocation and 4% to
+sockets. Relays spent 14% on collecting, which a `GOGC` of 100 should halve; they are too near their 64 MiB for that.
