@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -95,6 +96,9 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		results := block.Results
 		block.Results = nil
 		g.feed.publish(block)
+		// The streams go before the answers: an outcome ends a call and an offer holds one up, but a saved call is
+		// on its way whenever its app hears so.
+		runtime.Gosched()
 		if err := g.submitter.settle(block, results); err != nil {
 			return err
 		}
