@@ -16,6 +16,8 @@ import (
 const (
 	// suspectEvery is how often the relay looks for a reason, while any route is in trouble.
 	suspectEvery = 250 * time.Millisecond
+	// auditGrace lets a standby mend a route first, since an audit opens connections to all the nodes.
+	auditGrace = 125 * time.Millisecond
 	// auditRest spaces the audits of a link on which a route is stuck for some other cause.
 	auditRest = time.Second
 	// nodeSkew is how far apart sound nodes of a quiet machine may see one event.
@@ -87,7 +89,7 @@ func (t *track) levelBy() time.Duration {
 	if !t.auditable() || t.told.unevenAt == 0 || t.core.Status().Dozing {
 		return 0
 	}
-	return decide.Due(t.to.timetable(), t.told.unevenAt, max(t.source.skew(), t.destination.skew()), 1)
+	return decide.Due(t.to.timetable(), t.told.unevenAt, max(t.source.skew(), t.destination.skew()), 1) + auditGrace
 }
 
 func (t *track) auditable() bool {

@@ -102,6 +102,9 @@ func (t *track) advance(event func(now time.Duration)) {
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
 	t.core.SetStrain(t.relay.strained(now))
+	if t.core.Status().Dozing {
+		t.told.unevenAt = 0 // it is told no cursor
+	}
 	if event != nil {
 		event(now)
 	}
