@@ -58,7 +58,7 @@ func cut(parts [][]byte, size int) []net.Buffers {
 // of keys that the block before did not have. It panics with a kv.Failure if the disk cannot be read.
 func (d *Draft) SortedDigest() [sha256.Size]byte {
 	w := d.work
-	keys := keyList{keys: make([]byte, 0, len(w.keys)), ends: make([]int, 0, len(w.written))}
+	keys := keyList{keys: make([]byte, 0, len(w.written)*usualKeyBytes), ends: make([]int, 0, len(w.written))}
 	for _, at := range w.written {
 		keys.add(w.key(&w.entries[at]))
 	}

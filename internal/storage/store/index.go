@@ -48,8 +48,8 @@ func readLayer(packed []byte) *layer {
 
 func (l *layer) get(tag uint32, key []byte) (value []byte, found bool) {
 	mask := uint32(len(l.slots) - 1)
-	for i := tag & mask; l.slots[i].tag != 0; i = (i + 1) & mask {
-		if p := l.placeOf(l.slots[i], tag); p.tag != 0 {
+	for i := tag & mask; l.slots[i] != 0; i = (i + 1) & mask {
+		if p := l.placeOf(l.slots[i], tag); p.tag == tag {
 			if k, v := l.writes.at(p.at); string(k) == string(key) {
 				return v, true
 			}
@@ -58,10 +58,11 @@ func (l *layer) get(tag uint32, key []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// placeOf returns no place unless the slot has the tag. Keys that were first read after packing have none either.
+// placeOf returns no place unless the slot fits the tag. Keys that were first read after packing have none either.
 func (l *layer) placeOf(slot entrySlot, tag uint32) place {
-	if slot.tag != tag || int(slot.entry) >= len(l.places) {
+	mask := uint32(len(l.slots) - 1)
+	if (slot^tag)&^mask != 0 || int(slot&mask) >= len(l.places) {
 		return place{}
 	}
-	return l.places[slot.entry]
+	return l.places[slot&mask]
 }

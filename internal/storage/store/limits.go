@@ -82,6 +82,9 @@ const (
 	levelZeroThreshold = 16
 	// tableCacheBytes holds the filters and indexes of about 20 million keys.
 	tableCacheBytes = 32 << 20
+	// A memo has room for the settings of a few hundred peers, and holds 8 MiB at the very most.
+	memoSlots    = 2048
+	maxMemoBytes = 4 << 10
 	// maxIdleCursors bounds the Pebble iterators that an epoch keeps for its next readers.
 	maxIdleCursors = 4
 )

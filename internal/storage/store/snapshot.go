@@ -47,7 +47,7 @@ func (s *Snapshot) get(tag uint32, key []byte) []byte {
 	if found {
 		return value
 	}
-	return s.fromTables(key)
+	return s.fromTables(tag, key)
 }
 
 // Release lets go of the memory and files that the snapshot holds. Values read from it stay valid.
@@ -66,9 +66,14 @@ func (s *Snapshot) fromMemory(tag uint32, key []byte) (value []byte, found bool)
 	return s.epoch.memory.get(tag, key, s.committed)
 }
 
-func (s *Snapshot) fromTables(key []byte) (value []byte) {
-	if err := s.epoch.tables.read(func(c *cursor) { value = c.get(key) }); err != nil {
+func (s *Snapshot) fromTables(tag uint32, key []byte) (value []byte) {
+	tables := s.epoch.tables
+	if value, found := tables.memo.get(tag, key); found {
+		return value
+	}
+	if err := tables.read(func(c *cursor) { value = c.get(key) }); err != nil {
 		panic(kv.Failure{Err: err})
 	}
+	tables.memo.put(tag, key, value)
 	return value
 }

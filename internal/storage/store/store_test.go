@@ -166,8 +166,8 @@ func TestLargeBlockSpansSeveralTables(t *testing.T) {
 	final := s.Final()
 	defer final.Release()
 	for i := range keys {
-		if key, value := pair(i); !bytes.Equal(final.fromTables(key), value) {
-			t.Fatalf("%s is %x", key, final.fromTables(key))
+		if key, value := pair(i); !bytes.Equal(final.fromTables(tagOf(key), key), value) {
+			t.Fatalf("%s is %x", key, final.fromTables(tagOf(key), key))
 		}
 	}
 }

@@ -100,6 +100,7 @@ func classify(err error) error {
 // that is absent.
 type pinnedTables struct {
 	keys pinnedKeys
+	memo memo
 
 	mu     sync.Mutex
 	origin *pebble.Iterator

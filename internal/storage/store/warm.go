@@ -31,7 +31,7 @@ func (l *layer) warmPlaces(group []place) (sum uint32) { //nolint:unparam // see
 func (l *layer) warm(tags []uint32) (sum uint32) {
 	mask := uint32(len(l.slots) - 1)
 	for _, tag := range tags {
-		sum += l.slots[tag&mask].tag
+		sum += l.slots[tag&mask]
 	}
 	for _, tag := range tags {
 		sum += l.writes.warm(l.placeOf(l.slots[tag&mask], tag).at)

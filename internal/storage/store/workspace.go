@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"tidewater.example/ferry/internal/wire/kv"
@@ -11,7 +12,8 @@ import (
 type workspace struct {
 	slots   []entrySlot
 	entries []entry
-	keys    []byte
+	// keys has the long ones.
+	keys []byte
 	// written has the entries that were written, in the order of their first writes.
 	written []uint32
 	// expected is how many entries the next block is likely to have.
@@ -19,14 +21,21 @@ type workspace struct {
 	wished   wishes
 }
 
-type entrySlot struct{ tag, entry uint32 }
+// An entrySlot has an entry's number in the bits that choose a slot, and the key's tag in the others. It is 0 if empty.
+// The smaller the table, the more of it stays in the processor's cache while handlers run.
+type entrySlot = uint32
 
+// entry fills one cache line, with its key unless that is long. Then short has the key's bounds in workspace.keys.
 type entry struct {
-	value         []byte
-	tag           uint32
-	keyAt, keyLen uint32
-	written       bool
+	value   []byte
+	tag     uint32
+	written bool
+	// keyLen is at most longKey.
+	keyLen uint8
+	short  [longKey - 1]byte
 }
+
+const longKey = 35
 
 const minWorkspaceKeys = 63
 
@@ -47,7 +56,12 @@ func (w *workspace) emptied() *workspace {
 	return w
 }
 
-func (w *workspace) key(e *entry) []byte { return w.keys[e.keyAt : e.keyAt+e.keyLen] }
+func (w *workspace) key(e *entry) []byte {
+	if e.keyLen < longKey {
+		return e.short[:e.keyLen]
+	}
+	return w.keys[binary.LittleEndian.Uint32(e.short[:]):binary.LittleEndian.Uint32(e.short[4:])]
+}
 
 // entry returns the key's entry, which is valid until the next is added. One that was not known has no value yet.
 func (w *workspace) entry(key []byte) (e *entry, known bool) {
@@ -58,33 +72,43 @@ func (w *workspace) entry(key []byte) (e *entry, known bool) {
 func (w *workspace) find(key []byte) (at uint32, known bool) {
 	tag, mask := tagOf(key), uint32(len(w.slots)-1)
 	i := tag & mask
-	for ; w.slots[i].tag != 0; i = (i + 1) & mask {
-		if slot := w.slots[i]; slot.tag == tag && string(w.key(&w.entries[slot.entry])) == string(key) {
-			return slot.entry, true
+	for ; w.slots[i] != 0; i = (i + 1) & mask {
+		sameTag, at := (w.slots[i]^tag)&^mask == 0, w.slots[i]&mask
+		if sameTag && string(w.key(&w.entries[at])) == string(key) {
+			return at, true
 		}
 	}
 	at = uint32(len(w.entries))
-	w.slots[i] = entrySlot{tag, at}
-	w.entries = append(w.entries, entry{tag: tag, keyAt: uint32(len(w.keys)), keyLen: uint32(len(key))})
-	w.keys = append(w.keys, key...)
+	w.slots[i] = tag&^mask | at
+	w.add(tag, key)
+	return at, false
+}
+
+func (w *workspace) add(tag uint32, key []byte) {
+	w.entries = append(w.entries, entry{tag: tag, keyLen: uint8(min(len(key), longKey))})
+	e := &w.entries[len(w.entries)-1]
+	if len(key) < longKey {
+		copy(e.short[:], key)
+	} else {
+		binary.LittleEndian.PutUint32(e.short[:], uint32(len(w.keys)))
+		w.keys = append(w.keys, key...)
+		binary.LittleEndian.PutUint32(e.short[4:], uint32(len(w.keys)))
+	}
 	if 2*len(w.entries) >= len(w.slots) {
 		w.grow()
 	}
-	return at, false
 }
 
 func (w *workspace) grow() {
 	slots := newSlots[entrySlot](2 * len(w.slots))
 	mask := uint32(len(slots) - 1)
-	for _, slot := range w.slots {
-		if slot.tag == 0 {
-			continue
-		}
-		i := slot.tag & mask
-		for slots[i].tag != 0 {
+	for at := range w.entries {
+		tag := w.entries[at].tag
+		i := tag & mask
+		for slots[i] != 0 {
 			i = (i + 1) & mask
 		}
-		slots[i] = slot
+		slots[i] = tag&^mask | uint32(at)
 	}
 	w.slots = slots
 }
@@ -103,7 +127,7 @@ func (w *workspace) pack() *layer {
 	size, packedSize := 0, 0
 	for _, at := range w.written {
 		e := &w.entries[at]
-		n := writeSize(int(e.keyLen), len(e.value))
+		n := writeSize(len(w.key(e)), len(e.value))
 		if size += n; len(e.value) < largeValueBytes {
 			packedSize += n
 		}
