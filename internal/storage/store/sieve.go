@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"tidewater.example/ferry/internal/wire/kv"
 )
@@ -40,16 +42,28 @@ func (s *sieve) add(key, value []byte) {
 		s.deleted = append(s.deleted, key)
 		it.Next()
 	}
-	s.old.err = it.Error()
+	s.old.err = cmp.Or(s.old.err, it.Error())
 }
 
 func (s *sieve) flush() {
 	if len(s.deleted) >= minRangeKeys {
-		s.staged.deleteRange(s.deleted[0], s.deleted[len(s.deleted)-1])
+		s.staged.deleteRange(s.widened(s.deleted[0]), s.deleted[len(s.deleted)-1])
 	} else {
 		for _, key := range s.deleted {
 			s.staged.add(key, nil)
 		}
 	}
 	s.deleted = s.deleted[:0]
+}
+
+// widened moves the start of a range back over keys of its kind that are gone already. Pebble drops a table unread
+// only if one range covers all of it, and a queue's head moves by less than that between two checkpoints.
+func (s *sieve) widened(first []byte) []byte {
+	s.old.key, s.placed = append(s.old.key[:1], first...), false
+	living, staged := s.old.neighbour(s.old.iterator.SeekLT), s.staged.stored[1:]
+	after := slices.MaxFunc([][]byte{living, staged}, bytes.Compare)
+	if kindOf(after) != kindOf(first) {
+		return first[:1]
+	}
+	return slices.MinFunc([][]byte{slices.Concat(after, []byte{0}), first}, bytes.Compare)
 }

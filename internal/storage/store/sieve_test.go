@@ -67,3 +67,39 @@ func TestDeletingNeighboursSparesTheKeysBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRangeAtAQueuesHeadCoversAllThatWentBefore(t *testing.T) {
+	const perBlock, window = 50, 30
+	key := func(i int) []byte { return fmt.Appendf(nil, "D%06d", i) }
+	s := mustOpen(t, "data", Options{FS: vfs.NewMem(), GenerationBytes: tiny})
+	defer s.Close()
+	starts := map[string]bool{}
+	for height := range 100 {
+		d := s.Begin()
+		d.Set([]byte{'C', byte(height)}, []byte("stays"))
+		for i := height * perBlock; i < (height+1)*perBlock; i++ {
+			d.Set(key(i), key(i))
+			d.Delete(key(max(0, i-window*perBlock)))
+		}
+		d.Seal()
+		must(t, s.Commit(recordAt(uint64(height+1), "")))
+		must(t, s.Attest(recordAt(uint64(height+1), "")))
+		<-s.checkpointing
+		must(t, s.tables.db.ScanInternal(t.Context(), 0, []byte("s"), []byte("t"), nil,
+			func(start, _ []byte, _ pebble.SeqNum) error {
+				starts[string(start)] = true
+				return nil
+			}, nil, nil, nil))
+	}
+	if !starts["sD"] {
+		t.Errorf("ranges start at %v", starts)
+	}
+	final := s.Final()
+	defer final.Release()
+	for height := range 100 {
+		live := height >= 100-window
+		if final.Get([]byte{'C', byte(height)}) == nil || (final.Get(key(height*perBlock)) != nil) != live {
+			t.Fatalf("the keys of block %d are wrong", height+1)
+		}
+	}
+}
