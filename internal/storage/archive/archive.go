@@ -8,7 +8,6 @@ package archive
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
@@ -25,8 +24,9 @@ import (
 const (
 	// partBytes bounds a part of several blocks, all of which is fetched to read one.
 	partBytes = 1 << 20
-	// mostObjectBytes is far above the record of the largest block.
-	mostObjectBytes = 4 << 30
+	// mostObjectBytes is the most that is read into memory before its digest is known, since any node can write it.
+	// Only a part of one heavy block is larger.
+	mostObjectBytes = 32 << 20
 	// folderBlocks is how many blocks share a folder.
 	folderBlocks = 10_000
 	cachedParts  = 8
@@ -115,7 +115,7 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 // Lost returns the heights in a manifest whose parts are missing or damaged now, whatever was read before.
 func (a *Archive) Lost(ctx context.Context, m Manifest) (heights []uint64, err error) {
 	for first, p := range m.placed {
-		_, err := a.getPart(ctx, first, p)
+		_, err := a.getPart(ctx, a.bucket, m, first, p)
 		if IsLoss(err) {
 			a.cached(p).Store(nil)
 			for i := range p.blocks {
@@ -128,20 +128,12 @@ func (a *Archive) Lost(ctx context.Context, m Manifest) (heights []uint64, err e
 	return heights, nil
 }
 
-func (a *Archive) getPart(ctx context.Context, first uint64, p part) ([]byte, error) {
-	object, err := get(ctx, a.bucket, a.partName(first, p))
-	if err == nil && sha256.Sum256(object) != p.digest {
-		return nil, ErrDamaged
-	}
-	return object, err
-}
-
 func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part) (*opened, error) {
 	key := a.WithKey(m).key
 	if len(key) == 0 {
 		return nil, errNoSecret
 	}
-	object, err := a.getPart(ctx, first, p)
+	object, err := a.getPart(ctx, a.bucket, m, first, p)
 	if err != nil {
 		return nil, err
 	}

@@ -17,22 +17,23 @@ func OpenFormer(location string) (Former, error) {
 // Bring copies those of a manifest's parts that the archive lacks, and the former place has.
 func (a *Archive) Bring(ctx context.Context, m Manifest, from Former) error {
 	for first, p := range m.placed {
-		if err := a.bring(ctx, a.partName(first, p), from); err != nil {
+		if err := a.bring(ctx, m, first, p, from); err != nil {
 			return objectError(a.partName(first, p), err)
 		}
 	}
 	return nil
 }
 
-func (a *Archive) bring(ctx context.Context, name string, from Former) error {
+func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, from Former) error {
+	name := a.partName(first, p)
 	present, err := a.bucket.open(ctx, name)
 	if err == nil {
 		return present.Close()
 	} else if !errors.Is(err, ErrMissing) {
 		return err
 	}
-	object, err := get(ctx, from.bucket, name)
-	if errors.Is(err, ErrMissing) {
+	object, err := a.getPart(ctx, from.bucket, m, first, p)
+	if IsLoss(err) {
 		return nil
 	} else if err != nil {
 		return err

@@ -21,6 +21,8 @@ type Manifest struct {
 	key []byte
 	// Note is whatever the writer wanted kept with the blocks.
 	Note []byte
+	// blockBytes is what Allowing set.
+	blockBytes int64
 }
 
 // part is one object of consecutive blocks.

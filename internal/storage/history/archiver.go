@@ -10,6 +10,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -242,7 +244,7 @@ func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Mani
 		if err != nil {
 			return err
 		}
-		kept, err := a.archive.Block(ctx, manifest, height)
+		kept, err := a.archive.Block(ctx, manifest.Allowing(int64(proto.Size(block))), height)
 		if err != nil {
 			return err
 		}

@@ -108,7 +108,8 @@ func (x index) pinned(span uint64) (archive.Manifest, error) {
 	if encoded == nil {
 		return archive.Manifest{}, cmp.Or(err, errUnpinned)
 	}
-	return archive.DecodeManifest(encoded, firstOf(span), lastOf(span))
+	manifest, err := archive.DecodeManifest(encoded, firstOf(span), lastOf(span))
+	return manifest.Allowing(math.MaxUint32), err
 }
 
 func (x index) set(key, value []byte) error {

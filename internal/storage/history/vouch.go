@@ -15,6 +15,9 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// mostCopiedBlockBytes is the heaviest block that nodes can copy from each other.
+const mostCopiedBlockBytes = 512 << 20
+
 // vouched returns a true manifest of a span without the node's own blocks. Any one node can write what it likes to
 // the archive, so enough siblings must have pinned the same. If they have pinned different copies, and the caller
 // may wait for the archive, the copies are read and compared.
@@ -136,7 +139,7 @@ func (h *History) summarize(
 ) ([]byte, error) {
 	whole := newSummary()
 	for height := firstOf(span); height <= lastOf(span); height++ {
-		block, err := h.archive.Block(ctx, manifest, height)
+		block, err := h.archive.Block(ctx, manifest.Allowing(mostCopiedBlockBytes), height)
 		if err != nil {
 			return nil, err
 		}
