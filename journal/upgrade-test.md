@@ -19,6 +19,7 @@ its first file.
 |---|---|---|
 | An empty node of this build, beside two of the last release, voted but never answered. | It needs over a third of its siblings to vouch for a span, or all to say that they cannot. Old nodes lack the method, which counted as silence. | That answer counts as "cannot", and the span's attestations decide. A liar could already say so. |
 | A new node with no `archive.key` logged each earlier span as a wrong copy. | A manifest that it could not open counted as false. So did a sibling's pin with no summary. | Both are passed over in silence. |
+| In one run, an empty node said that the archive had a false attestation. | It was still fetching the proof of the rotation that names the block's validators, and any failure to verify counted as false. | That failure is only tried again. |
 
 ## Tried once, and left out for time
 

@@ -17,13 +17,15 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+var errFetching = errors.New("is being fetched")
+
 // Keep returns the proof of a block that Config.Needed names: its statements and attestation. It never waits. If
 // the node lacks the proof it fails, and has it fetched for a later call.
 func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 	block, err := h.ownProof(height)
 	if h.archive != nil && errors.Is(err, store.ErrNoBlock) {
 		h.want(height)
-		return nil, fmt.Errorf("the proof of block %d is being fetched", height)
+		return nil, fmt.Errorf("the proof of block %d %w", height, errFetching)
 	}
 	return block, err
 }

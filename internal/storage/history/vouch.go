@@ -160,10 +160,11 @@ func (h *History) verify(block *ledgerv1.Block) error {
 	if h.config.Verify == nil {
 		return nil
 	}
-	if err := h.config.Verify(block); err != nil {
-		return fmt.Errorf("%w attestation than the validators': %w", errFalse, err)
+	err := h.config.Verify(block)
+	if err == nil || errors.Is(err, errFetching) {
+		return err
 	}
-	return nil
+	return fmt.Errorf("%w attestation than the validators': %w", errFalse, err)
 }
 
 // agreedFields lists what all nodes have alike of a block. Each has an attestation and timings of its own.
