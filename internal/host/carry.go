@@ -118,6 +118,10 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 			return err
 		}
 	}
+	// What follows may ask for the cursor, or continue it.
+	if !request.GetTacit() {
+		c.unparkFor(c.outbox)
+	}
 	if err := c.expect(request.GetForecasts()); err != nil {
 		return err
 	}
@@ -143,14 +147,16 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 			return connect.NewError(connect.CodeInvalidArgument,
 				"Carry takes deliveries; a member sends batches by Submit")
 		}
+		if c.park(raw, from) {
+			continue
+		}
+		c.unparkFor(c.outbox)
 		c.counts.deliveries[c.admitEnvelope(raw, from).Admission].Add(1)
 	}
 	if echo := request.GetEcho(); echo != 0 {
 		c.outbox.setEcho(echo)
 	}
-	if !c.outbox.empty() {
-		c.outbox.wake()
-	}
+	c.outbox.wakeIfFilled()
 	return nil
 }
 

@@ -27,11 +27,22 @@ func (h *Host) holdInterval() time.Duration {
 	return h.config.Interval
 }
 
-// holdFor returns how soon the other nodes need a transaction that this one has just accepted. It needs the
+// gossipWithin returns how soon the other nodes need a transaction that this one has just accepted. It needs the
 // intake's lock. Batches never wait, because their gateway has held them already.
-func (h *Host) holdFor(c *mempool.Candidate, carrier string) time.Duration {
-	interval, last := h.holdInterval(), h.intake.carriers[c.Peer]
-	if interval == 0 || c.Offered == 0 || last.name != carrier || last.alone < steadyDeliveries {
+func (h *Host) gossipWithin(c *mempool.Candidate, from origin) time.Duration {
+	switch {
+	case from.parked:
+		return h.config.GossipLag() + unparkTime
+	case c.Offered == 0:
+		return 0
+	}
+	return h.holdFor(c.Peer, from.carrier, len(c.Raw()))
+}
+
+// holdFor is the same for a delivery of some size that a relay brings now.
+func (h *Host) holdFor(peer, carrier string, bytes int) time.Duration {
+	interval, last := h.holdInterval(), h.intake.carriers[peer]
+	if interval == 0 || bytes >= hold.MaxBytes || last.name != carrier || last.alone < steadyDeliveries {
 		return 0
 	}
 	now := time.Now()

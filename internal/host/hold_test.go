@@ -15,6 +15,7 @@ func (f *fixture) gossiping() <-chan time.Duration {
 	f.Configure = func(config *host.Config) {
 		config.Interval = 2 * time.Second
 		config.Cuts = func(now time.Time) []time.Time { return []time.Time{now.Add(time.Second)} }
+		config.GossipLag = func() time.Duration { return 0 }
 		config.Gossip = func(_ []byte, _ string, within time.Duration) { holds <- within }
 	}
 	f.Stop()
@@ -83,5 +84,32 @@ func TestATacitDeliveryIsAnsweredOnlyIfItIsNotAccepted(t *testing.T) {
 	f.must(err)
 	if got := response.GetCursors(); len(got) != 1 || got[0].GetAdmission() != ledgerv1.Admission_ADMISSION_DUPLICATE {
 		t.Errorf("a duplicate is answered with %v", got)
+	}
+}
+
+func TestParkedDeliveriesAreAdmittedInOrderAndRefusedAloud(t *testing.T) {
+	f := newFixture(t)
+	holds, stream := f.gossiping(), f.watch(f.relay)
+	send := func(tacit bool, envelope []byte) {
+		f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{envelope}, Tacit: tacit}))
+	}
+	for i, key := range []string{"a", "b", "c", "d", "e"} {
+		send(i == 2 || i == 3, f.call("echo", key))
+	}
+	if _, answers := f.news(stream); len(answers) != 3 || answers[2].GetPending() != 5 {
+		t.Fatalf("the answers are %v", answers)
+	}
+	for i, want := range []time.Duration{0, 0, 5, 5, 600} {
+		if got := <-holds; got != want*time.Millisecond {
+			t.Errorf("delivery %d may wait for %v, want %d ms", i+1, got, want)
+		}
+	}
+
+	f.call("echo", "lost")
+	send(true, f.call("echo", "after a gap"))
+	response, err := stream.Receive()
+	f.must(err)
+	if got := response.GetCursors(); len(got) != 1 || got[0].GetAdmission() != ledgerv1.Admission_ADMISSION_GAP {
+		t.Errorf("a gap is answered with %v", got)
 	}
 }

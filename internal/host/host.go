@@ -73,6 +73,8 @@ type Config struct {
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery, and how soon the other nodes need it. It must not block or call the host.
 	Gossip func(raw []byte, carrier string, within time.Duration)
+	// GossipLag, if set, is how long what Gossip gets takes to reach the other nodes.
+	GossipLag func() time.Duration
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
@@ -110,6 +112,7 @@ type Host struct {
 	feed      feed
 	intake    intake
 	streams   streams
+	parking   parking
 	prompter  prompter
 	handlers  handlers
 	queries   *queries
@@ -229,6 +232,7 @@ func (h *Host) Close() {
 	h.SetServing(false)
 	h.stopRing()
 	h.readers.Wait()
+	h.unpark()
 	h.Unload()
 	h.history.Close()
 }

@@ -161,6 +161,8 @@ type origin struct {
 	// submitter, if set, is owed an answer, unless tacit is set and the answer would only say "accepted".
 	submitter *outbox
 	tacit     bool
+	// parked says that it has waited for its release already.
+	parked bool
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
@@ -177,7 +179,7 @@ func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Ca
 	decide := func(pool *mempool.Pool) {
 		pool.Add(c)
 		if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
-			h.config.Gossip(c.Raw(), from.carrier, h.holdFor(c, from.carrier))
+			h.config.Gossip(c.Raw(), from.carrier, h.gossipWithin(c, from))
 		}
 		in.report(c, from)
 	}

@@ -133,10 +133,12 @@ func (b *outbox) congested() bool {
 	return len(b.cursors) > queuedNotices
 }
 
-func (b *outbox) empty() bool {
+func (b *outbox) wakeIfFilled() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.idle()
+	if !b.idle() {
+		b.wake()
+	}
 }
 
 // idle needs the lock.

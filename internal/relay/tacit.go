@@ -14,7 +14,7 @@ const (
 	// acceptedToTrust is how many answers in a row show that.
 	acceptedToTrust = 2
 	// trustFor is how long after an echo a node is taken to be at work. If it is not, the standbys find out first.
-	trustFor = 4 * time.Second
+	trustFor = 8 * time.Second
 )
 
 // mayBeTacit is false while anything awaits an answer, which would tell of an older cursor than the relay assumes.

@@ -63,10 +63,11 @@ type forwarder struct {
 	// position counts the bytes forwarded.
 	position uint64
 	feeds    map[int]*feed
-	// held waits for the alarm. holding says that the host allowed some of it to wait.
+	// held waits for the alarm, which rings at due. holding says that the host allowed some of it to wait.
 	held    run
 	holding bool
 	alarm   *time.Timer
+	due     time.Time
 	// The peers were last asked for their lag at measured, after a run of measuredBytes.
 	measured      time.Time
 	measuredBytes int

@@ -7,12 +7,8 @@ import (
 	"tidewater.example/ferry/internal/wire/hold"
 )
 
-const (
-	// maxRun bounds the transactions whose headers are checked together, and so the work that a bad one wastes.
-	maxRun = 64
-	// lagEvery is how often a node that holds deliveries measures how far it lags behind its peers.
-	lagEvery = 5 * time.Second
-)
+// lagEvery is how often a node that holds deliveries measures how far it lags behind its peers.
+const lagEvery = 5 * time.Second
 
 // forwarded is a transaction on its way from the node that a client gave it to.
 type forwarded struct {
@@ -33,7 +29,7 @@ type run struct {
 
 func (r *run) add(t forwarded) { r.txs, r.bytes = append(r.txs, t), r.bytes+len(t.raw) }
 
-func (r *run) full() bool { return r.bytes >= hold.MaxBytes || len(r.txs) >= maxRun }
+func (r *run) full() bool { return r.bytes >= hold.MaxRunBytes || len(r.txs) >= hold.MaxRun }
 
 // forward has a transaction reach the peers within a time, and after all that came before it. It never blocks.
 func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
@@ -42,12 +38,15 @@ func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
 	position := f.position
 	f.held.add(forwarded{raw, carrier, position})
 	f.holding = f.holding || within > 0
-	wait := within - f.lag()
+	wait := within - f.greatestLag()
 	switch {
 	case wait <= 0 || f.held.full():
 		f.release()
 	case len(f.held.txs) == 1:
-		f.alarm = time.AfterFunc(wait, f.releaseNow)
+		f.alarm, f.due = time.AfterFunc(wait, f.releaseNow), time.Now().Add(wait)
+	case wait < time.Until(f.due)-time.Millisecond:
+		f.alarm.Reset(wait)
+		f.due = time.Now().Add(wait)
 	}
 	f.mu.Unlock()
 	f.bodies.add(raw, position)
@@ -74,7 +73,7 @@ func (f *forwarder) release() {
 			to.Send(head, t.raw)
 		}
 	}
-	larger := min(f.held.bytes, hold.MaxBytes) > 2*f.measuredBytes
+	larger := min(f.held.bytes, hold.MaxRunBytes) > 2*f.measuredBytes
 	if f.holding && (larger || time.Since(f.measured) > lagEvery) {
 		f.measureLag()
 	}
@@ -91,8 +90,14 @@ func (f *forwarder) measureLag() {
 	}
 }
 
-// lag is the greatest of the peers'. One that lies can only make this node hold for less. It needs the lock.
-func (f *forwarder) lag() (greatest time.Duration) {
+func (f *forwarder) lag() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.greatestLag()
+}
+
+// greatestLag needs the lock. A peer that lies can only make this node hold for less.
+func (f *forwarder) greatestLag() (greatest time.Duration) {
 	for _, to := range f.feeds {
 		greatest = max(greatest, to.lag)
 	}

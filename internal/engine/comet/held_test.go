@@ -33,7 +33,7 @@ func TestHeldTransactionsLeaveInOrderWhenTheyMust(t *testing.T) {
 	}{
 		{"an urgent one follows", func() { hand(0) }},
 		{"a block is cut", func() { f.spread(2) }},
-		{"they grow large", func() { f.forward(make([]byte, hold.MaxBytes), "", time.Hour) }},
+		{"they grow large", func() { f.forward(make([]byte, hold.MaxRunBytes), "", time.Hour) }},
 		{"a peer lags by more than their time", func() {
 			link := f.connected()[0]
 			await(t, "the peer has told its lag", func() bool {
@@ -57,11 +57,11 @@ func TestHeldTransactionsLeaveByThemselves(t *testing.T) {
 	p := newPair(t)
 	first, second := p.start(0), p.start(1)
 	await(t, "they connect", func() bool { return len(first.forwarder.connected()) > 0 })
-	for i := range 2*maxRun + 1 {
+	for i := range 2*hold.MaxRun + 1 {
 		first.forwarder.forward(fmt.Append(nil, i), "", 50*time.Millisecond)
 	}
 	await(t, "the peer has the last", func() bool {
-		return second.forwarder.bodies.get(sha256.Sum256(fmt.Append(nil, 2*maxRun))).raw != nil
+		return second.forwarder.bodies.get(sha256.Sum256(fmt.Append(nil, 2*hold.MaxRun))).raw != nil
 	})
 }
 

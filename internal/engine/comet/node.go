@@ -160,6 +160,7 @@ func (n *node) openHost() (err error) {
 		Validators: cfg.heldValidators,
 		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
 		Reads:      reads,
+		GossipLag:  n.forwarder.lag,
 		Sightings:  cfg.Sightings,
 	})
 	if err != nil {

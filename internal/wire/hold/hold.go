@@ -12,8 +12,12 @@ import "time"
 const (
 	// Rules is the first version of the rules under which a ledger's nodes hold.
 	Rules = 3
-	// MaxBytes is the most that a node holds. A write of that size costs more for its bytes than for its wake-ups.
+	// MaxBytes is the size from which a delivery is not held. It costs more for its bytes than for its wake-ups.
 	MaxBytes = 32 << 10
+	// MaxRunBytes is where a node lets go at once of all that it holds.
+	MaxRunBytes = 128 << 10
+	// MaxRun is the same in transactions, and so bounds the work that one bad header wastes.
+	MaxRun = 64
 
 	// The last release before a cut leaves both standbys the time to step in. The one before it does so on busy
 	// machines too, where their waits are longer.
