@@ -113,8 +113,12 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 }
 
 // Lost returns the heights in a manifest whose parts are missing or damaged now, whatever was read before.
-func (a *Archive) Lost(ctx context.Context, m Manifest) (heights []uint64, err error) {
+// It reads only the parts that have a block from one height to another.
+func (a *Archive) Lost(ctx context.Context, m Manifest, from, to uint64) (heights []uint64, err error) {
 	for first, p := range m.placed {
+		if first > to || first+p.blocks <= from {
+			continue
+		}
 		_, err := a.getPart(ctx, a.bucket, m, first, p)
 		if IsLoss(err) {
 			a.cached(p).Store(nil)

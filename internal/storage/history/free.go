@@ -62,7 +62,12 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	if err != nil {
 		return err
 	}
-	lost, err := a.archive.Lost(ctx, manifest)
+	// A span may fill many files. All of it is read before the first goes, while it could still be stored afresh.
+	from, to := a.forgotten+1, freeable
+	if from <= firstOf(span) {
+		to = lastOf(span)
+	}
+	lost, err := a.archive.Lost(ctx, manifest, from, to)
 	switch {
 	case err != nil:
 		return err
