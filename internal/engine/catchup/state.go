@@ -1,11 +1,15 @@
 package catchup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -76,30 +80,74 @@ func (s *session) importState(ctx context.Context, height uint64) (size int, err
 		return 0, err
 	}
 	defer state.Abandon()
-	for from, more := []byte(nil), true; more; more = len(from) > 0 {
-		response, err := s.chunk(ctx, height, from)
-		if err != nil {
-			return 0, err
-		}
-		if err := state.Add(response.GetChunk()); err != nil {
-			return 0, err
-		}
-		from, size = response.GetNext(), size+len(response.GetChunk())
+	if size, err = s.copyChunks(ctx, height, state.Add); err != nil {
+		return 0, err
 	}
 	return size, state.Install()
 }
 
+// copyChunks gives add each chunk that enough peers agree on, in order. While one is confirmed, the next is read and
+// the last is added, since each of the three keeps another machine busy.
+func (s *session) copyChunks(ctx context.Context, height uint64, add func([]byte) error) (size int, err error) {
+	adding, ctx := errgroup.WithContext(ctx)
+	adding.SetLimit(1)
+	reader := &chunkReader{ctx: ctx, height: height}
+	defer reader.running.Wait()
+	for from, more := []byte(nil), true; more; more = len(from) > 0 {
+		response, err := s.chunk(ctx, reader, from)
+		if err != nil {
+			return 0, cmp.Or(adding.Wait(), err)
+		}
+		adding.Go(func() error { return add(response.GetChunk()) })
+		from, size = response.GetNext(), size+len(response.GetChunk())
+	}
+	return size, adding.Wait()
+}
+
+// chunkReader reads a chunk ahead, from where its source has said that it starts.
+type chunkReader struct {
+	ctx     context.Context
+	height  uint64
+	running sync.WaitGroup
+
+	source *link
+	from   []byte
+	await  func() (*catchupv1.ReadStateResponse, error)
+}
+
+func (r *chunkReader) read(source *link, from []byte) (*catchupv1.ReadStateResponse, error) {
+	if source != r.source || !bytes.Equal(from, r.from) {
+		r.start(source, from)
+	}
+	response, err := r.await()
+	r.source = nil
+	if err == nil && len(response.GetNext()) > 0 {
+		r.start(source, response.GetNext())
+	}
+	return response, err
+}
+
+func (r *chunkReader) start(source *link, from []byte) {
+	await := sync.OnceValues(func() (*catchupv1.ReadStateResponse, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
+		defer cancel()
+		return source.ReadState(ctx, &catchupv1.ReadStateRequest{Height: r.height, From: from})
+	})
+	r.source, r.from, r.await = source, from, await
+	r.running.Go(func() { _, _ = await() })
+}
+
 // chunk returns one that enough peers agree on.
-func (s *session) chunk(ctx context.Context, height uint64, from []byte) (*catchupv1.ReadStateResponse, error) {
+func (s *session) chunk(ctx context.Context, reader *chunkReader, from []byte) (*catchupv1.ReadStateResponse, error) {
 	return fromAny(ctx, s, func(ctx context.Context, source *link) (*catchupv1.ReadStateResponse, error) {
-		response, err := source.ReadState(ctx, &catchupv1.ReadStateRequest{Height: height, From: from})
+		response, err := reader.read(source, from)
 		if err != nil {
 			return nil, err
 		}
 		return response,
 			s.confirm(ctx, source, claim{chunkDigest(response), func(ctx context.Context, peer *link) ([]byte, error) {
 				response, err := peer.ReadState(ctx,
-					&catchupv1.ReadStateRequest{Height: height, From: from, DigestOnly: true})
+					&catchupv1.ReadStateRequest{Height: reader.height, From: from, DigestOnly: true})
 				return response.GetDigest(), err
 			}})
 	})
