@@ -149,18 +149,18 @@ func (h *handlers) limits(services []registry.Service, height uint64, orders ...
 }
 
 // Overrun is for a block that is running under these limits and could still be replaced. Once its slow runs have
-// taken the tolerated time, it names the services that the limits do not hold. Limits then goes by their slow runs
-// alone.
-func (h *Host) Overrun(height uint64, limits []byte, tolerated time.Duration) (services []string) {
+// taken the tolerated time, and half of the time that it has lasted, it names the services that the limits do not
+// hold. Limits then goes by their slow runs alone.
+func (h *Host) Overrun(height uint64, limits []byte, tolerated, lasted time.Duration) (services []string) {
 	latest := h.chain.latest.Load()
 	if latest == nil {
 		return nil
 	}
-	return h.handlers.overrun(latest.roles.registry.Services, height, limits, tolerated)
+	return h.handlers.overrun(latest.roles.registry.Services, height, limits, tolerated, lasted)
 }
 
 func (h *handlers) overrun(
-	services []registry.Service, height uint64, limits []byte, tolerated time.Duration,
+	services []registry.Service, height uint64, limits []byte, tolerated, lasted time.Duration,
 ) (names []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -180,7 +180,9 @@ func (h *handlers) overrun(
 	for _, t := range h.timings {
 		took += longOf(t).took
 	}
-	if took == 0 || took < tolerated {
+	// A starved machine pauses everything alike, and another cut would only repeat the work.
+	mostlyElsewhere := took < lasted/2
+	if took == 0 || took < tolerated || mostlyElsewhere {
 		return nil
 	}
 	for i, most := range broker.DecodeLimits(limits, len(services)) {

@@ -39,7 +39,7 @@ func (h timed) expect(height uint64, why string, runs ...uint64) {
 func (h timed) blames(height uint64, limits []uint64, want ...string) {
 	h.Helper()
 	if got := h.overrun(timedServices, height, broker.EncodeLimits(limits),
-		750*time.Millisecond); !slices.Equal(got, want) {
+		750*time.Millisecond, 0); !slices.Equal(got, want) {
 		h.Errorf("block %d is overrun by %v, want %v", height, got, want)
 	}
 }
@@ -101,4 +101,17 @@ func TestAnOverrunNamesTheServiceAndSetsItsLimit(t *testing.T) {
 	h.blames(2, []uint64{0, 50, 1})
 	h.blames(2, []uint64{0, 50, 0}, "two")
 	h.expect(1, "two's run is long", 0, 25, 1)
+}
+
+func TestPausesOfAStarvedMachineOverrunNoBlock(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Execute", 5000, time.Microsecond)
+	h.ran(1, "one", "Execute", 10, 100*time.Millisecond)
+	unlimited, tolerated := broker.EncodeLimits([]uint64{0, 0, 0}), 750*time.Millisecond
+	if got := h.overrun(timedServices, 1, unlimited, tolerated, 4*time.Second); got != nil {
+		t.Errorf("%v is blamed for a quarter of the block's time", got)
+	}
+	if got := h.overrun(timedServices, 1, unlimited, tolerated, 1500*time.Millisecond); len(got) != 1 {
+		t.Errorf("%v are blamed, though one took two thirds of the block's time", got)
+	}
 }

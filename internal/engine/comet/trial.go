@@ -168,7 +168,7 @@ func (n *node) judgeTrial(tolerated time.Duration) {
 	if began == nil || !n.due(began.Add(tolerated)) {
 		return
 	}
-	services := n.host.Overrun(uint64(b.height), t.manifest().limits, tolerated)
+	services := n.host.Overrun(uint64(b.height), t.manifest().limits, tolerated, time.Since(*began))
 	if len(services) == 0 {
 		n.due(time.Now().Add(judgeEvery))
 		return
