@@ -58,3 +58,9 @@ statements and attestations, and drops the rest.
 - The cache of parts would have passed a lost object as sound when its span was checked again, so finding a loss empties its slot.
 - The S3 library turns any 404 without XML into `NoSuchKey`, and the two cannot be told apart afterwards. The check had to go in
   the HTTP transport.
+
+## A planted object
+
+Reads stopped at 4 GiB, and any node can write any object. A bound from `block_mib` was the first thought, but it limits transactions and what handlers produce,
+not the record, and a bound that is too low would lose archived blocks. So 32 MiB is read at once, and more only after a pass that hashes it. That pass is allowed
+by a pinned manifest, by the size of the node's own block, or up to 512 MiB while copies are compared for want of a pin.

@@ -29,3 +29,11 @@ History grows without bound and voting needs none of it. So the history is kept 
 - **The old digest could not be checked against the log.** It covered deletions of keys that never existed, and the log leaves those out when the draft happens to know. The new digest leaves them out always, by asking the parent state. Blocks of rules version 1 therefore rest on one peer's word for the few that a node lacks at the upgrade.
 - **A restart lost the state that a peer needed.** A checkpoint leaves out keys that later blocks rewrote, so after a restart only the newest state was whole. If that block was not attested, nobody could be brought up. A shared store now leaves out only what attested blocks rewrote, and records that height. A test of the two-peer case found it.
 - **A node waited for an attestation that its peers had archived.** The engine considered copying only once its own last block was attested. Found by reading, and reproduced by `TestValidatorReturnsAfterItsPeersHaveForgottenItsUnattestedBlock`.
+
+## Three machines at once
+
+The audit cut power every 12 s, and a copy of 374 MB that took over 11 s never ended. The source's read, the witness's read and the local write ran in
+turn. They now overlap. `BenchmarkEmptyNode` at 4,000,000 keys, alternated on a machine at a load of over 100, took 2.99 and 3.41 s before, and 2.47 and 1.95 s after.
+
+A copy still starts again after a restart. Resuming would need the chunks kept and synced beside the tables that are made from them, which takes
+twice the disk, and the peers' pins last only 30 s. It was not built.

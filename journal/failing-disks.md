@@ -47,3 +47,8 @@ clients need, and the process already knew how to start a run afresh. So the nod
 After each block's sync the store looks up its log file, its `format` file and its `state` directory by name: three `stat` calls. A periodic
 check would leave a window in which calls are confirmed and lost. It does not look at each of Pebble's tables, so the loss of one of those
 shows only when it is next opened.
+
+## The index of the history
+
+On a full or deleted disk the audit's nodes stopped working and never exited: closing the index waited for a flush that Pebble retries at once and for ever,
+and one node logged 1,478,491 lines in 78 s. Pebble's error hook now spaces the attempts and ends every wait. Its write stalls are off, since nothing can end one.

@@ -42,3 +42,7 @@ runs of 50 µs by chance, and one pause then supplied the time. So each run give
 ready pairs instead, in one rotation.
 
 **A handler that never returns.** It cannot be interrupted, so the node names it, and the admin can [skip it](skipping.md).
+
+**A starved machine.** At a load of 130 the audit saw a backlog of quick calls rejected in round after round: the machine's pauses added up to
+the tolerated time, and each rejection threw the work away. Slow runs must now also be half of the time that the trial has lasted, so handlers that
+pass can at most double a block. Doubling the tolerance each round was not built, since a long block would waste more. The audit's run was not repeated.
