@@ -54,10 +54,12 @@ func (n *node) drive() (err error) {
 // post has the driver run a function, unless the context ends first.
 func (n *node) post(ctx context.Context, event func() error) {
 	unlessEnded := func() error {
-		if ended := ctx.Err() != nil; ended {
+		select {
+		case <-ctx.Done():
 			return nil
+		default:
+			return event()
 		}
-		return event()
 	}
 	select {
 	case n.events <- unlessEnded:

@@ -20,7 +20,8 @@ const slowestFetch = 256 << 10
 
 // gathering is a manifest whose transactions are being collected and synced.
 type gathering struct {
-	// content is set when they are all here, and on their way to the disk. refusal is then why this node must not vote for them, if so.
+	// content is set when they are all here, and on their way to the disk. refusal is then why this node must
+	// not vote for them, if so.
 	content *content
 	refusal error
 }
