@@ -12,13 +12,14 @@ its order of syncs were all being rewritten at once.
 |---|---|
 | Give the engine a core with no clock or I/O, and simulate that | Not tried. CometBFT's state machine has its own goroutines and timers, and of the faults below only two lie in code that such a core would hold. |
 | `testing/synctest` alone | Read, not run. It has the clock, but a goroutine that waits for a mutex stops time, and the engine syncs under mutexes. It cannot stop a process in mid-step, and it fixes neither scheduling nor `select` nor maps. |
-| **Edit Go's runtime for one build, with `-overlay`** | Chosen. About 25 one-line edits and one new file. The product has no seam: even `net.Dialer` is replaced from below. |
+| **Edit Go's runtime for one build, with `-overlay`** | Chosen. About 30 small edits and one new file. The product has no seam: even `net.Dialer` is replaced from below. |
 
 The price is a second compilation of every dependency, which took 270 s of CPU with cgo and DWARF off and 360 s with them on, on a
 busy machine. The edits also name lines of Go's source, so a new Go may need some brought up to date.
 
 A crash is a process whose goroutines are never scheduled again, so no deferred function runs. Each run has an operating-system process
-of its own and no collector, and takes about 300 MB.
+of its own and no collector, and takes about 300 MB. One seed with large payloads and many resends took 12 GB, so the apps are now
+bounded, and the largest of 200 takes 1.4 GB. Those 200 took 285 s of CPU, on a machine with four times more work than cores.
 
 ## What it took to replay
 
@@ -28,7 +29,7 @@ Each line of a trace carries a checksum of every byte sent so far, with its time
 |---|---|---|
 | Seeded scheduler, `select`, timers, `rand` and hash keys; no preemption or collector | 9 of 30 | Maps with pointers as keys, such as a context's children, go by address. |
 | A pointer is hashed by the order in which it was first seen | 5 of 60 | A `select` arms its timers in the order of its channels' addresses. That changed when a stopped timer left the heap, and so whether a later `Reset` drew a number. |
-| Channels are ordered by a serial number | 0 of 150 | |
+| Channels are ordered by a serial number | 0 of 150, and 0 of 100 once goroutines could also be delayed | |
 
 For the second row we guessed at threads that start at different moments, and at slow system calls. Printing the caller of each draw
 found it. The edits against a new thread's draw and against protobuf's hash of the executable were made with the last row, on
@@ -56,6 +57,7 @@ Seed numbers belong to the commit at which they failed.
 | 140 | **A lost lock.** The log leaves out a liar's first prevote if its second backed a block. The first had moved the machine to that round, so the replay stayed behind. The seed panicked on a later timeout; a test by hand then showed the lock lost. The second release has it too. | The log now spells out the end of each round. |
 | 206, 314, 338 | **A panic.** A ballot's event ran after the node had dropped its ballot to copy its peers' state. | The driver drops an event whose context has ended. |
 | 299 | **A hang for good.** CometBFT stops its ticker before its loop, which then blocked in scheduling a timeout. The driver waited for it. Before the fix had landed, the same hang halted a ledger in a run on 30 real hosts. | The machine stops the ticker itself, afterwards. |
+| 454 | **A node that stayed behind.** It copied a block before its attestation, and a power cut after the next rotation took that attestation. It then checked it against the new validators, for as long as the ledger was idle. | It looks up the root of that height. |
 | 103 | **A stale answer.** A node back from an old disk answered at block 7 after 8 was shown. Its witnesses had signed 8, and reported 7. | Reports name the last decided block. |
 | 105 | **One height took 58 s,** with 2 s of handlers and a validator down. A round's last wait grew with how long each node had held its prevote, so one node began each round seconds before its proposer. | That wait is the same on all. |
 | 1831, 87 | On a ledger of two or three nodes a gateway read at block 4 and then at 3. | It remembers its last read. |

@@ -71,7 +71,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 		if err != nil {
 			return err
 		}
-		root, err := s.rootAt(height)
+		root, err := s.RootAt(height)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errGone, err)
 		}
@@ -103,7 +103,7 @@ func (s *session) take(
 			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
 		}
 	}
-	root, err := s.rootAt(first)
+	root, err := s.RootAt(first)
 	if err != nil {
 		return err
 	}

@@ -224,7 +224,7 @@ func TestRootOfAForgottenRotationComesFromTheKeptBlock(t *testing.T) {
 		return &registry.Registry{Root: c.root(0), Rotations: []uint64{rotationHeight, 98}}
 	}
 	node.Node.config.Kept = nodes[1].store.Block
-	if root, err := node.rootAt(95); err != nil || !root.Equal(c.root(1)) {
+	if root, err := node.RootAt(95); err != nil || !root.Equal(c.root(1)) {
 		t.Fatalf("got %v, %v", root, err)
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// rootAt returns the trust root that attests a block, up to the one after the store's last.
-func (n *Node) rootAt(height uint64) (route.TrustRoot, error) {
+// RootAt returns the trust root that attests a block, up to the one after the store's last.
+func (n *Node) RootAt(height uint64) (route.TrustRoot, error) {
 	state := n.store.Final()
 	defer state.Release()
 	if state.Height() == 0 {
@@ -62,7 +62,7 @@ func rootAfter(record *ledgerv1.Block, root route.TrustRoot) (route.TrustRoot, e
 // Verify checks that a record of one of the store's heights is attested by the validators of its time.
 func (n *Node) Verify(untrusted *ledgerv1.Block) (err error) {
 	defer kv.Catch(&err)
-	root, err := n.rootAt(untrusted.GetHeight())
+	root, err := n.RootAt(untrusted.GetHeight())
 	if err != nil {
 		return err
 	}

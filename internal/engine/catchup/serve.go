@@ -67,7 +67,7 @@ func (n *Node) tip() (*catchupv1.TipResponse, error) {
 		}
 		tip.Chained = chained(record)
 	}
-	root, err := n.rootAt(committed + 1)
+	root, err := n.RootAt(committed + 1)
 	tip.Root = root.Encode()
 	return tip, err
 }
@@ -113,7 +113,7 @@ func (s service) ReadHistory(
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d",
 			batchBlocks, first, last)
 	}
-	root, err := s.rootAt(first)
+	root, err := s.RootAt(first)
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -21,6 +21,8 @@ type chain struct {
 	host     *host.Host
 	executor executor
 	metrics  *metrics
+	// rootAt returns the root that attests a stored block.
+	rootAt func(height uint64) (route.TrustRoot, error)
 
 	// last is the last decided block, or nil. epoch decides the next.
 	last  *ledgerv1.Block
@@ -89,7 +91,13 @@ func (c *chain) load() (err error) {
 // restore queues a stored block that is not in the history.
 func (c *chain) restore(record *ledgerv1.Block, last bool) error {
 	block := newUnattested(record, c.epoch.root)
-	if !isNote(record.GetAttestation()) {
+	if copied := len(record.GetAttestation()) == 0; copied {
+		// It came from a peer before its attestation, and has no note. Its root is unknown only while the history
+		// has a gap, and the node then waits until it is far enough behind to copy again.
+		if root, err := c.rootAt(record.GetHeight()); err == nil {
+			block.root = root
+		}
+	} else if !isNote(record.GetAttestation()) {
 		block.attestation = record.GetAttestation()
 	} else {
 		note := codec.NewReader(record.GetAttestation()[1:])

@@ -184,6 +184,7 @@ func (n *node) openCatchup() (err error) {
 		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})
 	}
 	n.catchup, err = catchup.New(config)
+	n.chain.rootAt = n.catchup.RootAt
 	return err
 }
 
