@@ -38,6 +38,9 @@ const (
 func (s *state) call(p *pair, index uint64) callRecord { return decodeCall(s.storedCall(p, index)) }
 
 func (s *state) storedCall(p *pair, index uint64) []byte {
+	if p.carries(index) {
+		return *p.slotOf(index)
+	}
 	return s.reader.Get(s.keys.numbered(tagCall, p.id, index))
 }
 
@@ -59,7 +62,17 @@ func decodeCall(stored []byte) callRecord {
 	return c
 }
 
-func (b *Block) setCall(p *pair, index uint64, c *callRecord) {
+// Most pairs have a call or two open at a time. From rules 3 the pair's record, which is written anyway, carries
+// the records of those that were among its first few when they were saved. That spares each a write and a deletion.
+
+func (p *pair) slotOf(index uint64) *[]byte { return &p.carried[index%pairSlots] }
+
+func (p *pair) hasSlotFor(index uint64) bool { return index > p.done && index <= p.done+pairSlots }
+
+func (p *pair) carries(index uint64) bool { return p.hasSlotFor(index) && *p.slotOf(index) != nil }
+
+// setCall writes a call's record, in its pair's if carried is set. The caller touches the pair.
+func (b *Block) setCall(p *pair, index uint64, c *callRecord, carried bool) {
 	out := append(codec.AppendBytes(b.value[:0], c.key), c.digest[:]...)
 	out = codec.AppendUints(out, c.size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits
@@ -69,12 +82,21 @@ func (b *Block) setCall(p *pair, index uint64, c *callRecord) {
 	if c.parent != nil {
 		packed |= parentBit
 	}
-	b.set(b.keys.numbered(tagCall, p.id, index), append(codec.AppendUints(out, packed), c.parent...))
+	b.value = append(codec.AppendUints(out, packed), c.parent...)
+	if carried {
+		*p.slotOf(index) = b.arena.clone(b.value)
+	} else {
+		b.set(b.keys.numbered(tagCall, p.id, index), b.value)
+	}
 }
 
 // dropCall removes the record of a call that this block settles, and leaves its key what it needs.
 func (b *Block) dropCall(p *pair, index uint64, c *callRecord) {
-	b.store.Delete(b.keys.numbered(tagCall, p.id, index))
+	if p.carries(index) {
+		*p.slotOf(index) = nil
+	} else {
+		b.store.Delete(b.keys.numbered(tagCall, p.id, index))
+	}
 	b.numberPair(p, p.outbound)
 	p.settling = true
 	if dateMs, dated := txn.KeyDate(c.key); dated && txn.SettledNearDate(dateMs, b.nowMs) {

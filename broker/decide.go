@@ -65,7 +65,7 @@ func (b *Block) decide(p *pair) bool {
 // awaitsAck reports whether the pair's or its route's unacked results are over the window (R8).
 func (p *pair) awaitsAck() bool {
 	terms := &p.routes.peer.Accept
-	return p.usage.resultBytes > terms.PairBytes || p.routes.inbound.resultBytes > terms.RouteBytes
+	return p.window().resultBytes > terms.PairBytes || p.routes.inbound.resultBytes > terms.RouteBytes
 }
 
 // waited is how long the pair's head has been not ready.

@@ -19,15 +19,12 @@ type intake struct {
 	number uint64
 	// window is the route's inbound usage as it would be.
 	window usage
+	// acked is the last segment that would be acked, and released what that gives back to the route.
+	acked    uint64
+	released release
 	// receipts and ackedCalls are the route's totals as they would be. A peer that answers a call has
 	// acked it, which keeps the segments that wait for an ack within the window.
 	receipts, ackedCalls uint64
-}
-
-// release is the room that one acked receipt gives back.
-type release struct {
-	pair                   *pair
-	callBytes, resultBytes uint64
 }
 
 // arrival is a message of one of the block's deliveries.
@@ -55,7 +52,8 @@ type trial struct{ number, received, calls, bytes uint64 }
 
 func (in *intake) trial(p *pair) *trial {
 	if p.trial.number != in.number {
-		p.trial = trial{in.number, p.received, p.usage.calls, p.usage.bytes}
+		window := p.usageAt(in.acked)
+		p.trial = trial{in.number, p.received, window.calls, window.bytes}
 	}
 	return &p.trial
 }
@@ -120,6 +118,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
 	b.intake = intake{
 		number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls,
+		acked: max(r.acked.Segment, ack.Segment),
 	}
 	b.releases = emptied(b.releases)
 	if err := b.vetAck(r, ack); err != nil {
@@ -142,30 +141,19 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 	for made.Segment < min(ack.Segment, r.head.Segment) {
 		record := b.segmentRecord(r, made.Segment+1)
 		made, b.intake.ackedCalls = record.head, record.sealedCalls
+		b.intake.released.add(record.noted)
 		b.listReleases(r, record.tally)
 	}
 	b.fetch()
 	for _, freed := range b.releases {
 		t := b.intake.trial(b.readPair(freed.pair, r))
-		t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes
-		b.intake.window.calls--
-		b.intake.window.bytes -= freed.callBytes
+		t.calls, t.bytes = t.calls-1, t.bytes-freed.bytes
 	}
+	b.intake.window.free(b.intake.released)
 	if made != ack {
 		return fmt.Errorf("%w: segment %d", errAck, ack.Segment)
 	}
 	return nil
-}
-
-func (b *Block) listReleases(r *peerRoutes, tally []byte) {
-	warm(tally)
-	var p *pair
-	for reader := codec.NewReader(tally); reader.Len() > 0; {
-		name, callBytes, resultBytes := route.ReadPair(&reader), reader.Uint(), reader.Uint()
-		mustDecode("tally", reader.Err())
-		p = b.wishPair(p, false, r.peer.Name, name)
-		b.releases = append(b.releases, release{p, callBytes, resultBytes})
-	}
 }
 
 func (b *Block) vetSegment(r *peerRoutes, body []byte) error {
@@ -255,13 +243,10 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 		return
 	}
 	for _, freed := range b.releases {
-		for _, window := range [2]*usage{&freed.pair.usage, &r.inbound} {
-			window.calls--
-			window.bytes -= freed.callBytes
-			window.resultBytes -= freed.resultBytes
-		}
+		freed.pair.usage.free(freed.release)
 		b.touch(freed.pair)
 	}
+	r.inbound.free(b.intake.released)
 	for number := r.acked.Segment + 1; number <= ack.Segment; number++ {
 		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
 		b.store.Delete(b.keys.numbered(tagBody, r.id, number))

@@ -35,7 +35,8 @@ type draft struct {
 
 // openSegment lacks only its salt, which depends on the segments that other routes cut.
 type openSegment struct {
-	body, tally []byte
+	body     []byte
+	receipts []pairRelease
 	// The tree has the messages in the first so many bytes of the body.
 	tree   merkle.Builder
 	hashed int
@@ -72,7 +73,7 @@ func (d *draft) add(o *outgoing) {
 	case route.Call:
 		s.calls++
 	case route.Receipt:
-		s.tally = codec.AppendUints(o.message.Pair.Append(s.tally), o.callBytes, uint64(len(o.message.Body)))
+		s.receipts = append(s.receipts, pairRelease{o.pair, release{1, o.callBytes, uint64(len(o.message.Body))}})
 	case route.Rotation:
 		s.rotation = true
 	}
@@ -87,8 +88,8 @@ func (d *draft) open() {
 	d.segments = slices.Grow(d.segments, 1)[:len(d.segments)+1]
 	s := &d.segments[len(d.segments)-1]
 	*s = openSegment{
-		body:  make([]byte, route.SaltMessageBytes, route.SaltMessageBytes+room),
-		tally: s.tally[:0], tree: s.tree, hashed: route.SaltMessageBytes,
+		body:     make([]byte, route.SaltMessageBytes, route.SaltMessageBytes+room),
+		receipts: s.receipts[:0], tree: s.tree, hashed: route.SaltMessageBytes,
 	}
 	s.tree.Open()
 }
@@ -109,11 +110,11 @@ func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
 	*r.draft = draft{segmentBytes: r.peer.Send.SegmentBytes, usual: r.draft.usual}
 	var o outgoing
 	for i := range segments {
-		body, tally := codec.NewReader(segments[i].body[route.SaltMessageBytes:]), codec.NewReader(segments[i].tally)
+		body, receipts := codec.NewReader(segments[i].body[route.SaltMessageBytes:]), segments[i].receipts
 		for body.Len() > 0 {
 			o = outgoing{message: route.ReadMessage(&body)}
 			if o.message.Kind == route.Receipt {
-				_, o.callBytes, _ = route.ReadPair(&tally), tally.Uint(), tally.Uint()
+				o.callBytes, receipts = receipts[0].bytes, receipts[1:]
 			}
 			mustDecode("segment", body.Err())
 			o.pair = b.pair(r, o.message.Kind != route.Receipt, o.message.Pair)

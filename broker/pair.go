@@ -36,6 +36,9 @@ type pair struct {
 	settled           settledLog
 	// allowed, if not zero, bounds a source's open calls while the peer is behind.
 	allowed uint64
+	// A source may carry the records of its first open calls, and a destination what acks will release.
+	carried [pairSlots][]byte
+	unacked [pairSlots]unacked
 
 	// The rest lasts for one block.
 	dirty, settling bool
@@ -49,10 +52,29 @@ type pair struct {
 	trial                              trial
 }
 
+// pairSlots is how many of either a pair has room for. Its record marks those in use with a bit each, above its hold.
+const pairSlots, holdBits = 2, 4
+
+// usesSlots reports whether the block may fill a pair's slots.
+func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= 3 }
+
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
-	out = codec.AppendBytes(codec.AppendUints(p.outbox.append(out), uint64(p.hold), uint64(p.heldSinceMs)),
-		p.holdDetail)
+	var used uint64
+	for i := range pairSlots {
+		if p.carried[i] != nil || p.unacked[i].segment > 0 {
+			used |= 1 << i
+		}
+	}
+	out = codec.AppendUints(p.outbox.append(out), used<<holdBits|uint64(p.hold), uint64(p.heldSinceMs))
+	out = codec.AppendBytes(out, p.holdDetail)
+	for i := range pairSlots {
+		if p.carried[i] != nil {
+			out = codec.AppendBytes(out, p.carried[i])
+		} else if p.unacked[i].segment > 0 {
+			out = p.unacked[i].append(codec.AppendUints(out, p.unacked[i].segment))
+		}
+	}
 	if !p.source {
 		return p.voting.append(out)
 	}
@@ -64,7 +86,16 @@ func (p *pair) read(r *codec.Reader) {
 		r.Uint(), r.Uint()
 	p.usage.read(r)
 	p.outbox.read(r)
-	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(r.Uint()), r.Int(), r.Text()
+	packed := r.Uint()
+	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(packed%(1<<holdBits)), r.Int(), r.Text()
+	for i := range pairSlots {
+		switch used := packed>>(holdBits+i)&1 == 1; {
+		case used && p.source:
+			p.carried[i] = r.Bytes()
+		case used:
+			p.unacked[i] = unacked{r.Uint(), readRelease(r)}
+		}
+	}
 	// The record of rules version 1 ends here.
 	if !p.source {
 		p.voting.read(r)

@@ -93,6 +93,12 @@ func (b *Block) prefetchOps(ops []txn.Op) []target {
 	return b.targets
 }
 
+func (b *Block) wishCall(p *pair, index uint64) {
+	if !p.carries(index) {
+		b.wish(b.keys.numbered(tagCall, p.id, index))
+	}
+}
+
 // prefetchArrivals is called before each of a delivery's arrivals is taken, and acts once in a run.
 func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
 	if next%runSteps != 0 {
@@ -100,7 +106,7 @@ func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
 	}
 	for i := next; i < min(next+runSteps, len(arrivals)); i++ {
 		if a := &arrivals[i]; a.kind == route.Receipt {
-			b.wish(b.keys.numbered(tagCall, a.pair.id, a.index))
+			b.wishCall(a.pair, a.index)
 		}
 	}
 	b.fetch()
@@ -108,11 +114,13 @@ func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
 
 // prefetchOutcomes is called before each of a pair's outcomes, and acts once in a run.
 func (b *Block) prefetchOutcomes(p *pair) {
-	if p.done%runSteps != 0 || p.received-p.done < runSteps || p.held() {
+	// The block's own arrivals have their calls' records already.
+	stored := p.received - p.done - uint64(p.arrived)
+	if p.done%runSteps != 0 || stored < runSteps || p.held() {
 		return
 	}
-	for index := range uint64(runSteps) {
-		b.wish(b.keys.numbered(tagCall, p.id, p.done+1+index))
+	for index := p.done + 1; index <= p.done+runSteps; index++ {
+		b.wishCall(p, index)
 	}
 	b.fetch()
 }

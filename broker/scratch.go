@@ -14,7 +14,7 @@ type scratch struct {
 	dirtyShares []*share
 	// arrivals are the messages of all the block's deliveries.
 	arrivals []arrival
-	releases []release
+	releases []pairRelease
 	// drafts are by peer.
 	drafts  map[string]*draft
 	results []event.Result
@@ -27,6 +27,8 @@ type scratch struct {
 	ended              endedKeys
 	// page is where a pair's settled log grows.
 	page []byte
+	// tally is where a segment's grows.
+	tally []byte
 	// value is where a record is encoded before it is kept.
 	value []byte
 

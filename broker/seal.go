@@ -91,22 +91,43 @@ type segmentRecord struct {
 	sealedCalls uint64
 	cutMs       int64
 	rotation    bool
-	// tally has the pair, call bytes and result bytes of each receipt, which the ack gives back.
+	// noted is the sum of the receipts that their pairs have noted. tally has the pair, call bytes and result bytes
+	// of each of the others.
+	noted release
 	tally []byte
 }
+
+// The flags of a segment's record.
+const (
+	rotationBit = 1 << iota
+	notedBit
+)
 
 func (s *segmentRecord) append(out []byte) []byte {
 	out = codec.AppendUints(append(s.head.Append(out), s.previous[:]...), s.height, s.position, s.sealedCalls,
 		uint64(s.cutMs))
-	return append(codec.AppendBool(out, s.rotation), s.tally...)
+	var flags byte
+	if s.rotation {
+		flags |= rotationBit
+	}
+	if s.noted.calls == 0 {
+		return append(append(out, flags), s.tally...)
+	}
+	return append(s.noted.append(append(out, flags|notedBit)), s.tally...)
 }
 
 // segmentRecord returns the record of a segment from acked+1 to head.
 func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 	in := codec.NewReader(s.reader.Get(s.keys.numbered(tagSegment, r.id, number)))
 	record := segmentRecord{
-		route.ReadCursor(&in), in.Hash(), in.Uint(), in.Uint(), in.Uint(), in.Int(), in.Bool(), in.Rest(),
+		head: route.ReadCursor(&in), previous: in.Hash(), height: in.Uint(), position: in.Uint(),
+		sealedCalls: in.Uint(), cutMs: in.Int(),
 	}
+	flags := in.UpTo(rotationBit | notedBit)
+	if flags&notedBit != 0 {
+		record.noted = readRelease(&in)
+	}
+	record.rotation, record.tally = flags&rotationBit != 0, in.Rest()
 	mustDecode("segment", in.Done())
 	return record
 }
@@ -119,8 +140,9 @@ func (b *Block) cut(r *peerRoutes, segment *openSegment, out *Output) {
 
 	record := segmentRecord{
 		head: r.head, previous: previous, height: b.env.Height, position: position, sealedCalls: r.sealedCalls,
-		cutMs: b.nowMs, rotation: segment.rotation, tally: segment.tally,
+		cutMs: b.nowMs, rotation: segment.rotation,
 	}
+	b.tallyReceipts(&record, segment.receipts)
 	b.set(b.keys.numbered(tagSegment, r.id, r.head.Segment), record.append(b.value[:0]))
 	if len(body) > 0 {
 		b.store.Set(b.keys.numbered(tagBody, r.id, r.head.Segment), body)

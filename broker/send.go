@@ -176,7 +176,7 @@ func (b *Block) save(s *send) {
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
 	}
-	b.setCall(p, index, &record)
+	b.setCall(p, index, &record, b.usesSlots() && p.hasSlotFor(index))
 	b.setKey(&s.id, p, index, &record)
 	b.emit(&outgoing{pair: p, message: s.message})
 	if b.handler.queued {
@@ -225,7 +225,7 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 		return refuse(event.TooLate, "the call is already decided")
 	}
 	record.cancelSent = true
-	b.setCall(p, known.index, &record)
+	b.setCall(p, known.index, &record, p.carries(known.index))
 	b.emit(&outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
 	return event.Result{Code: event.Done}
 }

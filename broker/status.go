@@ -135,7 +135,7 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
 		status.AwaitsAck = p.awaitsAck()
 	}
-	status.Window = p.usage.window(p.source, terms.PairCalls, terms.PairBytes)
+	status.Window = new(p.window()).window(p.source, terms.PairCalls, terms.PairBytes)
 	return status
 }
 

@@ -50,7 +50,7 @@ var mutants = []mutant{
 	{"window is not enforced on a peer", "broker/deliver.go", `problem = "is beyond the window"`, "_ = problem", ""},
 	{
 		"ack is taken after the calls",
-		"broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.callBytes", "_ = t", "",
+		"broker/deliver.go", "t.calls, t.bytes = t.calls-1, t.bytes-freed.bytes", "_ = t", "",
 	},
 	{"thaw pardons nothing", "broker/admin.go", "b.grantPardon(change.Thaw)", "_ = b", "a replay made"},
 	{"rotation is not taken", "broker/deliver.go", "if !checked.Next.Root.Equal(receiver.Root) {", "if false {", ""},

@@ -64,6 +64,9 @@ func (w *world) build() {
 				l.service(workerService, broker.Worker), {Name: closedService, Contract: broker.Echo},
 			},
 		}
+		// The seed's bits choose the rules, so that peers have each mix of them.
+		const versions = broker.NewestRules - broker.OldestRules + 1
+		genesis[i].Versions.Rules = broker.OldestRules + uint32(w.seed>>i%versions)
 		for _, name := range appServices {
 			genesis[i].Services = append(genesis[i].Services, l.service(name, app.Name))
 		}

@@ -45,7 +45,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}, digest: sha256.New(),
-		verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		seed: seed, verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 	}
 	defer func() {
 		switch cause := recover().(type) {
@@ -71,6 +71,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 
 type world struct {
 	*rand.Rand
+	seed   uint64
 	now    time.Duration
 	agenda agenda
 	// scheduled numbers the events, so that those of one instant keep their order.
