@@ -6,7 +6,6 @@ package merkle
 
 import (
 	"crypto/sha256"
-	"hash"
 
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -14,21 +13,10 @@ import (
 // Hash is a SHA-256 digest.
 type Hash = [sha256.Size]byte
 
-var leafPrefix = []byte{0}
-
-func nodeHash(left, right *Hash) Hash {
-	var input [1 + 2*sha256.Size]byte
-	input[0] = 1
-	copy(input[1:], left[:])
-	copy(input[1+sha256.Size:], right[:])
-	return sha256.Sum256(input[:])
-}
-
 // Builder finds the root of a stream of leaves without allocating for each. Its zero value is empty.
 type Builder struct {
-	digest      hash.Hash
-	prefix, sum []byte
-	count       uint64
+	hasher
+	count uint64
 	// peaks are the roots of the complete subtrees so far, largest first.
 	peaks []Hash
 	// open means that the first leaf is still to come. The first peak is then unknown, and path leads up to it.
@@ -36,21 +24,8 @@ type Builder struct {
 	path []Hash
 }
 
-func (b *Builder) leafHash(leaf []byte) Hash { return b.hash(leafPrefix, leaf) }
-
-func (b *Builder) hash(prefix, leaf []byte) Hash {
-	if b.digest == nil {
-		b.digest = sha256.New()
-	}
-	b.digest.Reset()
-	b.digest.Write(prefix)
-	b.digest.Write(leaf)
-	b.sum = b.digest.Sum(b.sum[:0])
-	return Hash(b.sum)
-}
-
 // Add appends a leaf.
-func (b *Builder) Add(leaf []byte) { b.addNode(b.leafHash(leaf), 1) }
+func (b *Builder) Add(leaf []byte) { b.addNode(b.leaf(nil, 0, leaf), 1) }
 
 // Len counts the leaves so far.
 func (b *Builder) Len() uint64 { return b.count }
@@ -72,7 +47,7 @@ func (b *Builder) join(right *Hash) Hash {
 		b.path = append(b.path, *right)
 		return Hash{}
 	}
-	return nodeHash(left, right)
+	return b.node(left, right)
 }
 
 // Finish returns the root and empties the builder.
@@ -97,7 +72,7 @@ func (b *Builder) Open() {
 func (b *Builder) Close(first []byte) Hash {
 	b.Finish()
 	b.open = false
-	return Path{Siblings: b.path}.above(b.leafHash(first))
+	return Path{Siblings: b.path}.root(&b.hasher, first)
 }
 
 // Tree keeps every level, to prove any leaf.
@@ -105,10 +80,10 @@ type Tree struct{ levels [][]Hash }
 
 // NewTree hashes the leaves.
 func NewTree(leaves [][]byte) Tree {
-	var builder Builder
+	var builder hasher
 	level := make([]Hash, len(leaves))
 	for i, leaf := range leaves {
-		level[i] = builder.leafHash(leaf)
+		level[i] = builder.leaf(nil, 0, leaf)
 	}
 	levels := [][]Hash{level}
 	for len(level) > 1 {
@@ -117,7 +92,7 @@ func NewTree(leaves [][]byte) Tree {
 		for i := range above {
 			above[i] = level[2*i]
 			if 2*i+1 < len(level) {
-				above[i] = nodeHash(&level[2*i], &level[2*i+1])
+				above[i] = builder.node(&level[2*i], &level[2*i+1])
 			}
 		}
 		levels, level = append(levels, above), above
@@ -157,14 +132,15 @@ type Path struct {
 }
 
 // Root is the root of a tree that has leaf at the end of this path.
-func (p Path) Root(leaf []byte) Hash { return p.above(new(Builder).leafHash(leaf)) }
+func (p Path) Root(leaf []byte) Hash { return p.root(new(hasher), leaf) }
 
-func (p Path) above(hash Hash) Hash {
+func (p Path) root(h *hasher, leaf []byte) Hash {
+	hash := h.leaf(nil, 0, leaf)
 	for i := range p.Siblings {
 		if p.Left>>i&1 == 1 {
-			hash = nodeHash(&p.Siblings[i], &hash)
+			hash = h.node(&p.Siblings[i], &hash)
 		} else {
-			hash = nodeHash(&hash, &p.Siblings[i])
+			hash = h.node(&hash, &p.Siblings[i])
 		}
 	}
 	return hash

@@ -80,11 +80,6 @@ func (b *Builder) addSubtrees(records []byte, starts []int, salt Salt, threads i
 
 func (b *Builder) addLeaves(records []byte, position uint64, salt Salt) {
 	for r := codec.NewReader(records); r.Len() > 0; position++ {
-		prefix := leafPrefix
-		if salt != nil {
-			b.prefix = salt(append(b.prefix[:0], leafPrefix...), position)
-			prefix = b.prefix
-		}
-		b.addNode(b.hash(prefix, r.Bytes()), 1)
+		b.addNode(b.leaf(salt, position, r.Bytes()), 1)
 	}
 }

@@ -2,6 +2,7 @@ package merkle_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -58,6 +59,30 @@ func TestATreeMayGrowInRunsAndGetItsFirstLeafLast(t *testing.T) {
 		}
 		if builder.Close(leaves[0]) != merkle.NewTree(leaves).Root() {
 			t.Errorf("runs of %v records give another root", runs)
+		}
+	}
+}
+
+func BenchmarkRecords(b *testing.B) {
+	const leaves = 200
+	for _, size := range []int{50, 330} {
+		b.Run(fmt.Sprint(size, "-bytes"), func(b *testing.B) {
+			var builder merkle.Builder
+			records := bytes.Repeat(codec.AppendBytes(nil, make([]byte, size)), leaves)
+			for b.Loop() {
+				_, _, _ = builder.HashRecords(records)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*leaves), "ns/leaf")
+		})
+	}
+}
+
+func TestALeafOfAnyLengthHasItsSHA256(t *testing.T) {
+	var builder merkle.Builder
+	for size := range 5 * sha256.BlockSize {
+		leaf := bytes.Repeat([]byte{byte(size)}, size)
+		if builder.Add(leaf); builder.Finish() != sha256.Sum256(append([]byte{0}, leaf...)) {
+			t.Errorf("a leaf of %d bytes has another hash", size)
 		}
 	}
 }
