@@ -102,8 +102,9 @@ func BenchmarkColdBlock(b *testing.B) {
 			for i := warmUp; i < warmUp+timed; i++ {
 				best := replays[0][i]
 				for _, replay := range replays {
-					best.parsing, best.running = min(best.parsing, replay[i].parsing), min(best.running, replay[i].running)
-					best.ending = min(best.ending, replay[i].ending)
+					took := replay[i]
+					best.parsing, best.running = min(best.parsing, took.parsing), min(best.running, took.running)
+					best.ending = min(best.ending, took.ending)
 				}
 				sum.steps, sum.parsing = sum.steps+best.steps, sum.parsing+best.parsing
 				sum.running, sum.ending = sum.running+best.running, sum.ending+best.ending

@@ -35,9 +35,10 @@ func playWindows(t *testing.T, seed uint64, upgrade bool) (answers []proto.Messa
 	terms := brokertest.Terms()
 	terms.PayloadBytes, terms.PairCalls, terms.PairBytes, terms.RouteCalls, terms.RouteBytes = 1000, 6, 1500, 24, 8000
 	terms.IntakeMessages = 5
-	services := map[string]contract.Contract{"app": {Execute: func(_ contract.Context, c contract.Call) ([]byte, error) {
-		return make([]byte, 1000-len(c.Payload)), nil
-	}}}
+	execute := func(_ contract.Context, call contract.Call) ([]byte, error) {
+		return make([]byte, 1000-len(call.Payload)), nil
+	}
+	services := map[string]contract.Contract{"app": {Execute: execute}}
 	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, FirstRules: true},
 		brokertest.Spec{Name: "b", Services: services, FirstRules: true})
 	f, random := &fixture{T: t, a: ledgers[0], b: ledgers[1]}, rand.New(rand.NewPCG(seed, 0))
