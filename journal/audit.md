@@ -145,12 +145,68 @@ zeros, and a parent with its outcome's salt.
 together gave the same refusal. The command now takes a refusal as done if the ledger has the validators that it asked for.
 The failed test was not changed. Its seed fixes only the moments of the faults, so the new test is the evidence for the fix.
 
-### Still weak
+### Still weak at that time
 
 - A node that came back empty believes an archive that any node of its ledger can overwrite.
 - A validator restored with an old `last-signed` can vote twice, if the ledger needs it while another is absent.
 - A node that never proposes, or dies just then, does not replace a key that it gave to a departing node.
 - One rotation, while one validator heard nothing, cost seven slots of 0.5 s.
+
+## Under rules version 3
+
+The last audit found nothing while one validator could lie, a failed write could mute one, and the archive could lose history:
+it ran none of those. A model that wrote none of the fixes added a schedule for each, and read the new code for ways past them.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where does the liar live? | In the audit's binary; or in a program of its own. | Its own. It needs the product's internals, which the audit may not import. The audit orders it to lie over its port, counts its lies, and takes no evidence from it. |
+| How does a power cut hit a window of 25 ms? | Cut at random and often; or hold a goroutine there. | Hold it, through a build overlay. The rest of the node runs on for 0.2 s, so that what it has published gets out. With the sync of a block's transactions left out, one such cut halted both CometBFT ledgers for good, and the audit failed. |
+| How does a disk fail? | Errors injected above the filesystem, as in `harness/disks`; or a real filesystem that is filled, frozen and shut down. | The real one. It fails every file at once, the index's too, and found what the injected errors had not. |
+| What is a snapshot? | The data directory with old keys; or the whole disk. | The whole disk. The earlier script deleted `last-signed` on a restore, as the manual then said. |
+| When is the archive read? | Only after the faults; or also during them. | Both. The first run with a bad bucket mended it before the whole history was read. |
+
+### Found
+
+| Finding | How | State |
+|---|---|---|
+| A ledger with no archive that lost all its data made a second block 1 beside a live peer, and called an executed call withdrawn. It took nine rotations, or one before the upgrade. | By reading, then with real processes. Peers kept attestations for eight roots, and an empty disk can check only the first. | Fixed, and both reproductions now get no answer. |
+| On a full, failed or deleted disk a node stopped working but did not exit. One logged 1,478,491 lines in 78 s, and its ledger halted when another validator paused. | `--bad-disks`. Closing the history waited for a flush of its index, which Pebble retries for ever. | Fixed. |
+| On a starved machine, quick handlers overrun a block's trial in round after round. Each refusal throws the work away, so blocks took 10 s and more. | `--aimed` and the default schedule. | Open. |
+| A copy of the state starts from nothing at each restart. When it outlasts the gap between faults, a second and a third validator lose their disks before the first is whole. | `--aimed`, where 374 MB took 11 s, and `--storm`. | Open. |
+
+One guess was wrong. A gateway that stays up while all four validators go back, with no peer to know better, was expected to follow
+the second history. It stopped, and said why.
+
+### Runs
+
+All on imitated hosts, two at a time, on 32 cores that others kept at a load of 60 to over 200. No limit or schedule was eased after a failure.
+
+| Run | Product at | Calls | Longest wait | Breaches |
+|---|---|---|---|---|
+| `--liars` | before `39944a8` | not judged | | Pinned to eight busy cores and starved. The script stopped when a cut missed its moment, and now goes on. |
+| `--snapshots` | before `39944a8` | | 4.9 s | Starved likewise: three silences of 17 to 65 s. |
+| `--liars` | `39944a8` | 254,547 | 9.2 s | 0 |
+| `--aimed`, with seven moments | `39944a8` | 752,581 | 10.7 s | One silence of 22 s. |
+| `--bad-disks` | `276149a` | not judged | | Nodes did not exit. |
+| `--bucket` | `276149a` | 266,106 | 4.2 s | 0 |
+| `--upgrade` | `2c75b64` | 249,011 | 5.1 s | 0 |
+| `--snapshots` | `0ff66f3` | not judged | | Two paused nodes were told to stop by something outside the run, just as its shell ended. |
+| `--snapshots` | `0ff66f3` | 258,284 | 4.0 s | 0 |
+| `--aimed` | `0ff66f3` | 756,869 | 6.8 s | One silence of 54 s, with two validators empty. |
+| `--storm` | `5ed710f` | | | At a load over 200, three validators were left empty. Their ledger stopped, as it should, and so could not be judged. |
+| Power losses at 6,000 calls/s | `e3ef73c` | 467,309 | 14.3 s | Four silences of 16 to 40 s, while simulated ledgers also stalled for up to 13 s. |
+
+### Tests that changed
+
+The same model read every change to an existing test from `7ef977a` to `2c75b64`, and two later ones to `restore_test.go`.
+
+| Change | Judgement |
+|---|---|
+| `TestThreeOfFourResumeWithoutTheFourth` expects progress where it expected a halt. | Sound. The halt guarded against a second vote, and the test's switchboard still fails on any. |
+| `TestWhatTheAdminCannotDo` expects an unknown upgrade to be refused by the mempool and the vote, and not by the block. | Sound. Refusing it in the block is what forked two builds. |
+| The audit's amnesiac cannot reach other ledgers' nodes while it forks. | Sound, since it would otherwise refuse to fork. `--snapshots` checks that refusal. |
+| The archive's test no longer wants a lost manifest to be named. | Slightly looser. A lost object of blocks must still be named. |
+| Fresh reads are promised only within one life of a gateway. | A narrower promise. The judge was left as strict as before. |
 
 ## Where the audit was wrong
 
@@ -184,7 +240,7 @@ The failed test was not changed. Its seed fixes only the moments of the faults, 
 - **The sweep's prompts.** The liar surveys every ledger, which mostly silences them, so the relays' turns are what is tested.
 - **Machines.** They were virtual, their power losses drop whole writes and tear none, and a pause stops programs and not
   the kernel.
-- The hold on unacked results, the deletion of segments, raised terms, upgrades, attached ledgers, and memory.
+- The hold on unacked results, the deletion of segments, attached ledgers, and memory.
 
 ## Tests that changed after they failed
 
