@@ -195,6 +195,8 @@ All on imitated hosts, two at a time, on 32 cores that others kept at a load of 
 | `--aimed` | `0ff66f3` | 756,869 | 6.8 s | One silence of 54 s, with two validators empty. |
 | `--storm` | `5ed710f` | | | At a load over 200, three validators were left empty. Their ledger stopped, as it should, and so could not be judged. |
 | Power losses at 6,000 calls/s | `e3ef73c` | 467,309 | 14.3 s | Four silences of 16 to 40 s, while simulated ledgers also stalled for up to 13 s. |
+| `--liars`, with excerpts of the past from here on | `9de3b71` | 244,745 | 7.0 s | 0 |
+| `--bad-disks` | `9de3b71` | 233,874 | 11.9 s | 0 by the judge. The script wanted two nodes to exit that had nothing to write, since the other two already had. |
 
 ### Tests that changed
 
