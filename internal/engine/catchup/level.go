@@ -104,8 +104,8 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 		})
 	}
 	if errors.Is(err, errGone) {
-		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop a node that has it and copy its data "+
-			"directory to as many more: %w",
+		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop the nodes and give `ferry restore` the "+
+			"data of one that has it: %w",
 			errFewCopies, s.witnesses(), err)
 	}
 	return err
