@@ -20,7 +20,7 @@ of the profile, and most samples fell on the first load of a line.
 `BenchmarkColdBlock` replays one ledger's blocks on a real store, in three parts, and empties the caches before each. It has the harness's app,
 14 peers and 3,400 pairs. The machine was a 32-core AMD EPYC VM at a load of 25 to 240. A median of one replay moved by a fifth, and so did
 the best of ten on a fixed core. So each block's best of twelve replays is taken, and three builds run at once, changing cores every 0.7 s.
-Even so, one comparison in five is off by a tenth. Only figures from the same run can be compared.
+Even so, some comparisons are off by a tenth. Only figures from the same run can be compared.
 
 | Before, and after all | `End`, µs | Running, ns a step | Parsing, ns a step |
 |---|---|---|---|
@@ -34,7 +34,7 @@ they nor the store's writing. After the first three changes below they cost 0.80
 
 | Change | Gain |
 |---|---|
-| Encode a message into its segment as it is made, hash in each `Work`, and write events where they stay | `End` 10.8 to 1.8 ms and 13.0 to 1.7. The total moved by -6% to +15%. |
+| Encode a message into its segment as it is made, hash in each `Work`, and write events where they stay | `End` 10.8 to 1.8 ms and 13.0 to 1.7. The total moved by -6% to +17%, with the noise. |
 | Parse a message once and find its pair once, in a table of our own; queues of pointers; loading a transaction before parsing it | With the next, 5 and 10% of running |
 | A reader by offset, a key's date in one pass, and no map for a handler's few writes | Not told apart from noise |
 | A run's timing with no wall clock | 1.00 and 1.13 s of the profile became 1.02 and 0.82: not told apart either |
@@ -63,10 +63,10 @@ was *read*, so finding it early needs a flag. And loading a route early could cu
 
 ## What failed
 
-- **Grouped loads** for each round of queued work, in `experiments/grouped-loads`: 0 and 2% of running, and 5% of `End`. We had expected a tenth,
+- **Grouped loads** for each round of queued work, in `experiments/grouped-loads`: 0 and 2% of running, and 5% of `End`. We had expected more,
   since the profile showed misses at each step's pair, message and payload.
-- **Padding in a function with no state,** for keys, salts and content digests: 140 ns became 110 to 127, against about 100 with a digest that is kept. Not taken.
-- We guessed that the maps and double parsing were a quarter of the broker. They were under a tenth, because the miss moves to whatever loads the line next.
+- **Padding in a function with no state,** for keys, salts and content digests: 140 ns became 110 to 127, against 95 to 125 with a digest that is kept. Not taken.
+- We hoped for a third of the broker from the maps and the double parsing. They gave a tenth at most, because the miss moves to whatever loads the line next.
 
 ## Not built
 
