@@ -10,7 +10,7 @@ its order of syncs were all being rewritten at once.
 
 | Option | Outcome |
 |---|---|
-| Give the engine a core with no clock or I/O, and simulate that | Not tried. CometBFT's state machine has its own goroutines and timers, and of the faults below only two lie in code that such a core would hold. |
+| Give the engine a core with no clock or I/O, and simulate that | Not tried. CometBFT's state machine has its own goroutines and timers, and of the faults below only three lie in code that such a core would hold. |
 | `testing/synctest` alone | Read, not run. It has the clock, but a goroutine that waits for a mutex stops time, and the engine syncs under mutexes. It cannot stop a process in mid-step, and it fixes neither scheduling nor `select` nor maps. |
 | **Edit Go's runtime for one build, with `-overlay`** | Chosen. About 30 small edits and one new file. The product has no seam: even `net.Dialer` is replaced from below. |
 
@@ -58,6 +58,7 @@ Seed numbers belong to the commit at which they failed.
 | 206, 314, 338 | **A panic.** A ballot's event ran after the node had dropped its ballot to copy its peers' state. | The driver drops an event whose context has ended. |
 | 299 | **A hang for good.** CometBFT stops its ticker before its loop, which then blocked in scheduling a timeout. The driver waited for it. Before the fix had landed, the same hang halted a ledger in a run on 30 real hosts. | The machine stops the ticker itself, afterwards. |
 | 454 | **A node that stayed behind.** It copied a block before its attestation, and a power cut after the next rotation took that attestation. It then checked it against the new validators, for as long as the ledger was idle. | It looks up the root of that height. |
+| 1668 | **A ledger halted by one liar.** After a power cut in mid-block, its boast sent two nodes off to copy. The block needed their signatures, and a node that copies signs nothing. | A peer that has decided the next block counts as offering it. |
 | 103 | **A stale answer.** A node back from an old disk answered at block 7 after 8 was shown. Its witnesses had signed 8, and reported 7. | Reports name the last decided block. |
 | 105 | **One height took 58 s,** with 2 s of handlers and a validator down. A round's last wait grew with how long each node had held its prevote, so one node began each round seconds before its proposer. | That wait is the same on all. |
 | 1831, 87 | On a ledger of two or three nodes a gateway read at block 4 and then at 3. | It remembers its last read. |

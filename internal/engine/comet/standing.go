@@ -272,7 +272,7 @@ func (s *standing) tooFarBehind() bool {
 	for _, p := range s.peers {
 		if s.isPast(p) {
 			past++
-		} else if p.connected && p.Height > s.height {
+		} else if p.connected && max(p.Height, p.Decided) > s.height {
 			offered = true
 		}
 	}

@@ -93,6 +93,20 @@ func TestAStartingNodeDoesNotAnswerFromBeforeABlockThatItsWitnessesSigned(t *tes
 	}
 }
 
+// Block 7 is decided, and cannot be attested without this node. Node d lies that it is far ahead.
+func TestOneBoastDoesNotKeepANodeFromADecidedBlock(t *testing.T) {
+	s := newStanding(7, 2)
+	s.advance(6, fourValidators, []address{"a"})
+	boast, witness, short := from("d", 1000, true), from("b", 6, true), from("c", 6, false)
+	boast.Oldest, witness.Decided, short.Decided = 1000, 7, 7
+	for peer, r := range map[string]report{"b": witness, "c": short, "d": boast} {
+		s.hear(peer, r)
+	}
+	if s.tooFarBehind() || !s.canFollow() {
+		t.Errorf("it copies: %v; it stops copying: %v", s.tooFarBehind(), s.canFollow())
+	}
+}
+
 func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 	s := newStanding(0, 2)
 	advance := func(height int64) { s.advance(height, fourValidators, []address{"a"}) }
