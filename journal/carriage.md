@@ -70,8 +70,22 @@ link, a narrow one, a slow peer and a fast clock. I first padded that message, w
   for ever, so a contested route is not held.
 - **That calling for an audit at once is the same as polling for one.** A route that woke from a doze looked as if it had been uneven all the while, and
   0.7 audits a block made TLS handshakes 13% of the relays. A poll had nearly always missed that instant.
-- **That long links would feel nothing.** With each ledger's validators 85 to 190 ms apart, mean excess was 877 ms against 870, but duplicate deliveries were
-  7% against 2%. My guess is that standbys learn less lateness from deliveries that leave early. It is not mended.
+- **That long links would feel nothing.** With each ledger's validators 85 to 190 ms apart, mean excess was 877 and 919 ms against 870, and duplicate deliveries
+  6 to 7% against 2%. My guess is that standbys learn less lateness from deliveries that leave early. It is not mended.
+
+## With faults
+
+Mean excess in ms, with all of the above and with none of it, on the busy machine. No run had a violation.
+
+| | With | Without |
+|---|---|---|
+| `relay-loss-comet` on 12 ledgers: calm; 8 relays die; 8 pause | 71; 42; 63 | 52; 87; 80 |
+| They wake; two validators die and two pause | 99; 73 | 46; 69 |
+| `hot-stall-comet` on 12 ledgers | 56 | 237, while the machine was far busier |
+| `liars-small`, each run | 328, 461, 380, 382, 513 | 274, 307, 369, 533, 380 |
+| `slow-links` with 80 ms between validators and no cap on their rate, before parking: calm; the burst | 211; 939 | 235; 1,237 |
+
+A narrow link has not been tried.
 
 ## From attestation to the app
 
@@ -88,5 +102,5 @@ Medians in ms after the first node's attestation, for a block with 5,000 new cal
 | The entry node has admitted them | 7.8 and 18.5 |
 | All nodes have | 10.3 and 23.7 |
 
-Streams now go before answers. What is left is 1.1 µs for each outcome in the gateway, and the logs, which it reads only to hash them. A digest of
+Streams now go before answers. A trace shows that order, but the machine was too busy to show the gain of about 1.7 ms. What is left is 1.1 µs for each outcome in the gateway, and the logs, which it reads only to hash them. A digest of
 each section would spare it those, in a later version of the rules. A large delivery's slowest stage is the entry node, at about 3.5 ms for 500 KB.
