@@ -289,8 +289,11 @@ def fail(hosts: Hosts) -> None:
 
 
 def repair(hosts: Hosts) -> None:
-    complaints.extend(f"{name} stayed up on a failed disk" for name in sorted(alive(hosts)))
-    ended = kill(hosts)
+    """Each node must have exited, unless two others of its ledger did so first and left it nothing to write."""
+    survivors, ended = alive(hosts), kill(hosts)
+    for name in sorted(survivors):
+        if sum(other.split(".")[0] == name.split(".")[0] for other in ended) < 2:
+            complaints.append(f"{name} stayed up on a failed disk")
     assert not set(ended.values()) - {1}, "a process had crashed"
     each(hosts, "umount {0} && mount -o loop {0}.img {0}")
     start(hosts)
