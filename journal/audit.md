@@ -196,7 +196,9 @@ All on imitated hosts, two at a time, on 32 cores that others kept at a load of 
 | `--storm` | `5ed710f` | | | At a load over 200, three validators were left empty. Their ledger stopped, as it should, and so could not be judged. |
 | Power losses at 6,000 calls/s | `e3ef73c` | 467,309 | 14.3 s | Four silences of 16 to 40 s, while simulated ledgers also stalled for up to 13 s. |
 | `--liars`, with excerpts of the past from here on | `9de3b71` | 244,745 | 7.0 s | 0 |
-| `--bad-disks` | `9de3b71` | 233,874 | 11.9 s | 0 by the judge. The script wanted two nodes to exit that had nothing to write, since the other two already had. |
+| `--bad-disks` | `9de3b71` | 233,874 | 11.9 s | 0 by the judge. The script wanted two nodes to exit that had nothing to write, since the other two already had. That check now excuses only this, and another model read it. |
+| `--bucket` | `cb0a5ce` | 265,920 | 4.5 s | 0 |
+| `--disks` | `cb0a5ce` | 329,040 | 8.2 s | 0 |
 
 ### Tests that changed
 
