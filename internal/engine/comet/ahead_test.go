@@ -32,7 +32,7 @@ func costly(rules uint32, runs *[4]atomic.Int64) func(int, *comet.Config) {
 	return func(node int, cfg *comet.Config) {
 		onSend(cfg, rules, func(string) {
 			runs[node].Add(1)
-			time.Sleep(3 * time.Millisecond)
+			time.Sleep(8 * time.Millisecond)
 		})
 	}
 }

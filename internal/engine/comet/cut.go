@@ -15,8 +15,9 @@ import (
 const (
 	// partsRules is the first version of the rules under which a block has parts.
 	partsRules = 3
-	// A part costs every node a wake-up with cold caches, so it must save leastPartWork after the slot.
-	leastPartWork = time.Millisecond
+	// A part costs every node a wake-up with cold caches, and less work than this is mostly done by the time that
+	// the proposal has followed its manifest.
+	leastPartWork = 5 * time.Millisecond
 	// A part is sent as late as lets it end by the slot: the time to reach the others, and to run it on a
 	// machine that is partSlowdown times as slow as for the last block.
 	partTravel   = 4 * time.Millisecond
