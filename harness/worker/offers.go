@@ -16,12 +16,12 @@ type Offer struct {
 	Index, PayloadSum uint32
 }
 
-// offersName is a file of Offers beside the store. It is only evidence, so it is never synced.
-const offersName = "offers"
+// offersPath is a file of Offers. It is evidence, so it lies outside the directory that a fault may wipe or put back.
+func offersPath(dir string) string { return filepath.Clean(dir) + ".offers" }
 
 // ReadOffers returns what the worker in dir was offered. The worker may be running.
 func ReadOffers(dir string) ([]Offer, error) {
-	data, err := os.ReadFile(filepath.Join(dir, offersName))
+	data, err := os.ReadFile(offersPath(dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func ReadOffers(dir string) ([]Offer, error) {
 
 // openOffers drops a row that a crash cut short.
 func openOffers(dir string) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(dir, offersName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(offersPath(dir), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
