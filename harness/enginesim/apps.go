@@ -50,13 +50,13 @@ func (w *world) newApps() (apps []*app) {
 	return apps
 }
 
-// Nothing is collected in a run, so these bound its memory: the calls that wait at once, and those that are padded.
-const maxUnanswered, maxPadded = 64, 6
+// Nothing is collected in a run, so a bound on the calls that are padded is one on its memory.
+const maxPadded = 6
 
 // keepBusy calls, resends and reads for as long as the storm lasts.
 func (a *app) keepBusy() {
 	for w := a.world; w.stormy; time.Sleep(spread(w.shape.interval/4, 4*w.shape.interval)) {
-		for range min(1+rand.N(w.shape.burst), maxUnanswered-w.unanswered) {
+		for range 1 + rand.N(w.shape.burst) {
 			go func() { w.check(a.call(context.Background())) }()
 		}
 		go a.read(oneOf(a.calls[max(0, len(a.calls)-4):]...).Key)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -94,7 +95,9 @@ func (m *machine) end(kernelLives bool) {
 	m.process = 0
 	m.world.network.release(m, kernelLives)
 	m.disk.unlock()
-	m.world.ballots.LoseMemory()
+	if holdsVotes := !slices.Contains(m.world.others, m); holdsVotes {
+		m.world.ballots.LoseMemory()
+	}
 }
 
 // await returns when the process next reaches a moment, or a while later if it does not.

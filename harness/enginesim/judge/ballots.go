@@ -89,7 +89,7 @@ func (b *Ballots) LoseSignatures(validator int) {
 	b.LoseMemory()
 }
 
-// LoseMemory is for the end of any node's process, which may have been the last to hold a lost vote.
+// LoseMemory is for the end of any validator's process, which may have been the last to hold a lost vote.
 func (b *Ballots) LoseMemory() {
 	maps.DeleteFunc(b.binding, func(_ Place, vote Vote) bool { return b.lost[vote] })
 }
