@@ -232,8 +232,8 @@ func (n *upgrading) raiseRules(member string) {
 	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
 }
 
-// trouble is what a ledger outlasts with no sign to its apps: a double vote, or a span that one build cannot use.
-var trouble = regexp.MustCompile("conflicting vote|it is damaged|the archive has another")
+// trouble is what a ledger outlasts with no sign to its apps: a double vote, or data that one build cannot use.
+var trouble = regexp.MustCompile("conflicting vote|different data|it is damaged|the archive has (another|a wrong copy)")
 
 func (n *upgrading) checkLogs() {
 	for _, p := range n.Group.Processes() {

@@ -15,7 +15,8 @@ func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
 
 	keys, aside := o.Layout.SigningKeys(o.Network().Ledger("port"), 2), filepath.Join(o.TempDir(), "validators")
 	o.Stop("port.node2")
-	o.Eventually("doctor", "process down: port.node2", "one more failure halts it", "2 problems")
+	o.Eventually("doctor", "one more failure halts it")
+	diagnoses(o, "process down: port.node2; lost redundancy: port")
 	o.Must(os.Rename(keys, aside))
 	o.Must(os.Mkdir(keys, 0o700))
 	o.Start("port.node2")
