@@ -76,6 +76,8 @@ func newCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cl
 
 // startCluster starts every node. Whatever the test does, no validator may contradict itself.
 func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cluster {
+	generating.Lock()
+	defer generating.Unlock()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	c := &cluster{t: t, ctx: ctx, layout: netfile.In(t.TempDir()), edit: edit, stops: make([]func() error, validators)}
 	c.ended = make([]atomic.Bool, validators)
@@ -89,8 +91,6 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 			t.Log(c.log.String())
 		}
 	})
-	generating.Lock()
-	defer generating.Unlock()
 	services := []netfile.Service{{Name: "pay", Contract: "echo", Callers: []string{"*"}}}
 	var err error
 	c.network, err = netfile.Generate(c.layout, netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{
