@@ -18,8 +18,8 @@ The price is a second compilation of every dependency, which took 270 s of CPU w
 busy machine. The edits also name lines of Go's source, so a new Go may need some brought up to date.
 
 A crash is a process whose goroutines are never scheduled again, so no deferred function runs. Each run has an operating-system process
-of its own and no collector, and takes about 300 MB. One seed with large payloads and many resends took 12 GB, so the apps are now
-bounded, and the largest of 200 takes 1.4 GB. Those 200 took 285 s of CPU, on a machine with four times more work than cores.
+of its own and no collector, and takes about 300 MB. One seed with large payloads and many resends took 12 GB, so only a few calls are
+now large, and the largest of 200 took 1.4 GB. Those 200 took 285 s of CPU, on a machine with four times more work than cores.
 
 ## What it took to replay
 
@@ -76,5 +76,9 @@ checks both, and no longer checks a bare read across a restart.
 |---|---|---|
 | 79 | A precommit that travelled only inside a decision was not seen. | Decisions are read too. |
 | 108 | The last reading of a node's history met a connection that was already doomed. | It is tried again. |
-| 100 | A validator lost its signatures, the last node that held its proposal stopped, and it proposed again. No node could have known. | Such a vote binds only while a running node may hold it. The validator counts as faulty for that height either way. |
+| 100 | A validator lost its signatures, the last node that held its proposal stopped, and it proposed again. No node could have known. | Such a vote binds until any validator's process ends, and again once it is seen again. The validator counts as faulty for that height either way. |
 | 47, 193 | Apps offered a rationed handler more calls than it could save in the minute allowed. The ledger saved two a second throughout. | Those shapes get a second more for each unanswered call. |
+
+For a while the apps also stopped at 64 unanswered calls, to save memory. With that cap and no extra seconds, 400 seeds passed, saved
+36,159 calls and took at most 1.2 GB. With the seconds and no cap they passed, saved 49,190 and took 1.9 GB. One was enough, and the
+cap went, since it held back the load in just the runs where a ledger was in trouble.

@@ -9,7 +9,8 @@ and was quicker than the real one. The checker now replays each pair's verdicts 
   verdict before. Nothing announces a contract's call, so the bound there is two blocks before the source saved it, and the
   call must have asked to stall for longer than the limit, or send a follow-on call.
 - W4's margin depends on whether the worker was voting, which no block shows. The checker grants the margin after every
-  expiry, so it accepts a little more than the rule.
+  expiry once the worker has been shown a call of the pair, so it accepts a little more than the rule. The worker's record of what
+  it was shown first lay on its disk. `worker-storm.toml` wipes that, and 123 sound verdicts were called wrong. It now lies beside it.
 - The limits and the interval come from the scenario. Read from the ledger, they would be the suspect's own word.
 
 ## Where the liar stands
