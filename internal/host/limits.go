@@ -193,6 +193,10 @@ func (h *handlers) overrun(
 		if most == 1 || long.took < took/time.Duration(2*len(h.timings)) {
 			continue
 		}
+		// A Send needs its proof here too, or a run that is still going while the rest of the process is not paused.
+		if t.doubted && (t != inHand || h.looks < warnAfterLooks) {
+			continue
+		}
 		each := max(t.recent.each(), long.took/time.Duration(t.recent.count+1))
 		if most == 0 || most > uint64(overrunShares*h.share/max(1, each)) {
 			t.recent, t.doubted, names = long, false, append(names, work.Service)

@@ -115,3 +115,19 @@ func TestPausesOfAStarvedMachineOverrunNoBlock(t *testing.T) {
 		t.Errorf("%v are blamed, though one took two thirds of the block's time", got)
 	}
 }
+
+func TestPausesOverrunNoQuickSend(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Send", 3000, time.Microsecond)
+	h.ran(1, "one", "Send", 3, 300*time.Millisecond)
+	h.blames(1, nil)
+	h.looks = 1
+	h.blames(1, nil)
+	h.expect(1, "three runs were descheduled", 0, trialRuns, trialRuns)
+	h.looks = warnAfterLooks
+	h.blames(1, nil, "one")
+
+	h.looks = 0
+	h.ran(2, "two", "Send", provingRuns, 100*time.Millisecond)
+	h.blames(2, nil, "two")
+}

@@ -47,7 +47,9 @@ func (n *node) steer() (err error) {
 		}
 	}
 	n.machine.outlook.Store(view)
-	n.judgeTrial(view.patience * 3 / 4)
+	// A later round's block usually has limits, so what is slow in it is more likely this machine.
+	rounds := time.Duration(1 + n.round())
+	n.judgeTrial(view.patience * 3 / 4 * rounds * rounds)
 	n.settleDoubt()
 	n.propose()
 	if n.at.height != b.height {
