@@ -65,6 +65,7 @@ type node struct {
 	reportedAt time.Time
 	askedFor   lack
 	askedAt    time.Time
+	askGap     time.Duration
 
 	// shown is what the host was last told of the validators. doubleSigners are keys of the present set.
 	shown         *ledgerv1.Validators

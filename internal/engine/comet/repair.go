@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// longestAskGap bounds the wait between two requests for the same thing, which doubles each time.
+const longestAskGap = 2 * time.Second
+
 // lack is something that a node waits for from its peers.
 type lack struct {
 	height int64
@@ -42,14 +45,16 @@ func (n *node) repair() {
 	default:
 		return
 	}
+	// An answer holds every vote of the height, so asking at one pace would bury nodes that are merely slow.
+	gap := patience / 4
 	if lacking == n.askedFor {
-		overdue = later(overdue, n.askedAt.Add(patience/4))
+		overdue, gap = later(overdue, n.askedAt.Add(n.askGap)), min(2*n.askGap, longestAskGap)
 	}
 	if !n.due(overdue) {
 		return
 	}
-	n.askedFor, n.askedAt = lacking, time.Now()
-	n.due(n.askedAt.Add(patience / 4))
+	n.askedFor, n.askedAt, n.askGap = lacking, time.Now(), gap
+	n.due(n.askedAt.Add(gap))
 	n.broadcast(askMessage, lacking.height, nil)
 	if lacking.kind == attestationMessage {
 		return
