@@ -5,6 +5,8 @@ NODE    := examples/typescript/node_modules
 # These are the packages whose goroutines share the most.
 CONCURRENT := ./client/... ./internal/engine/... ./internal/host/... ./internal/relay/... ./internal/storage/... \
 	./internal/transport/...
+# On two cores with nothing compiled yet, the slowest packages come near Go's default of ten minutes.
+TIMEOUT := -timeout 30m
 
 .PHONY: verify test race dist
 
@@ -17,10 +19,10 @@ verify: $(LINT) $(NODE)
 	mypy --strict --cache-dir=/dev/null experiments/*/*.py examples/python/*.py
 
 test: $(NODE)
-	for module in $(MODULES); do go -C $$module test ./... || exit 1; done
+	for module in $(MODULES); do go -C $$module test $(TIMEOUT) ./... || exit 1; done
 
 race:
-	go test -race $(CONCURRENT)
+	go test -race $(TIMEOUT) $(CONCURRENT)
 
 dist:
 	deploy/package
