@@ -171,7 +171,7 @@ it ran none of those. A model that wrote none of the fixes added a schedule for 
 |---|---|---|
 | A ledger with no archive that lost all its data made a second block 1 beside a live peer, and called an executed call withdrawn. It took nine rotations, or one before the upgrade. | By reading, then with real processes. Peers kept attestations for eight roots, and an empty disk can check only the first. | Fixed, and both reproductions now get no answer. |
 | On a full, failed or deleted disk a node stopped working but did not exit. One logged 1,478,491 lines in 78 s, and its ledger halted when another validator paused. | `--bad-disks`. Closing the history waited for a flush of its index, which Pebble retries for ever. | Fixed. |
-| On a starved machine, quick handlers overrun a block's trial in round after round. Each refusal throws the work away, so blocks took 10 s and more. | `--aimed` and the default schedule. | Open. |
+| On a starved machine, quick handlers overrun a block's trial in round after round. Each refusal throws the work away, so blocks took 10 s and more. | `--aimed` and the default schedule. | Changed twice. The first change was not enough, and the second has not met such a load: see [the last runs](#the-last-runs). |
 | A copy of the state starts from nothing at each restart. When it outlasts the gap between faults, a second and a third validator lose their disks before the first is whole. | `--aimed`, where 374 MB took 11 s, and `--storm`. | Open. |
 
 One guess was wrong. A gateway that stays up while all four validators go back, with no peer to know better, was expected to follow
@@ -200,9 +200,48 @@ All on imitated hosts, two at a time, on 32 cores that others kept at a load of 
 | `--bucket` | `cb0a5ce` | 265,920 | 4.5 s | 0 |
 | `--disks` | `cb0a5ce` | 329,040 | 8.2 s | 0 |
 
+### The last runs
+
+A model that wrote neither the product nor the audit ran each schedule at most once on a commit, three at a time. Load is the
+mean of the machine's load average, on 32 cores. Silences under 5 s are not recorded, and the limit is 15 s.
+
+| Schedule | Product at | Calls | Longest wait | Longest silence | Load | Breaches |
+|---|---|---|---|---|---|---|
+| none | `9878453` | 482,068 | 9.6 s | 20.4 s | 160 | **recovery** |
+| `--storm` | `9878453` | 277,536 | 6.7 s | 9.4 s | 175 | 0 |
+| `--aimed` | `9878453` | 921,692 | 11.1 s | 7.5 s | 135 | 0 |
+| `--liars` | `9878453` | 254,857 | 5.8 s | 6.6 s | 45 | 0 |
+| `--bad-disks` | `9878453` | 235,807 | 6.2 s | 11.8 s | 35 | 0 |
+| `--upgrade` | `9878453` | 249,028 | 4.1 s | | 33 | 0 |
+| `--snapshots` | `9878453` | 258,654 | 4.3 s | 10.0 s | 33 | 0 |
+| `--bucket` | `9878453` | 266,248 | 4.1 s | | 33 | 0 |
+| none | `121c6d8` | 639,774 | 5.8 s | 9.8 s | 31 | 0 |
+| `--aimed` | `121c6d8` | 923,693 | 6.7 s | | 26 | 0 |
+| `--liars` | `121c6d8` | 254,901 | 6.0 s | | 30 | 0 |
+| `--storm` | `121c6d8` | 278,121 | 5.1 s | | 21 | 0 |
+| `--disks` | `121c6d8` | 329,701 | 6.0 s | | 21 | 0 |
+| `--large-blocks` | `121c6d8` | 1,148,857 | 10.4 s | 7.7 s | 24 | 0 |
+| `--bad-disks` | `121c6d8` | 235,866 | 11.3 s | 10.5 s | 22 | 0 |
+| `--upgrade` | `121c6d8` | 248,914 | 4.1 s | | 24 | 0 |
+| `--snapshots` | `121c6d8` | 258,923 | 4.1 s | 9.2 s | 23 | 0 |
+| `--skip-block-syncs`, which must fail | `121c6d8` | 37,738 | | | 18 | Both CometBFT ledgers halted, and 15 checks failed. |
+
+- **The breach.** At a load of 265, one validator was paused for 8 s and then all four for 6 s, and one height stayed open through
+  both. Two nodes refused its first round for slow handlers, and a third refused the next two. `121c6d8` lets the tolerance grow with the round.
+- **The later pass does not test that change.** At a load of 31 the busy ledger's nodes refused no block for slow handlers, where they had logged 93 refusals.
+- Nodes logged conflicting votes only under `--liars`. At `9878453` those were counted by key, and came from one in each set of validators.
+- At `121c6d8`, `liars.toml` carried 600,791 calls through 11,340 lies with no violation or refusal, and the engine simulation passed seeds 3,001 to 4,000.
+- **No schedule ran on `5fa6498`,** the last change to the engine. There `TestPromises` passed with 9,303 calls, and so did seeds 4,001 to 4,300.
+
+**On separate machines**, at `5fa6498` and run by another model: 13 virtual machines saved 1,331,141 calls in six minutes, and no promise
+was broken. The faults were ten power losses of one host, three of all twelve, a pause and a cut, with no liar. The longest silence
+was 10.9 s. The judge then ran out of 16 GiB while saving the history, so none was kept.
+
+Reading the judge against the manual found the gaps that [the manual now lists](../docs/promises.md#what-it-does-not-cover).
+
 ### Tests that changed
 
-The same model read every change to an existing test from `7ef977a` to `2c75b64`, and two later ones to `restore_test.go`.
+The model that added the schedules read every change to an existing test from `7ef977a` to `2c75b64`, and two later ones to `restore_test.go`.
 
 | Change | Judgement |
 |---|---|
