@@ -100,6 +100,32 @@ on four cores, and each works for some milliseconds once a second. So I think th
 are large in a warm benchmark ([broker](broker-speed.md), [store](store-cost.md)) shrink here, and [holding](carriage.md) and [wake-ups](wake-ups.md) gave about a tenth each.
 Halving needs fewer distinct lines touched for each call, or fewer machines that run each one. Neither was built.
 
+## Runs on busy machines
+
+With 250 ms blocks, one slow host decides the tail. These are all the runs of `fast-blocks`, in ms. The first group's busiest host slowed down between its rows.
+
+| Hosts | Build | Busiest host | p50 | p99 | Lost slots | Refused |
+|---|---|---|---|---|---|---|
+| First 30 | 7ef977a | 83, 91, 78% | 717, 707, 661 | 1,529, 1,499, 1,098 | 5 in the last | 0 |
+| | 9878453, alternated with it | 69, 81, 66% | 464, 461, 456 | 814, 796, 788 | 1, 1, 0 | 1,082, 80, 0 |
+| | With the [fix for those refusals](slow-handlers.md) | 92, 91, 87% | 477, 471, 461 | 942, 929, 864 | 71, 43, 45 | 0 |
+| Second 30 | 7ef977a | 90, 91, 89% | 695, 681, 698 | 3,945, 6,235, 2,163 | 209, 228, 152 | 20,682, 12,117, 0 |
+| | 5fa6498, alternated with it | 87, 87, 88% | 475, 458, 461 | 1,537, 1,081, 1,574 | 42, 21, 57 | 0 |
+
+I feared that the fix had caused the lost slots. But one host was the busiest in every such run, and beside it 7ef977a lost four times as many. I did not get to run
+the builds before and after the fix side by side, so that is not settled.
+
+The first comparison on one machine ran three scenarios at once, while its host kept its cores waiting for 190 to 1,250 s in all in a run of 120 s. Three runs each:
+
+| | 7ef977a | 9878453 |
+|---|---|---|
+| Cores kept waiting, s | 1,245, 191, 268 | 1,047, 862, 631 |
+| `consortium-small`: mean excess, ms; CPU, µs | 1,042, 154, 144; 390, 260, 264 | 323, 124, 80; 271, 256, 233 |
+| `fast-blocks-small`: p50, ms; CPU, µs; refused | 1,198, 446, 460; 809, 629, 652; 13,291, 0, 0 | 625, 474, 452; 600, 597, 554; 625, 0, 0 |
+| `one-pair-replicated`: p50, ms; refused | 6,604, 4,468, 4,468; 623,543, 122,560, 112,262 | 4,408, 1,817, 2,861; 427,369, 0, 0 |
+
+The published runs of `consortium` are of 9878453. One more, of 5fa6498 and with no control, had a mean excess of 54 ms and 313 µs a call.
+
 ## Wrong guesses, and what failed
 
 - The first rule kept 4 MiB of a block's bytes free for the largest delivery. A ledger with blocks of 2 MiB then never had a part, and the test

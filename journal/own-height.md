@@ -83,7 +83,7 @@ late precommits, and then a slow validator looks dead for good.
 
 ## What it came to
 
-[Performance](../docs/performance.md#the-peak) has the runs. The time goal is met with half of its allowance to spare, and the CPU goal
+The peak's mean excess was 198, 211 and 140 ms, where the first release had over 5 s. The time goal is met with half of its allowance to spare, and the CPU goal
 is not: about 380 µs against 300.
 
 An early build gave 238 µs and 78 ms on one set of 30 machines, so 380 µs on the next set looked like a regression. The early build,
