@@ -112,7 +112,7 @@ With 250 ms blocks, one slow host decides the tail. These are all the runs of `f
 | Second 30 | 7ef977a | 90, 91, 89% | 695, 681, 698 | 3,945, 6,235, 2,163 | 209, 228, 152 | 20,682, 12,117, 0 |
 | | 5fa6498, alternated with it | 87, 87, 88% | 475, 458, 461 | 1,537, 1,081, 1,574 | 42, 21, 57 | 0 |
 
-I feared that the fix had caused the lost slots. But one host was the busiest in every such run, and beside it 7ef977a lost four times as many. I did not get to run
+I feared that the fix had caused the lost slots. But in each group the same host was the busiest in every such run, and beside it 7ef977a lost four times as many. I did not get to run
 the builds before and after the fix side by side, so that is not settled.
 
 The first comparison on one machine ran three scenarios at once, while its host kept its cores waiting for 190 to 1,250 s in all in a run of 120 s. Three runs each:
