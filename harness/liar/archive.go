@@ -7,6 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // spoilEvery is how often the liar looks for spans that are not its own.
@@ -17,7 +18,7 @@ const spoilEvery = 250 * time.Millisecond
 // a node, it deletes nothing.
 func (l *Liar) Spoil(ctx context.Context, a *archive.Archive, nodes int) {
 	s := spoiler{Liar: l, archive: a, nodes: nodes, own: map[string]bool{}, archived: map[uint64]bool{}}
-	for sleep(ctx, spoilEvery) {
+	for wake.Sleep(ctx, spoilEvery) {
 		for span := uint64(0); l.lying() && (span == 0 || s.archived[span-1]); span++ {
 			_ = s.spoil(ctx, span) // It tries again in the next round.
 		}

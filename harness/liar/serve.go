@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -155,7 +156,7 @@ func (c *call) withhold(truth proto.Message) proto.Message {
 		return &ledgerv1.CarryResponse{Echo: truth.Echo, CutsInUs: truth.CutsInUs}
 	}
 	c.liar.count(Withhold)
-	for c.liar.turnWith(c.caller).way == Withhold && sleep(c.ctx, lookEvery) {
+	for c.liar.turnWith(c.caller).way == Withhold && wake.Sleep(c.ctx, lookEvery) {
 		continue
 	}
 	return truth
@@ -171,16 +172,6 @@ func (c *call) delay(truth proto.Message, lag time.Duration) {
 	}
 	if wait > 0 {
 		c.liar.count(Delay)
-		sleep(c.ctx, wait)
-	}
-}
-
-// sleep reports whether ctx outlived the wait.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
+		wake.Sleep(c.ctx, wait)
 	}
 }

@@ -30,8 +30,11 @@ type parked struct {
 
 // park reports whether it has taken an envelope. If not, the caller must admit it.
 func (h *Host) park(encoded []byte, from origin) bool {
+	if !from.tacit || h.config.GossipLag == nil {
+		return false
+	}
 	sealed, err := envelope.Decode(encoded)
-	if err != nil || !from.tacit || h.config.GossipLag == nil {
+	if err != nil {
 		return false
 	}
 	var within time.Duration

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -147,8 +145,7 @@ func (s *session) confirmChain(
 	ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block,
 ) error {
 	for i, record := range records {
-		report := event.Report(previous, record)
-		if !chained(record) || !bytes.HasSuffix(lastStatement(record), report[:]) {
+		if !chained(record) || !reports(previous, record) {
 			return fmt.Errorf("block %d does not follow the one before", first+uint64(i))
 		}
 		previous = commitmentOf(record)

@@ -16,9 +16,14 @@ func Follows(previous, untrusted *ledgerv1.Block) error {
 	if previous != nil {
 		commitment = commitmentOf(previous)
 	}
-	report := event.Report(commitment, untrusted)
-	if chained(untrusted) && !bytes.HasSuffix(lastStatement(untrusted), report[:]) {
+	if chained(untrusted) && !reports(commitment, untrusted) {
 		return fmt.Errorf("the events of block %d are not those of its state statement", untrusted.GetHeight())
 	}
 	return nil
+}
+
+// reports is true if a block's state statement has its time and events, and the commitment of the block before.
+func reports(previous route.Hash, record *ledgerv1.Block) bool {
+	report := event.Report(previous, record)
+	return bytes.HasSuffix(lastStatement(record), report[:])
 }

@@ -108,7 +108,7 @@ func (t Tip) Pursue(
 	ctx context.Context, verifiers *route.Verifiers, sources []Source, silent map[string]error, found func(*Proof),
 ) {
 	for wait := firstRetry; len(silent) > 0 && wait <= lastRetry; wait *= 2 {
-		if wake.Sleep(ctx, wait); ctx.Err() != nil {
+		if !wake.Sleep(ctx, wait) {
 			return
 		}
 		sources = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return silent[s.Name] == nil })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"path/filepath"
-	"slices"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
@@ -47,8 +46,7 @@ func (p *process) isInShare(node, of int) bool {
 // sourcesOf lists where a starting node looks for later blocks. Its own ledger's nodes are among them, since what
 // they show each other in consensus may be by later validators.
 func sourcesOf(p *process, past history.Config) []hindsight.Source {
-	siblings := slices.Delete(ledger.NodesOf(p.Ledger), p.Index, p.Index+1)
-	nodes := append(peerNodes(p.Network, p.Ledger, p.isInShare), siblings...)
+	nodes := append(peerNodes(p.Network, p.Ledger, p.isInShare), keyringOf(p).Siblings...)
 	return append(nodeSources(nodes, p.PrivateKey), archiveSource(past))
 }
 
