@@ -18,7 +18,7 @@ Four things help these figures:
   finality and counts as excess. A few calls make an earlier block than their floor by it, and count as on floor.
 - CPU leaves out the load generator, which takes another 7 to 9 µs a call at the peak.
 
-CometBFT has neither the second nor the third. The [API](../docs/api.md#speed) has its own figures.
+CometBFT has neither the second nor the third. The [API](interfaces.md#each-interface-afterwards) has its own figures.
 
 ## Against the baseline
 

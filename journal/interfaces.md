@@ -48,3 +48,26 @@ the gateway's CPU: new pages for its log, and hashing.
 
 A lone look-up still makes six writes between three processes, because net/http sends the headers and the body apart in
 both directions. Writes are a fifth of what the gateway now spends on it.
+
+## Each interface afterwards
+
+One gateway, one pair, and simulated ledgers with 100 ms blocks. Every answer is checked, and the runs predate encryption between ledgers. All processes and the app ran on six cores of an AMD EPYC that other work kept busy, so the rates are low and vary more than the CPU does. Each cell is the median of three runs, with the worst in brackets. CPU is the gateway's, in µs a call.
+
+| Interface | 100 bytes: calls/s | CPU | 256 KiB: calls/s | CPU |
+|---|---|---|---|---|
+| `Call` in JSON, many callers | 9,150 (7,490) | 123 (138) | 241 (228) | 1,790 (2,140) |
+| `CallBatch` | 171,000 (127,000) | 2.0 (2.2) | 278 (222) | 1,370 (1,570) |
+| `CallStream`, through a `Sender` | 150,000 (103,000) | 2.3 (2.6) | 347 (186) | 1,140 (1,340) |
+| `Lookup`, one at a time | 1,370 (1,190) | 334 (370) | 524 (506) | 820 (1,000) |
+| `Lookup`, 256 callers | 10,200 (7,650) | 116 (128) | 1,400 (1,120) | 890 (960) |
+| `Outcomes`, from history | 576,000 (494,000) | 1.1 (1.3) | 956 (847) | 770 (830) |
+| one worker, from send to commit | 94,300 (77,900) | 3.0 (3.1) | 270 (210) | 1,630 (1,690) |
+| the reads of `ferry status`, on new connections | 153 (107) | 1,150 (1,500) | 154 (146) | 1,200 (1,200) |
+
+Sending the largest payloads is limited by the source ledger, which takes about twice the gateway's CPU.
+
+```sh
+go test ./internal/gateway -run NONE -bench '(Batch|Stream|Outcomes)/100B' -benchtime 1000000x
+```
+
+The other small-payload rows use 40,000 calls (5,000 for lone look-ups, 300,000 for workers), the 256 KiB ones 1,000, and `status` 200.
