@@ -17,7 +17,7 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// These are faults that other cross-ledger systems have shipped. docs/testing.md lists them all.
+// These are faults that other cross-ledger systems have shipped.
 
 func withTimeout(timeout time.Duration, ops []txn.Op) []txn.Op {
 	for i := range ops {

@@ -11,27 +11,27 @@ import (
 // Kind is one way to break a promise.
 type Kind string
 
-// docs/testing.md says which promise each kind breaks.
+// Each kind names the promise or rule that it breaks.
 const (
-	Lost             Kind = "lost call"
-	Gap              Kind = "gap"
-	Swapped          Kind = "out of order"
-	Repeated         Kind = "repeated"
-	Split            Kind = "split outcome"
-	Unsaved          Kind = "unsaved call decided"
-	Frozen           Kind = "frozen peer"
-	SavedTwice       Kind = "saved twice"
-	RefusedButSaved  Kind = "refused call saved"
-	Misheard         Kind = "client misinformed"
-	WrongExpiry      Kind = "wrong expiry"
-	WrongVerdict     Kind = "wrong verdict"
-	Altered          Kind = "altered call or result"
-	NotAtomic        Kind = "send not atomic"
-	Oversold         Kind = "ticket given twice"
-	WrongAccount     Kind = "wrong account"
-	WrongCounters    Kind = "wrong counters"
-	ClockRanBack     Kind = "block time ran back"
-	IncompleteRecord Kind = "incomplete record"
+	Lost             Kind = "lost call"              // P1: told saved, but in no finalized block
+	Gap              Kind = "gap"                    // P2
+	Swapped          Kind = "out of order"           // P2
+	Repeated         Kind = "repeated"               // P2
+	Split            Kind = "split outcome"          // P3: two witnesses disagree on how a call ended
+	Unsaved          Kind = "unsaved call decided"   // P4
+	Frozen           Kind = "frozen peer"            // P4: every ledger in a scenario is honest
+	SavedTwice       Kind = "saved twice"            // P6
+	RefusedButSaved  Kind = "refused call saved"     // P6
+	Misheard         Kind = "client misinformed"     // P1, P3: a gateway said what no ledger has
+	WrongExpiry      Kind = "wrong expiry"           // P3
+	WrongVerdict     Kind = "wrong verdict"          // P3: the call gave no cause for it
+	Altered          Kind = "altered call or result" // P4
+	NotAtomic        Kind = "send not atomic"        // R2
+	Oversold         Kind = "ticket given twice"     // P3: two votes spent one part of a worker's state
+	WrongAccount     Kind = "wrong account"          // P3: the escrow is not what the verdicts give
+	WrongCounters    Kind = "wrong counters"         // R1
+	ClockRanBack     Kind = "block time ran back"    // the evidence itself is unsound
+	IncompleteRecord Kind = "incomplete record"      // likewise
 )
 
 // Violation is one finding.

@@ -99,7 +99,7 @@ type endLine struct {
 	Digest        string  `json:"digest"`
 }
 
-// Export prints the record as JSON Lines, which docs/testing.md describes.
+// Export prints the record as JSON Lines. Each has a type, and the fields of one of the structs above.
 func (r *Record) Export(out io.Writer) error {
 	buffered := bufio.NewWriterSize(out, 1<<16)
 	e := exporter{Record: r, encoder: json.NewEncoder(buffered), names: make([]*linePair, len(r.Pairs))}

@@ -46,7 +46,7 @@ func (n Number) MarshalJSON() ([]byte, error) {
 	return []byte("null"), nil
 }
 
-// Report is the result of a run. docs/scenarios.md describes each key.
+// Report is the result of a run. docs/scenarios.md defines its terms.
 type Report struct {
 	Name string `json:"name"`
 	Seed int64  `json:"seed"`
