@@ -38,10 +38,20 @@ round, but a round that could still be decided gets half a patience more each ti
 ## Fewer syncs
 
 By step 2, nothing needs the record of round 0, so `last-signed` is now written there and not synced: two syncs fewer a block, and three for the proposer.
-The shortcut for a start at which every validator reports does need it, since a liar could hide a vote that a power cut took from the file. So a flag is
-synced once, before the first such write, and removed at a clean stop. A node that finds the flag takes no shortcut.
 
-Nodes of the second release skip no round. While one is among its peers a node syncs as before, so that it keeps the shortcut. With one validator
+## The shortcut that had to go
+
+At first a node also voted at once if every other validator had reported and shown no vote of its own. A flag on the disk, set before the first unsynced
+write, barred that after a crash. Then a test that restores two snapshots failed once, under the race detector: both nodes had precommitted in round 0, only each had heard the
+other, and both had forgotten. Everyone reported, nobody held a vote, and both voted again. No block was at risk, but a liar could as well have kept such a vote and hidden it.
+
+| Option | Verdict |
+|---|---|
+| Keep the shortcut for a node whose own record reaches the ledger's height | Not built. It leaves out only snapshots that are older than the last block. |
+| No shortcut where peers skip rounds | Chosen. It deletes the flag. A start of all validators together takes the "All four, and three" row below, about a second more. |
+
+Whether peers skip was first a field of their reports, so a liar could have brought the shortcut back by denying it. It now follows from the ledger's rules.
+Nodes of the second release skip no round, so under rules 2 a node syncs as before and keeps the shortcut. With one validator
 down as well, a mixed ledger waits for that one, or for the rest of the upgrade.
 
 ## Figures
@@ -54,7 +64,7 @@ Seconds from starting the killed nodes until about three more blocks, at 500 ms 
 | All four, and three | 3.4, 3.5, 3.5 | 3.9, 2.5, 2.5 |
 | Two, and one | 3.2, 3.5, 3.2 | 2.5, 2.5, 2.5 |
 
-The first row was 2.5 until a node stopped waiting for slow peers once all had reported.
+These are from before the shortcut went. The first row was 2.5 until a node stopped waiting for slow peers once all had reported.
 
 ## What went wrong
 

@@ -82,6 +82,8 @@ func (n *node) newBallot() {
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
 	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
+	n.standing.skipping = b.rules >= skippingRules
+	n.disk.lastSigned.lazy.Store(n.standing.skipping)
 }
 
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.

@@ -104,7 +104,6 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer func() { err = errors.Join(err, n.disk.close()) }()
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	n.standing = newStanding(n.disk.marked(), max(2, int64(time.Second/cfg.Interval)))
-	n.standing.unsure = n.disk.lastSigned.file.Unsure()
 
 	if err := n.openHost(); err != nil {
 		return err

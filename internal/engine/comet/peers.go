@@ -203,7 +203,7 @@ func (n *node) report() {
 	now := n.reported
 	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
 	now.Proofs = n.keys.prove(n.cfg.Key)
-	now.OneShort, now.Passed, now.Skips = n.standing.oneShort(), n.passed().number(), true
+	now.OneShort, now.Passed = n.standing.oneShort(), n.passed().number()
 	if height := n.standing.height; height != now.Height || n.reportedAt.IsZero() {
 		now.Height, now.Oldest = height, n.disk.recent.oldest(height)
 	}

@@ -14,6 +14,9 @@ import (
 // those rounds as they would on a timeout, with their locks. journal/fresh-rounds.md has the argument, which rests
 // on one invariant: no node enters a round until a quorum has voted in the one before, passed it, or gone further.
 
+// skippingRules is the first version of the rules under which every node leaves a round that another has passed.
+const skippingRules = 3
+
 // progress is how far the validators have come in the open ballot.
 type progress struct {
 	// reached is the last round that a quorum has come to, and left the last that anyone is done with, or -1.

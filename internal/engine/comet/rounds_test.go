@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/engine/watermark"
 )
 
 // snapshot copies a stopped node's data and keys, and returns the function that puts both back.
@@ -108,19 +107,15 @@ func TestThreeRestartAndTheOneThatDecidedHasLostItsData(t *testing.T) {
 	s.audit(0, s.save(0))
 }
 
-// Nodes 0 and 2 lose all that was not synced, so everyone reports and nobody shows the vote.
-func TestAPowerCutThatTakesAVoteFromItsRecordLeadsToNoOther(t *testing.T) {
+// Nodes 0 and 2 lose the vote, to a power cut or to old disks, so everyone reports and nobody shows it.
+func TestAVoteThatEveryoneHasForgottenLeadsToNoOther(t *testing.T) {
 	s := newSwitchboard(t, 4, nil)
 	s.settle()
 	synced, err := os.ReadFile(s.lastSigned(0))
 	s.check(err)
 	s.voteInPrivate()
-	flag := s.lastSigned(0) + watermark.FlagSuffix
-	_, err = os.Stat(flag)
-	s.check(err)
 	s.stop(s.all()...)
 	s.check(os.WriteFile(s.lastSigned(0), synced, 0o600))
-	s.check(os.WriteFile(flag, nil, 0o600))
 	for _, node := range []int{0, 2} {
 		s.check(os.Remove(filepath.Join(s.data(node), "consensus", "log")))
 	}

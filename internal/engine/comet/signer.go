@@ -51,7 +51,7 @@ func stepNumbered(number uint64) step {
 // fall short after a start, which standing allows for.
 type lastSigned struct {
 	// lazy lets the signatures of round 0 leave before they are synced. That saves two or three syncs a block,
-	// and a start after a crash then skips that round.
+	// and every start skips that round.
 	lazy atomic.Bool
 
 	mu       sync.Mutex

@@ -25,8 +25,6 @@ type report struct {
 	// Signed is the number of the last step that it has signed or passed, and Passed of the last that it has passed.
 	Signed uint64 `json:"signed"`
 	Passed uint64 `json:"passed"`
-	// Skips is false for a node of an earlier release, which leaves no round that another has passed.
-	Skips bool `json:"skips"`
 	// ClockUs is its machine's clock.
 	ClockUs int64 `json:"clock_us"`
 }
@@ -57,8 +55,9 @@ type standing struct {
 	// awaited is how many peers must report while the last block is from rules version 1, and otherwise zero.
 	// Such a block was shown as soon as one node had it, so no quorum can vouch for the ledger's height.
 	awaited int
-	// unsure says that a crash may have taken signatures of round 0 from its own record, which a liar could hide.
-	unsure bool
+	// skipping is set under rules that no node of the second release can run, so that every peer follows this node
+	// out of a round that it passes.
+	skipping bool
 	// early is set for the moment after a start in which a peer that runs may not yet have connected.
 	early bool
 	// searching is set while the sources outside the ledger are asked for later blocks.
@@ -144,7 +143,7 @@ func (s *standing) judge() {
 		s.cleared, s.doubtful = true, s.height+2
 	}
 	s.current = s.current || s.quorumTestifies(func(r *report) bool { return r.Decided <= s.height })
-	s.informed = s.informed || everyone && !s.unsure
+	s.informed = s.informed || everyone
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
 	ahead := s.count(func(p *heard) bool { return p.connected && p.Height > s.height+lag })
@@ -192,16 +191,6 @@ func (s *standing) lacksSigners() bool {
 	return allAreKnown && 3*s.signers <= 2*size
 }
 
-// allSkip reports whether every peer would follow this node out of a round that it passes.
-func (s *standing) allSkip() bool {
-	for _, p := range s.peers {
-		if !p.Skips {
-			return false
-		}
-	}
-	return true
-}
-
 // forgetful reports whether this node lacks a block that it once signed or published.
 func (s *standing) forgetful() bool { return s.height < s.marked }
 
@@ -246,9 +235,12 @@ func (s *standing) others(test func(*heard) bool) map[address]bool {
 func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)) }
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
-// Unless it is informed, it signs at the doubtful heights only in a fresh round.
+//
+// At the doubtful heights it signs only in a fresh round: a peer can forget or hide a vote. Where peers may skip no
+// round, their word that they hold none has to do.
 func (s *standing) maySign(height int64, inFreshRound bool) bool {
-	return s.cleared && !s.lagging && height > s.proven && (height > s.doubtful || s.informed || inFreshRound)
+	cannotRepeat := height > s.doubtful || inFreshRound || s.informed && !s.skipping
+	return s.cleared && !s.lagging && height > s.proven && cannotRepeat
 }
 
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.

@@ -39,7 +39,6 @@ func (n *node) steer() (err error) {
 		n.stopMachine()
 		return err
 	}
-	n.disk.lastSigned.lazy.Store(n.standing.allSkip())
 	view := n.outlook()
 	if n.machine == nil {
 		if err := n.startMachine(view); err != nil {

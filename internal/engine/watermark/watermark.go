@@ -45,14 +45,9 @@ type File struct {
 
 	disk vfs.FS
 	path string
-	// flagged says that the flag of Note is on the disk, and unsure that it was found there with no mark made since.
-	flagged, unsure bool
 	// staged says that the mark awaits its Sync.
 	staged bool
 }
-
-// FlagSuffix names a file beside a watermark, which is there while a loss of power could take marks from it.
-const FlagSuffix = ".unsynced"
 
 // Open reads the watermark at path on a disk, usually vfs.Default, and keeps every other opener out.
 // If there is none, keys that are unused get one at height 0; otherwise the error wraps fs.ErrNotExist.
@@ -108,11 +103,6 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 	if mark, ok := decode(contents[(1-f.slot)*slotBytes:]); ok {
 		f.previous = mark
 	}
-	if _, err := disk.Stat(path + FlagSuffix); err == nil {
-		f.flagged, f.unsure = true, true
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	// A killed process may have left the file, or its last mark, in the page cache alone.
 	return errors.Join(f.file.Sync(), f.syncDir())
 }
@@ -124,10 +114,6 @@ func (f *File) syncDir() error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
-
-// Unsure reports whether marks that were only noted may be lost: the file was not closed after them, and has had no
-// mark since.
-func (f *File) Unsure() bool { return f.unsure }
 
 // Mark returns the last mark.
 func (f *File) Mark() Mark { return f.mark }
@@ -157,20 +143,8 @@ func (f *File) Sync() error {
 	return f.file.SyncData()
 }
 
-// Note is Advance without the sync. Until Close, a loss of power may take this mark, and the file is then Unsure.
-func (f *File) Note(mark Mark) error {
-	if !f.flagged {
-		flag, err := f.disk.Create(f.path+FlagSuffix, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(flag.Sync(), flag.Close(), f.syncDir()); err != nil {
-			return err
-		}
-		f.flagged = true
-	}
-	return f.write(mark, false)
-}
+// Note is Advance without the sync, so a loss of power may take this mark.
+func (f *File) Note(mark Mark) error { return f.write(mark, false) }
 
 func (f *File) write(mark Mark, sync bool) error {
 	if mark == f.mark {
@@ -185,25 +159,18 @@ func (f *File) write(mark Mark, sync bool) error {
 	if err == nil && sync {
 		err = f.file.SyncData()
 	}
-	// A sync that follows a failed one may succeed with nothing written, so the flag must then stay.
-	f.unsure = err != nil
 	if err == nil {
 		f.previous, f.mark, f.slot = f.mark, mark, slot
 	}
 	return err
 }
 
-// Close syncs what was noted, and releases the file.
-func (f *File) Close() (err error) {
+// Close releases the file.
+func (f *File) Close() error {
 	if f.file == nil {
 		return f.lock.Close()
 	}
-	if f.flagged && !f.unsure {
-		if err = f.file.SyncData(); err == nil {
-			err = f.disk.Remove(f.path + FlagSuffix)
-		}
-	}
-	return errors.Join(err, f.file.Close(), f.lock.Close())
+	return errors.Join(f.file.Close(), f.lock.Close())
 }
 
 func (m Mark) encode() []byte {

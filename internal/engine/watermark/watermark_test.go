@@ -92,28 +92,17 @@ func TestOneSignerAtATime(t *testing.T) {
 	}
 }
 
-func TestAFileThatMayHaveLostANoteSaysSo(t *testing.T) {
+func TestAPowerCutTakesANotedMarkAndLeavesTheOneBefore(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+	f, err := Open(disk, "watermark", true)
+	if err == nil {
+		err = errors.Join(f.Advance(markAt(1)), f.Note(markAt(2)))
 	}
-	reopen := func(wantHeight uint64, wantUnsure bool) *File {
-		t.Helper()
-		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		f, err := Open(disk, "watermark", true)
-		must(err)
-		if f.Mark().Height != wantHeight || f.Unsure() != wantUnsure {
-			t.Fatalf("at %d, unsure: %v", f.Mark().Height, f.Unsure())
-		}
-		return f
+	if err != nil || f.Mark() != markAt(2) {
+		t.Fatal(f, err)
 	}
-	f := reopen(0, false)
-	must(errors.Join(f.Advance(markAt(1)), f.Note(markAt(2))))
-	must(reopen(1, true).Close())
-	f = reopen(1, true) // a stop with no new mark settles nothing
-	must(errors.Join(f.Note(markAt(3)), f.Close(), f.syncDir()))
-	reopen(3, false)
+	f, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "watermark", true)
+	if err != nil || f.Mark() != markAt(1) {
+		t.Fatal(f, err)
+	}
 }

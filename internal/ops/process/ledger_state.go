@@ -11,7 +11,7 @@ import (
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
-	"watermark", "last-signed", "last-signed.unsynced", "last-signed.json", "last-passed",
+	"watermark", "last-signed", "last-signed.json", "last-passed",
 	"network", "decryption", "decryption-shared-with",
 }
 
