@@ -21,6 +21,7 @@ const (
 // strain is how late most ledgers are answering this relay. When machines are starved everything is late, and
 // every retry, takeover and new connection takes their CPU from the work that is waited for. So all the relay's
 // waits grow by the strain. It is that of a quarter of the links, so no few ledgers can raise it.
+// See journal/relays-on-nodes.md.
 type strain struct{ value, measuredAt atomic.Int64 }
 
 // delay is how much longer than its round trip a link's last answer took.

@@ -7,7 +7,7 @@
 // would make of the state, its pending cursor or sequence, is only a hint. It is worked out again from
 // the state after every block and every loss, and lapses when the queue does not move.
 //
-// Queues are bounded apart, so no route or signer can use up another's room (R9).
+// Queues are bounded apart, so no route or signer can use up another's room (R9). See journal/mempool.md.
 package mempool
 
 import (

@@ -23,7 +23,7 @@ const (
 // PartOf reads a record's description, and checks that it speaks of its own member alone.
 //
 // Every process reads every member's record, so this must be cheap for any bytes. Unlike Load, it therefore finds
-// no lines for its errors, and passes over fields that it does not know.
+// no lines for its errors, and passes over fields that it does not know. See journal/hostile-records.md.
 func PartOf(record *member.Record) (*Network, error) {
 	part, err := readPart(record)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 
 // Each change to the file of a running network starts a new edition, and takes nothing out of the
 // file. So a node that starts from an empty disk, however late, derives the genesis that its ledger had.
+// See journal/operating.md.
 
 // Former is a relay or gateway that was in the editions from Joined until just before Left.
 type Former struct {

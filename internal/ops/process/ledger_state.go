@@ -17,7 +17,7 @@ var stateFiles = []string{
 
 // checkState refuses a state directory that is missing, or that hides what the node wrote beside its keys.
 // To start without a watermark that exists could be to sign twice. Nothing is copied, since the copy left
-// behind would pass for the latest if the link were ever removed.
+// behind would pass for the latest if the link were ever removed. See journal/read-only-keys.md.
 func checkState(p *process) error {
 	keys, state := p.Layout.ProcessKeys(p.Name), p.Layout.NodeState(p.Name)
 	if state == keys {

@@ -17,7 +17,7 @@ type role struct {
 
 func (r *role) adopter() bool { return r.rank >= Watchers }
 
-// turn is the multiple of the wait that this relay lets pass.
+// turn is the multiple of the wait that this relay lets pass. See journal/ownership.md.
 func (r *role) turn() time.Duration { return time.Duration(min(max(r.rank, 1), Watchers)) }
 
 // patience is the factor by which recent false alarms lengthen the wait.

@@ -6,7 +6,7 @@
 //
 // The unit that is ranked is a source with a group of its destinations. The
 // routes of one unit share their relays, so a block reaches an owner in one
-// message and its header is verified once for all of them.
+// message and its header is verified once for all of them. See journal/ranking.md.
 package rank
 
 import (

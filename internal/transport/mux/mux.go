@@ -11,6 +11,7 @@
 //   - A peer that goes silent loses the connection, and every call on it fails as unavailable.
 //
 // Calls carry protobuf messages and end with a code and a text. There are no headers or error details.
+// See journal/transport.md.
 package mux
 
 import (

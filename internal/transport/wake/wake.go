@@ -1,5 +1,5 @@
 // Package wake has the two ways in which a goroutine rests, until it is signalled or for a time, and spaces the
-// wake-ups that the Go runtime makes by itself.
+// wake-ups that the Go runtime makes by itself. See journal/wake-ups.md.
 package wake
 
 import (

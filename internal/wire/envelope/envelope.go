@@ -6,6 +6,7 @@
 //
 // The public-key step is HPKE (RFC 9180) with X25519 and HKDF-SHA256. It exports one AES-256-GCM key,
 // a context, which serves many envelopes. Each envelope names its context, so each can be opened alone.
+// See journal/privacy.md.
 package envelope
 
 import (

@@ -35,6 +35,7 @@ func ParentOf(ledger string, encoded []byte) *ferryv1.Parent {
 
 // ConcealParents returns a block's outcomes from a position on as its tree has them, with a salted hash in place
 // of each parent. A parent may name a third ledger, which the reader of a proof need not learn of (R18).
+// See journal/parents-and-verdicts.md.
 func ConcealParents(outcomes []byte, seed *route.Seed, position uint64) ([]byte, error) {
 	concealed := make([]byte, 0, len(outcomes))
 	for outcome, err := range Outcomes(outcomes) {

@@ -4,7 +4,7 @@
 // holds it until a release, when all that it holds travel in one write and have their headers checked together.
 // Relays know the timetable too, and so can tell a delivery that is held from one that nobody brought.
 //
-// The package has no clock. Time is a duration since any fixed origin.
+// The package has no clock. Time is a duration since any fixed origin. See journal/carriage.md.
 package hold
 
 import "time"

@@ -2,7 +2,7 @@
 //
 // A record proves itself to whoever has approved its key, so anyone may carry it. Of two records under one
 // key, that with the higher number stands. A ledger reads a record's relays and standing, and only stores
-// its description.
+// its description. See journal/membership.md.
 package member
 
 import (

@@ -24,7 +24,7 @@ func (r *Registry) BasisOf(change Change) Key {
 }
 
 // Bind ties a change to the registry that it was derived from, where the rules allow that. All that it copied from
-// there is then either true or never takes effect.
+// there is then either true or never takes effect. See journal/admin-changes.md.
 func (r *Registry) Bind(change Change) Change {
 	if r.Versions.Rules >= BasisRules {
 		change.Basis = new(r.BasisOf(change))

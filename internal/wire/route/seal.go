@@ -4,7 +4,7 @@
 // one attested seal proves every segment up to it (R10). A Receiver takes a delivery only if it
 // extends its cursor, so anyone may deliver anything at any time (R12).
 //
-// Nothing here has a clock or does I/O.
+// Nothing here has a clock or does I/O. See journal/route-proofs.md.
 package route
 
 import (

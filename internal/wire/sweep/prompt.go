@@ -3,7 +3,7 @@ package sweep
 import "time"
 
 // An idle relay cannot tell that the rest of the fleet is gone, but a ledger can: the surveys stop.
-// It then prompts relays to sweep out of turn, in waves, until one does.
+// It then prompts relays to sweep out of turn, in waves, until one does. See journal/sweep-prompts.md.
 const (
 	// Silence is how long a ledger goes unsurveyed before the first wave. It outlasts any one relay's minPeriod.
 	Silence = minPeriod + 2*fleetInterval
