@@ -7,7 +7,7 @@ import (
 )
 
 // A block's calls wait for its End, and not for the Work before it. So Work also does whatever End would have to do
-// for the steps so far. That changes no result.
+// for the steps so far. That changes no result. See journal/broker-speed.md.
 
 // prepareEnd follows each Work.
 func (b *Block) prepareEnd() {

@@ -18,7 +18,7 @@ type ruling struct {
 	result []byte
 }
 
-// decide writes the one verdict for the pair's next index, or holds the pair (R3).
+// decide writes the one verdict for the pair's next index, or holds the pair (R3). See journal/who-decides.md.
 func (b *Block) decide(p *pair) bool {
 	r := p.routes
 	if p.awaitsAck() {

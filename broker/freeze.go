@@ -71,7 +71,7 @@ func (b *Block) endPardon(peer string) {
 	}
 }
 
-// pardons reports whether a seal with this ack and time may be from before the peer's last thaw.
+// pardons reports whether a seal with this ack and time may be from before the peer's last thaw. See journal/thaw.md.
 func (s *state) pardons(r *peerRoutes, ack route.Cursor, attestedMs int64) bool {
 	p, granted := s.pardon(r)
 	if !granted || attestedMs > p.untilMs {

@@ -12,6 +12,7 @@ import (
 // holds each late pair to the calls that the peer answers in good time (R8).
 //
 // Only receipts count. A peer that is cut off or stalled sends none, and once it is back its queue shrinks.
+// See journal/fan-in.md.
 const (
 	// A survey of a route's receipts lasts at least this long, and has at least this many.
 	lagSurveyMs       = 750

@@ -14,7 +14,7 @@ const (
 )
 
 // Work is what one limit covers: a service's Send handler, or else its queued work, which is all its other handlers.
-// Queued work that is over its limit waits. A Send cannot, so its call is refused.
+// Queued work that is over its limit waits. A Send cannot, so its call is refused. See journal/slow-handlers.md.
 type Work struct {
 	Service string
 	Send    bool

@@ -12,6 +12,7 @@ const maxResealed = 1024
 
 // askReseal has End seal a route's waiting segments again. A peer that has replaced this ledger's trust
 // root by hand could otherwise never take those that the former validators attested (R14).
+// See journal/trust-by-hand.md.
 func (b *Block) askReseal(peer string) event.Result {
 	r := b.routesWith(peer)
 	switch {

@@ -10,6 +10,7 @@ import (
 
 // Callees share two of a call's windows: the caller's half of the route, and the route. The last part of
 // each is a reserve for those that answer, so that stuck ones cannot fill it, however many they are (R8).
+// See journal/block-space.md.
 const (
 	reserveParts = 8
 	// One callee may use the reserve while it holds at most this part of the reserve's size.

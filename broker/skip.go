@@ -10,7 +10,7 @@ import (
 // skipped is the failure of a run that the admin's order kept from starting. It counts as a panic.
 var skipped = &failure{text: codeSkipped, panicked: true}
 
-// skipping is a block's orders to skip calls (R23).
+// skipping is a block's orders to skip calls (R23). See journal/skipping.md.
 type skipping struct {
 	// orders are not checked until their calls come up.
 	orders map[skip.Call]skip.Order

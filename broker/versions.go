@@ -14,6 +14,7 @@ import (
 // This build runs the rules from OldestRules to NewestRules. Whatever changes the writes, events or
 // statements of any block takes the next number, and applies only where settings.versions.Rules has reached it.
 // That holds for a new kind of transaction, operation or change too: until then it must fail as it does today.
+// See journal/versions.md.
 const (
 	OldestRules = registry.FirstRules
 	NewestRules = 3

@@ -13,7 +13,7 @@ import (
 )
 
 // A vote needs about three blocks: one to show the call, one to carry the vote, and one for finality.
-// Short blocks do not make a worker quicker, so the margin is also counted in time.
+// Short blocks do not make a worker quicker, so the margin is also counted in time. See journal/workers.md.
 const (
 	firstMarginBlocks = 3
 	leastMargin       = 500 * time.Millisecond

@@ -12,7 +12,7 @@
 //   - Every attestation is verified before it is stored.
 //   - Only the ledger's own nodes are answered, and nothing runs while none of them is catching up.
 //
-// docs/storage.md is the operator's view.
+// docs/storage.md is the operator's view. See journal/catching-up.md.
 package catchup
 
 import (

@@ -15,6 +15,7 @@
 //   - The consensus port keeps no connection but with the ledger's own nodes.
 //
 // Start with driver.go, which has the one loop that owns the node's state. docs/cometbft.md is the operator's view.
+// See journal/own-height.md.
 package comet
 
 import (

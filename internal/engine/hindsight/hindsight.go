@@ -7,6 +7,8 @@
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof lapses when those validators hand over. Retired keys may sign any height.
 //   - A source that is silent delays a start by askWithin, and no more.
+//
+// See journal/later-blocks.md.
 package hindsight
 
 import (

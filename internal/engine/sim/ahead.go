@@ -14,7 +14,7 @@ import (
 
 // A large block takes longer to execute than its finality allows. So after one, the ledger opens the next
 // at once, with the time that its slot will have, and applies transactions as they arrive. The cut adds the
-// last of them and ends the block.
+// last of them and ends the block. See journal/large-blocks.md.
 const (
 	// aheadFromSteps take about a tenth of a second.
 	aheadFromSteps = 40_000

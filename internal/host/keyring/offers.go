@@ -8,7 +8,7 @@ import (
 
 // respite is how often one proposer may replace a key that this node finds sound. An honest one does so once, when
 // it hears that a node has left. Each new key turns away what is in flight, so one for every turn could shut a
-// distant route even if its secret were shared.
+// distant route even if its secret were shared. See journal/proposed-keys.md.
 const respite = time.Minute
 
 // Offer is a new key in a proposed block.

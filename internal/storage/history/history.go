@@ -10,6 +10,8 @@
 //     more of its siblings vouch for than may lie. Only if too few are left to vouch do attestations alone decide.
 //   - The proofs that the ledger still needs stay on the node.
 //   - The index can be deleted. It is made again from the blocks, the siblings and the archive.
+//
+// See journal/history.md.
 package history
 
 import (

@@ -20,7 +20,7 @@ const mostCopiedBlockBytes = 512 << 20
 
 // vouched returns a true manifest of a span without the node's own blocks. Any one node can write what it likes to
 // the archive, so enough siblings must have pinned the same. If they have pinned different copies, and the caller
-// may wait for the archive, the copies are read and compared.
+// may wait for the archive, the copies are read and compared. See journal/archive-trust.md.
 func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none archive.Manifest, err error) {
 	var pins []archive.Manifest
 	answered, unarchived := 0, 0

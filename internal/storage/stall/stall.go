@@ -2,6 +2,7 @@
 //
 // A disk that hangs gives no error, so a node would wait on it for good while its links and its
 // health check looked well. Reads are not watched: a node that cannot read cannot go on writing for long.
+// See journal/failing-disks.md.
 package stall
 
 import (

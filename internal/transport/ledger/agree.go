@@ -23,7 +23,7 @@ const (
 // sure to be at work while the ledger makes blocks.
 //
 // A client cannot tell a spare from a validator. So each spare asks for one more witness, for as long as the sound
-// validators can still provide them all.
+// validators can still provide them all. See journal/verified-reads.md.
 func thresholds(nodes []Node) (witnesses, quorum int) {
 	// A node that is moving is listed at both its addresses, and is still one witness.
 	names := map[string]bool{}

@@ -6,7 +6,7 @@
 //
 // Every byte that an answer rests on is under a checksum that is checked for that answer.
 //
-// A file is its pages, the first key of each page, the filter, and a footer.
+// A file is its pages, the first key of each page, the filter, and a footer. See journal/own-keys.md.
 package keyfile
 
 import (

@@ -2,6 +2,7 @@
 // signatures from more than two thirds of them over a header.
 //
 // The signed bytes include the hash of the whole set, so a signature counts under one trust root only.
+// See journal/signatures.md.
 package quorum
 
 import (
