@@ -14,7 +14,7 @@ Four things help these figures:
   `eager-apps`, below, is the peak without it.
 - A simulated block is synced and signed up to 200 ms before its finality, and a large segment's bytes set out then.
   Its proof never leaves early.
-- A simulated ledger holds a cut for up to 20 ms for a [forecast](../docs/engines.md#forecasts) delivery. The hold delays the block's
+- A simulated ledger holds a cut for up to 20 ms for a [forecast](forecasts.md) delivery. The hold delays the block's
   finality and counts as excess. A few calls make an earlier block than their floor by it, and count as on floor.
 - CPU leaves out the load generator, which takes another 7 to 9 µs a call at the peak.
 

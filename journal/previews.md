@@ -1,5 +1,14 @@
 # Previews, and what limits relay-loss.toml
 
+Previews and [forecasts](forecasts.md) have since been removed. Only the simulated ledger ever called either: CometBFT
+publishes a block as soon as it is attested, and cannot say ahead when that will be. Yet they took about 700 lines of the host,
+the relay and the wire, which every real ledger's deliveries ran through, and they flattered the simulated figures. What follows
+says what they gained, and [`experiments/previews`](../experiments/previews/README.md) has the code.
+
+A relay of the second release that carries from an old simulated ledger to a new one sends a preview that is ignored, times out,
+and fetches the delivery whole: a call of 60 KB took 3.5 s, against 1.2 to 1.6 s in the other mixes of old and new. Answering it
+with a gap would have saved those 2 s, but kept two messages on the wire for old simulators alone.
+
 ## The problem
 
 The first quiet runs of `relay-loss.toml` had a p99 excess near a second in most windows, but not because of the

@@ -37,7 +37,7 @@ shows how long each kind of hop took:
 | 100 | 100 or 110 | 20% | 97, 104 |
 
 So Ferry adds nothing that can be seen to the path; the 3 to 5 ms less is the hold for a
-[forecast](../docs/engines.md#forecasts). The detour is the whole cost, and it is not only time. A standby's wait follows
+[forecast](forecasts.md). The detour is the whole cost, and it is not only time. A standby's wait follows
 its *own* round trips. On a route inside one site, a local standby waits about 20 ms for an owner that needs 80 to 200,
 steps in, and wins; the owner yields, tries again later, and so on. That is where the duplicates come from.
 

@@ -42,7 +42,7 @@ func (c *call) dropDeliveries(request *ledgerv1.CarryRequest, way Way) error {
 			})
 		}
 	}
-	request.Deliveries, request.Previews, request.Attestations = nil, nil, nil
+	request.Deliveries = nil
 	if len(taken.Cursors) == 0 {
 		return nil
 	}
@@ -71,9 +71,6 @@ func (c *call) mislead(answer proto.Message) {
 		answer.Sweep = true
 		for _, head := range answer.Heads {
 			head.BusyMs = uint32(farOff.Milliseconds())
-		}
-		for _, forecast := range answer.Forecasts {
-			forecast.FinalInUs += farOff.Microseconds()
 		}
 	case *ledgerv1.SurveyResponse:
 		// No route seems to need a relay.

@@ -33,8 +33,8 @@ func rootOf(records []byte, salt merkle.Salt) route.Hash {
 }
 
 func (n *network) checkTape() {
-	n.Logf("the tape has %d bytes, with %d envelopes of which %d are previews, under %d keys", len(n.tape.said),
-		len(n.tape.envelopes), n.tape.previews, len(n.stolen))
+	n.Logf("the tape has %d bytes, with %d envelopes under %d keys", len(n.tape.said),
+		len(n.tape.envelopes), len(n.stolen))
 	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered,
 		[]string{"Exchange", "Info", "Survey"}) {
 		n.Errorf("a relay's empty request is answered by %v", answered)
@@ -102,8 +102,8 @@ func (n *network) guessSegments(secrets forbidden) {
 			links[string(salt)] = cursor.Link
 		}
 	}
-	if receipts < 100 || n.tape.previews == 0 {
-		n.Errorf("the tape has only %d receipts and %d previews", receipts, n.tape.previews)
+	if receipts < 100 {
+		n.Errorf("the tape has only %d receipts", receipts)
 	}
 }
 

@@ -23,10 +23,9 @@ import (
 // tape is all that the nodes have said to one registered relay.
 type tape struct {
 	mu sync.Mutex
-	// said has every response and error, and envelopes the deliveries and previews among them.
+	// said has every response and error, and envelopes the deliveries among them.
 	said      []byte
 	envelopes [][]byte
-	previews  int
 	// answered has the methods that did not refuse the relay.
 	answered map[string]bool
 }
@@ -43,7 +42,6 @@ func (t *tape) record(response proto.Message, err error) {
 		for _, head := range response.GetHeads() {
 			if len(head.GetDelivery()) > 0 {
 				t.envelopes = append(t.envelopes, head.GetDelivery())
-				t.previews += int(min(head.GetUpcoming(), 1))
 			}
 		}
 	}
@@ -56,7 +54,7 @@ type tap struct {
 	peers []string
 }
 
-// listen watches every route in both directions, with previews, until its stream breaks.
+// listen watches every route in both directions, until its stream breaks.
 func (t *tap) listen(ctx context.Context) {
 	stream, err := ledgerv1connect.NewLedgerServiceClient(t.link.Client).Carry(ctx)
 	if t.record(nil, err); err != nil {
@@ -66,7 +64,7 @@ func (t *tap) listen(ctx context.Context) {
 	var watches []*ledgerv1.Watch
 	for _, peer := range t.peers {
 		watches = append(watches,
-			&ledgerv1.Watch{Peer: peer, Interest: ledgerv1.Interest_INTEREST_DELIVERIES, Previews: true})
+			&ledgerv1.Watch{Peer: peer, Interest: ledgerv1.Interest_INTEREST_DELIVERIES})
 	}
 	for err = stream.Send(&ledgerv1.CarryRequest{Outgoing: watches, Incoming: watches}); err == nil; {
 		var response *ledgerv1.CarryResponse

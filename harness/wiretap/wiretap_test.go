@@ -158,7 +158,7 @@ func (n *network) wiretap(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
-// load keeps a call in flight on each of several lanes, both ways. Lane 0's are large enough for previews.
+// load keeps a call in flight on each of several lanes, both ways. Lane 0's are too large to be held.
 // A call that has begun is seen through, so that none is open when all have returned.
 func (n *network) load(ctx context.Context, running *sync.WaitGroup) {
 	for from, c := range n.clients {

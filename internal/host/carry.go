@@ -29,7 +29,6 @@ type carry struct {
 	outbox *outbox
 	// outgoing and incoming are the peers that it watches.
 	outgoing, incoming map[string]bool
-	previews           previews
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -109,8 +108,8 @@ func refusalOf(err error) error {
 }
 
 func (c *carry) handle(request *ledgerv1.CarryRequest) error {
-	if err := checkCount("deliveries", len(request.GetDeliveries())+len(request.GetPreviews())+
-		len(request.GetAttestations())+len(request.GetAnnouncements()), maxRequestTransactions); err != nil {
+	offers := len(request.GetDeliveries()) + len(request.GetAnnouncements())
+	if err := checkCount("deliveries", offers, maxRequestTransactions); err != nil {
 		return err
 	}
 	for _, raw := range request.GetAnnouncements() {
@@ -122,9 +121,6 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	if !request.GetTacit() {
 		c.unparkFor(c.outbox)
 	}
-	if err := c.expect(request.GetForecasts()); err != nil {
-		return err
-	}
 	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {
 		return err
 	}
@@ -133,12 +129,6 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	}
 	relay := c.chain.latest.Load().roles.relays[c.stream.key]
 	from := origin{client: true, carrier: relay, submitter: c.outbox, tacit: request.GetTacit()}
-	for _, raw := range request.GetPreviews() {
-		c.keepPreview(raw)
-	}
-	for _, attestation := range request.GetAttestations() {
-		c.counts.deliveries[c.completePreview(attestation, from).Admission].Add(1)
-	}
 	for _, raw := range request.GetDeliveries() {
 		if c.stream.ctx.Err() != nil {
 			break

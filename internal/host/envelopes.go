@@ -9,8 +9,8 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope
-// and keepPreview (R18). Blocks, and what the ledger's nodes pass to each other, are in the clear.
+// Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope (R18).
+// Blocks, and what the ledger's nodes pass to each other, are in the clear.
 
 // senders encrypt to each peer's latest key. A key counts from its admission to the mempool: its proof
 // has been checked by then, and the block only makes the node remember it.
@@ -69,13 +69,4 @@ func (h *Host) admitEnvelope(encoded []byte, from origin) *mempool.Candidate {
 func (h *Host) refuse(refusal *mempool.Candidate, from origin) *mempool.Candidate {
 	h.intake.with(func(*mempool.Pool) { h.intake.report(refusal, from) })
 	return refusal
-}
-
-// openPreview returns the delivery in an envelope of one segment, or nil. Many tiny segments would take
-// far more to hold than the bytes that they are counted for.
-func (h *Host) openPreview(encoded []byte) (delivery []byte) {
-	if sealed, err := envelope.Decode(encoded); err == nil && sealed.Segments() == 1 {
-		delivery, _ = sealed.Open(h.ring.Keys()...)
-	}
-	return delivery
 }

@@ -15,18 +15,13 @@ type watchers map[string][]watcher
 type watcher struct {
 	outbox     *outbox
 	deliveries bool
-	previews   bool
-}
-
-func watcherOf(box *outbox, watch *ledgerv1.Watch) watcher {
-	return watcher{box, watch.GetInterest() == ledgerv1.Interest_INTEREST_DELIVERIES, watch.GetPreviews()}
 }
 
 func (w watchers) set(box *outbox, watch *ledgerv1.Watch) {
 	peer := watch.GetPeer()
 	list := slices.DeleteFunc(w[peer], func(old watcher) bool { return old.outbox == box })
 	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		list = append(list, watcherOf(box, watch))
+		list = append(list, watcher{box, watch.GetInterest() == ledgerv1.Interest_INTEREST_DELIVERIES})
 	}
 	if w[peer] = list; len(list) == 0 {
 		delete(w, peer)
@@ -41,31 +36,21 @@ type feed struct {
 	heads    map[string]*ledgerv1.Head
 	// pushed is when each peer's head was published.
 	pushed map[string]time.Time
-	// upcoming are the previews of the blocks that have run and are not yet published, in order.
-	upcoming []upcoming
 }
 
 func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	peer, w := watch.GetPeer(), watcherOf(box, watch)
-	repeated := slices.Contains(f.watchers[peer], w)
-	if f.watchers.set(box, watch); watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		return
-	}
-	box.addHead(headOf(f.heads, peer))
-	for _, preview := range f.upcoming {
-		if w.previews && !repeated && preview.bare.GetPeer() == peer {
-			box.addHead(preview.to(w))
-		}
+	f.watchers.set(box, watch)
+	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		box.addHead(headOf(f.heads, watch.GetPeer()))
 	}
 }
 
-func (f *feed) publish(height uint64, heads map[string]*ledgerv1.Head, pushes []push) {
+func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.heads = heads
-	f.upcoming = slices.DeleteFunc(f.upcoming, func(u upcoming) bool { return u.height <= height })
 	now := time.Now()
 	for _, push := range pushes {
 		f.pushed[push.bare.GetPeer()] = now

@@ -6,10 +6,9 @@
 // the mempool. [Host.Prepare] and [Host.Publish] give it once it is final, durable and attested.
 //
 // Invariants:
-//   - Nothing of a block is shown before its Publish (R11), but for hints that prove nothing:
-//     cursors, sequences, forecasts, and previews of large segments.
-//   - No client can make the engine or another client wait, except within the limit that the engine gives
-//     [Host.AwaitForecast]. Signatures are checked outside all locks, and each stream has a bounded queue of its own.
+//   - Nothing of a block is shown before its Publish (R11), but for hints that prove nothing: cursors and sequences.
+//   - No client can make the engine or another client wait. Signatures are checked outside all locks, and each
+//     stream has a bounded queue of its own.
 //   - A caller's role is that of the last published registry, on open streams too.
 package host
 
@@ -151,7 +150,7 @@ func New(config Config) (*Host, error) {
 		feed:    feed{watchers: watchers{}, pushed: map[string]time.Time{}},
 		intake: intake{
 			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]carrier{},
-			expected: map[string]forecast{}, arrived: make(chan struct{}, 1),
+			arrived: make(chan struct{}, 1),
 		},
 		streams:   streams{open: map[*stream]struct{}{}},
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},

@@ -34,8 +34,6 @@ type intake struct {
 	// told is what watchers last heard of each route, and carriers the last relay to move each.
 	told     map[string]mempool.Route
 	carriers map[string]carrier
-	// expected is the last forecast of each route.
-	expected map[string]forecast
 	arrived  chan struct{}
 	// senders follow the keys in told.
 	senders *senders
@@ -166,13 +164,9 @@ type origin struct {
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
-	return h.admitScreened(from, func(pool *mempool.Pool) *mempool.Candidate { return pool.Screen(raw) })
-}
-
-func (h *Host) admitScreened(from origin, screen func(*mempool.Pool) *mempool.Candidate) *mempool.Candidate {
 	in := &h.intake
 	c := &mempool.Candidate{Admission: mempool.Full}
-	if !in.with(func(pool *mempool.Pool) { c = screen(pool) }) {
+	if !in.with(func(pool *mempool.Pool) { c = pool.Screen(raw) }) {
 		return c
 	}
 	c.Verify()
@@ -294,7 +288,6 @@ func copyCursor(c *ledgerv1.Cursor) *ledgerv1.Cursor {
 	return &ledgerv1.Cursor{
 		Peer: c.Peer, Pending: c.Pending, PendingLink: c.PendingLink, Included: c.Included, TrustRoot: c.TrustRoot,
 		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission,
-		Detail:    c.Detail,
-		Previewed: c.Previewed,
+		Detail: c.Detail,
 	}
 }

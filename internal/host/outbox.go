@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -27,7 +26,6 @@ type outbox struct {
 	heads        []*ledgerv1.Head
 	bodyBytes    int
 	cursors      []*ledgerv1.Cursor
-	forecasts    []forecast
 	echo         uint64
 	sweep        bool
 	announcement []byte
@@ -52,7 +50,6 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 		return
 	}
 	// Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if not.
-	b.heads = slices.DeleteFunc(b.heads, func(h *ledgerv1.Head) bool { return h.GetUpcoming() != 0 })
 	latest := lastOfEachPeer(b.heads)
 	var kept []*ledgerv1.Head
 	for i, h := range b.heads {
@@ -99,15 +96,6 @@ func lastOfEachPeer[T interface{ GetPeer() string }](notices []T) map[string]int
 	return last
 }
 
-// addForecast drops what a relay is too slow to use.
-func (b *outbox) addForecast(f forecast) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.forecasts) < queuedNotices {
-		b.forecasts = append(b.forecasts, f)
-	}
-}
-
 func (b *outbox) setEcho(echo uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -143,7 +131,7 @@ func (b *outbox) wakeIfFilled() {
 
 // idle needs the lock.
 func (b *outbox) idle() bool {
-	return len(b.heads)+len(b.cursors)+len(b.forecasts) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil
+	return len(b.heads)+len(b.cursors) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil
 }
 
 // next takes one response, or nil, and the number of bodies that were lost before it.
@@ -155,9 +143,6 @@ func (b *outbox) next() (response *ledgerv1.CarryResponse, shed int) {
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
 	response.Announcement, b.announcement = b.announcement, nil
-	if response.Forecasts, b.forecasts = tellForecasts(b.forecasts), nil; len(response.Forecasts) > 0 {
-		return response, shed // In a large response they would arrive late, and so tell a later time.
-	}
 	response.Sweep, b.sweep = b.sweep, false
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)

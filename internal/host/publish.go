@@ -40,20 +40,15 @@ type push struct {
 	bare *ledgerv1.Head
 	// delivery encrypts the segment when first called. Most nodes of a ledger have no relay to give it to.
 	delivery func() []byte
-	// attestation is set if delivery is only the preview.
-	attestation []byte
 }
 
-func (h *Host) newPush(segment broker.Sealed, proof route.Proof, preview []byte) push {
+func (h *Host) newPush(segment broker.Sealed, proof route.Proof) push {
 	seal, bodies := segment.Seal, [][]byte{segment.Body}
-	p := push{delivery: func() []byte { return preview }, attestation: proof.Attestation}
-	if preview == nil {
-		p = push{delivery: sync.OnceValue(func() []byte {
-			return h.encrypt(seal.Destination, segment.Previous, bodies, proof)
-		})}
-	}
+	p := push{delivery: sync.OnceValue(func() []byte {
+		return h.encrypt(seal.Destination, segment.Previous, bodies, proof)
+	})}
 	size := route.MaxDeliverySize(bodies, proof)
-	if preview != nil || h.feed.carried(seal.Destination) {
+	if h.feed.carried(seal.Destination) {
 		size = len(p.delivery())
 	}
 	p.bare = &ledgerv1.Head{
@@ -67,16 +62,9 @@ func (p push) to(w watcher) *ledgerv1.Head {
 	if !w.deliveries {
 		return p.bare
 	}
-	head := &ledgerv1.Head{Peer: p.bare.Peer, Segment: p.bare.Segment, Link: p.bare.Link, Bytes: p.bare.Bytes}
-	switch {
-	case p.attestation == nil:
-		head.Delivery = p.delivery()
-	case w.previews:
-		head.Attestation = p.attestation
-	default:
-		head.Delivery = complete(p.delivery(), p.attestation)
+	return &ledgerv1.Head{
+		Peer: p.bare.Peer, Segment: p.bare.Segment, Link: p.bare.Link, Bytes: p.bare.Bytes, Delivery: p.delivery(),
 	}
-	return head
 }
 
 func (h *Host) newPublication(final Final) *Publication {
@@ -108,9 +96,8 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 	if len(final.Segments) > 0 {
 		p.heads = maps.Clone(last.heads)
 		commitment := route.Commit(final.Block.GetStatements())
-		previews := h.feed.previewsOf(final.Block, commitment.Root())
 		for i, segment := range final.Segments {
-			next := h.newPush(segment, commitment.Prove(i, final.Block.GetAttestation()), previews[i])
+			next := h.newPush(segment, commitment.Prove(i, final.Block.GetAttestation()))
 			next.bare.BusyMs = uint32(final.Block.GetBusyUs() / 1000)
 			p.heads[next.bare.GetPeer()], p.pushes = next.bare, append(p.pushes, next)
 		}
@@ -131,7 +118,7 @@ func (h *Host) Publish(p *Publication) {
 		h.review()
 		h.sightings.Rotated(p.roles.registry.Rotations)
 	}
-	h.feed.publish(p.block.GetHeight(), p.heads, p.pushes)
+	h.feed.publish(p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
 	h.announceKey()
 	p.pushes = nil

@@ -151,7 +151,7 @@ func (l *link) serve(reached func()) error {
 			return err
 		}
 		echo := time.Duration(response.GetEcho())
-		s.heard(echo, response.GetCutsInUs())
+		s.heard(echo)
 		s.learnTimetable(response)
 		if now := l.relay.now(); echo > 0 && echo <= now {
 			l.delay.set(now, now-echo-s.shortestTrip())
@@ -186,11 +186,6 @@ func (l *link) dispatch(response *ledgerv1.CarryResponse) {
 		}
 	}
 	links := l.relay.view.Load().links
-	for _, forecast := range response.GetForecasts() {
-		if destination := links[forecast.GetPeer()]; destination != nil {
-			destination.stream.Load().forecast(l.name, forecast)
-		}
-	}
 	for _, head := range response.GetHeads() {
 		if t := l.relay.findTrack(ends{l, links[head.GetPeer()]}); t != nil {
 			t.head(head)

@@ -29,7 +29,7 @@ type metrics struct {
 
 	answers                      map[ledgerv1.Admission]prometheus.Counter
 	unverified, unqueued, tacit  prometheus.Counter
-	bytes, fetches, previews     prometheus.Counter
+	bytes, fetches               prometheus.Counter
 	takeovers                    *prometheus.CounterVec
 	handovers, sweeps, neglected prometheus.Counter
 	comparisons                  prometheus.Counter
@@ -62,7 +62,6 @@ func newMetrics(r *relay) *metrics {
 	m.tacit = deliveries.WithLabelValues("tacit")
 	m.bytes = counter("delivery_bytes_total", "Bytes of the deliveries sent.")
 	m.fetches = counter("fetches_total", "Reads of deliveries that the source had not pushed.")
-	m.previews = counter("previews_total", "Large segments passed on ahead of their attestation.")
 	m.takeovers = counters("takeovers_total", "Times that this relay began to carry a route.", "role")
 	for _, role := range roles {
 		m.takeovers.WithLabelValues(role)

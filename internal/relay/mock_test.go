@@ -3,7 +3,6 @@ package relay_test
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"slices"
 	"sync"
@@ -43,8 +42,6 @@ type mockLedger struct {
 	streams  map[*mockStream]bool
 	answers  map[ledgerv1.Admission]int
 	frozen   map[string]bool
-	// previewed counts the deliveries that came as a preview and an attestation.
-	previewed int
 	// infos counts the requests for a node's height.
 	infos int
 	// mute loses every response to a relay, full refuses every delivery, and
@@ -61,8 +58,6 @@ type mockStream struct {
 	outgoing, incoming map[string]ledgerv1.Interest
 	responses          chan *ledgerv1.CarryResponse
 	end                context.CancelFunc
-	// preview is the last that the relay sent.
-	preview []byte
 	// tacit is that of the request in hand.
 	tacit bool
 }
@@ -168,24 +163,6 @@ func (l *mockLedger) tell(full, bare *ledgerv1.Head) {
 	}
 }
 
-// prepare seals a segment and sends its preview. Until publish is called, it is no part of the route.
-func (l *mockLedger) prepare(peer string) (publish func(spoil func(attestation []byte))) {
-	l.seal(peer, []byte("large "+rand.Text()))
-	full, bare := l.head(peer), l.head(peer)
-	preview, sealed := l.delivery(peer, full.GetSegment()), l.outgoing[peer]
-	l.outgoing[peer] = sealed[:len(sealed)-1]
-	full.Attestation = slices.Clone(attestationIn(preview))
-	clear(attestationIn(preview))
-	l.tell(&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment(), Delivery: preview},
-		&ledgerv1.Head{Peer: peer, Upcoming: full.GetSegment()})
-	return func(spoil func([]byte)) {
-		if l.outgoing[peer] = sealed; spoil != nil {
-			spoil(full.GetAttestation())
-		}
-		l.tell(full, bare)
-	}
-}
-
 // push announces the route's last segment.
 func (l *mockLedger) push(peer string) {
 	full := l.head(peer)
@@ -278,18 +255,6 @@ func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 	response := &ledgerv1.CarryResponse{Echo: request.GetEcho()}
 	if s.tacit = request.GetTacit(); l.holds {
 		response.CutsInUs, response.HoldIntervalUs = []int64{0}, 1000
-	}
-	for _, preview := range request.GetPreviews() {
-		s.preview = preview
-	}
-	for _, a := range request.GetAttestations() {
-		if s.preview == nil {
-			l.notify(a.GetPeer(), s, a.GetSegment(), ledgerv1.Admission_ADMISSION_GAP)
-			continue
-		}
-		copy(attestationIn(s.preview), a.GetAttestation())
-		l.admit(s, s.preview)
-		l.previewed++
 	}
 	for _, encoded := range request.GetDeliveries() {
 		if s.node.drops {

@@ -148,9 +148,9 @@ func (n *network) interest(relay string) ledgerv1.Interest {
 	return ledgerv1.Interest_INTEREST_UNSPECIFIED
 }
 
-func (n *network) awaitInterest(relay string, want ledgerv1.Interest) {
+func (n *network) awaitCarrying(relay string) {
 	n.t.Helper()
-	n.await(fmt.Sprint(relay, " has ", want), func() bool { return n.interest(relay) == want })
+	n.await(relay+" carries", func() bool { return n.interest(relay) == deliveries })
 }
 
 // arrive waits until the destination has the whole route, and returns who brought the end of it.

@@ -10,10 +10,6 @@ import (
 
 // head passes the source's notice to the core.
 func (t *track) head(notice *ledgerv1.Head) {
-	if notice.GetUpcoming() != 0 {
-		t.step(func(now time.Duration) { t.upcoming(now, notice) })
-		return
-	}
 	head := decide.Head{
 		Segment: notice.GetSegment(), Size: int(notice.GetBytes()),
 		Busy: time.Duration(notice.GetBusyMs()) * time.Millisecond,
@@ -23,10 +19,6 @@ func (t *track) head(notice *ledgerv1.Head) {
 		head.Delivery = notice.GetDelivery()
 	}
 	t.step(func(now time.Duration) {
-		// Without its preview, an attestation is a bare head, and the core fetches the delivery.
-		if len(notice.GetAttestation()) > 0 && t.findPreview(head.Segment) != nil {
-			head.Delivery, head.Previewed = notice.GetAttestation(), true
-		}
 		t.told.head = head.Segment
 		t.core.Head(now, head)
 	})
@@ -35,7 +27,7 @@ func (t *track) head(notice *ledgerv1.Head) {
 // cursor passes the destination's notice to the core.
 func (t *track) cursor(notice *ledgerv1.Cursor) {
 	cursor := decide.Cursor{
-		Pending: notice.GetPending(), Blocked: blocked(notice), Previewed: notice.GetPreviewed(),
+		Pending: notice.GetPending(), Blocked: blocked(notice),
 		Carrier: t.carrier(notice.GetCarrier()), Offered: notice.GetOffered(), Answer: answerOf(notice.GetAdmission()),
 	}
 	copy(cursor.Link[:], notice.GetPendingLink())

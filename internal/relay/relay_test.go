@@ -21,7 +21,7 @@ const (
 func TestOwnerForwardsPushes(t *testing.T) {
 	n := newNetwork(t, 1, "a", "b")
 	r := n.start("relay-0")
-	n.awaitInterest("relay-0", deliveries)
+	n.awaitCarrying("relay-0")
 	for range 20 {
 		n.send("a", "b")
 	}
@@ -52,13 +52,13 @@ func TestHalfConnectedOwner(t *testing.T) {
 	order := n.order("b")
 	n.start(order[0])
 	n.start(order[1])
-	n.awaitInterest(order[0], deliveries)
+	n.awaitCarrying(order[0])
 	n.do(func() { n.ledgers["a"].mute[order[0]] = true })
 	if got := n.send("a", "b"); got != order[1] {
 		t.Errorf("carried by %s, want %s", got, order[1])
 	}
 	n.do(func() { n.ledgers["a"].mute[order[0]] = false })
-	n.awaitInterest(order[1], deliveries)
+	n.awaitCarrying(order[1])
 	n.sendUntil(order[1], heads)
 }
 
@@ -80,7 +80,7 @@ func TestOneSurvivorCarriesEverything(t *testing.T) {
 	}
 	n.do(func() { each(func(s, d string) { n.ledgers[s].seal(d, []byte("call")) }) })
 	each(func(s, d string) { n.arrive(s, d) })
-	n.awaitInterest(survivor, deliveries)
+	n.awaitCarrying(survivor)
 	if n.metric(r, "carried_routes", "adopter") == 0 {
 		t.Error("no route counts as adopted")
 	}
@@ -154,7 +154,7 @@ func TestRecovery(t *testing.T) {
 			n.send("a", "b")
 			n.do(func() { lose(n.ledgers["a"], n.ledgers["b"]) })
 			n.arrive("a", "b")
-			n.awaitInterest("relay-0", deliveries)
+			n.awaitCarrying("relay-0")
 			n.send("a", "b")
 		})
 	}
@@ -270,7 +270,7 @@ func TestASiteMovesTheRoute(t *testing.T) {
 	far.changes <- topology
 	near.changes <- topology
 	n.sendUntil(order[0], heads)
-	n.awaitInterest(order[1], deliveries)
+	n.awaitCarrying(order[1])
 }
 
 func TestRelayMustBeOnTheRoster(t *testing.T) {

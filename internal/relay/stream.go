@@ -38,9 +38,6 @@ type offer struct {
 	kind  offerKind
 	bytes []byte
 	tacit bool
-	// An attestation names its preview by source and segment.
-	source  string
-	segment uint64
 }
 
 // The kinds are in the order in which a ledger takes them from a request.
@@ -48,8 +45,6 @@ type offerKind uint8
 
 const (
 	announcementOffer offerKind = iota
-	previewOffer
-	attestationOffer
 	deliveryOffer
 )
 
@@ -75,8 +70,6 @@ type stream struct {
 	offers             []offer
 	queuedBytes        int
 	probing            bool
-	forecasts          []forecast
-	cuts               cuts
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
 	// asked is the last echo sent, and echoed the last that came back.
@@ -152,8 +145,8 @@ func (s *stream) queued(bytes int) {
 	wake.Raise(s.wake)
 }
 
-// heard notes a response, the time at which the request that it echoes was sent, and the ledger's plan.
-func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
+// heard notes a response, and the time at which the request that it echoes was sent.
+func (s *stream) heard(echo time.Duration) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,7 +154,6 @@ func (s *stream) heard(echo time.Duration, cutsInMicros []int64) {
 	if echo > 0 && echo <= now {
 		s.echoed = echo
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
-		s.cuts.learn(echo, now, cutsInMicros)
 	} else if s.clock.due(now) {
 		s.probing = true
 		s.queued(0)
@@ -208,7 +200,7 @@ func (s *stream) write(carry *ledger.Carry) {
 func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	asking := s.probing || len(s.outgoing)+len(s.incoming)+len(s.forecasts) > 0 ||
+	asking := s.probing || len(s.outgoing)+len(s.incoming) > 0 ||
 		slices.ContainsFunc(s.offers, func(o offer) bool { return !o.tacit })
 	if !asking && len(s.offers) == 0 {
 		return nil
@@ -220,9 +212,6 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		s.probing, s.asked = false, s.now()
 		request.Echo = uint64(s.asked)
 	}
-	if request.Forecasts = s.takeForecasts(); len(request.Forecasts) > 0 {
-		return request // In a large request they would arrive late, and so tell a later time.
-	}
 	count, bytes, last := 0, 0, announcementOffer
 	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes &&
 		s.offers[count].kind >= last; count++ {
@@ -231,11 +220,6 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		switch o.kind {
 		case announcementOffer:
 			request.Announcements = append(request.Announcements, o.bytes)
-		case previewOffer:
-			request.Previews = append(request.Previews, o.bytes)
-		case attestationOffer:
-			request.Attestations = append(request.Attestations,
-				&ledgerv1.Attestation{Peer: o.source, Segment: o.segment, Attestation: o.bytes})
 		case deliveryOffer:
 			request.Deliveries = append(request.Deliveries, o.bytes)
 		}
@@ -248,7 +232,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 func takeWatches(interests map[string]ledgerv1.Interest) []*ledgerv1.Watch {
 	var watches []*ledgerv1.Watch
 	for peer, interest := range interests {
-		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest, Previews: true})
+		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest})
 	}
 	clear(interests)
 	return watches

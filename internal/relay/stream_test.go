@@ -31,24 +31,21 @@ func TestQueueIsBounded(t *testing.T) {
 func TestRequestsKeepTheOrderOfOffers(t *testing.T) {
 	s := idleStream(t)
 	for i, kind := range []offerKind{
-		previewOffer, deliveryOffer, attestationOffer, deliveryOffer, previewOffer, attestationOffer,
+		announcementOffer, deliveryOffer, deliveryOffer, announcementOffer, deliveryOffer, announcementOffer,
 	} {
 		s.offer(offer{kind: kind, bytes: []byte{'a' + byte(i)}})
 	}
 	var got []byte
 	for request := s.take(); request != nil; request = s.take() {
-		for _, preview := range request.GetPreviews() {
-			got = append(got, preview...)
-		}
-		for _, attestation := range request.GetAttestations() {
-			got = append(got, attestation.GetAttestation()...)
+		for _, announcement := range request.GetAnnouncements() {
+			got = append(got, announcement...)
 		}
 		for _, delivery := range request.GetDeliveries() {
 			got = append(got, delivery...)
 		}
 		got = append(got, '|')
 	}
-	if string(got) != "ab|cd|ef|" {
+	if string(got) != "abc|de|f|" {
 		t.Errorf("got %s", got)
 	}
 }

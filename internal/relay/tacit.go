@@ -20,7 +20,7 @@ const (
 // mayBeTacit is false while anything awaits an answer, which would tell of an older cursor than the relay assumes.
 func (t *track) mayBeTacit(now time.Duration, parcel decide.Parcel) bool {
 	smooth := t.told.accepted >= acceptedToTrust && t.told.offeredAt == 0
-	small := parcel.Previewed == 0 && len(parcel.Bytes) < hold.MaxBytes && parcel.After+1 == parcel.Last
+	small := len(parcel.Bytes) < hold.MaxBytes && parcel.After+1 == parcel.Last
 	return smooth && small && t.to.takesTacit(now)
 }
 

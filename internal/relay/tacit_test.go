@@ -11,7 +11,7 @@ func TestR16ARouteRecoversFromATacitDeliveryThatIsRefusedOrLost(t *testing.T) {
 	a, b := n.ledgers["a"], n.ledgers["b"]
 	n.do(func() { b.holds = true })
 	r := n.start("relay-0")
-	n.awaitInterest("relay-0", deliveries)
+	n.awaitCarrying("relay-0")
 	sendUntilTacit := func() {
 		t.Helper()
 		for before, tries := n.metric(r, "deliveries_total", "tacit"), 0; ; tries++ {

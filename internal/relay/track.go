@@ -44,8 +44,6 @@ type track struct {
 	// fetching is the stream under which a read is running, if one is.
 	fetching *stream
 	carrying bool
-	// previews were passed on over the present streams, and await their attestations.
-	previews []preview
 	// vouch is owed to the siblings, once the lock is released.
 	vouch time.Duration
 	// The timer rings at ringAt, or not at all if that is zero.
@@ -89,11 +87,11 @@ func (t *track) advance(event func(now time.Duration)) {
 		return
 	}
 	if s := t.source.stream.Load(); s != t.from {
-		t.from, t.previews, t.announced, t.told.head = s, nil, nil, 0
+		t.from, t.announced, t.told.head = s, nil, 0
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
-		t.to, t.previews, t.told = s, nil, told{head: t.told.head}
+		t.to, t.told = s, told{head: t.told.head}
 		t.core.DestinationConnected(s != nil)
 	}
 	t.announce()
@@ -169,11 +167,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 }
 
 func (t *track) send(now time.Duration, parcel decide.Parcel, tacit bool) bool {
-	o, verify := offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit}, t.verify
-	if parcel.Previewed > 0 {
-		o.kind, o.source, o.segment, verify = attestationOffer, t.source.name, parcel.Last, t.verifyAttestation
-	}
-	if err := verify(parcel); err != nil {
+	if err := t.verify(parcel); err != nil {
 		// An unanswered delivery may hold a rotation, which only the destination can read (R14).
 		if parcel.After <= t.core.Status().Pending && !t.told.assumed {
 			t.relay.metrics.unverified.Inc()
@@ -181,7 +175,7 @@ func (t *track) send(now time.Duration, parcel decide.Parcel, tacit bool) bool {
 		}
 		return false
 	}
-	if !t.to.offer(o) {
+	if !t.to.offer(offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit}) {
 		t.relay.metrics.unqueued.Inc()
 		return false
 	}

@@ -50,15 +50,8 @@ func liesAbout(key wire.Key, genuine []wire.Delivery, final uint64, pending wire
 	flipped[rand.IntN(len(flipped))] ^= 1 << rand.IntN(8)
 	replaced := last.Holding(key, slices.Repeat([]wire.Segment{call}, int(last.Count))...)
 	lies = append(lies, whole("invented", invented), whole("signed by the rogue", selfSigned(invented)),
-		previewed(invented),
 		raw("with a bit changed", flipped), whole("with other calls", replaced),
 		whole("forked", reseal(wire.Cursor{Number: last.After(), Link: last.Start}, call)))
-	// Each of these also asks the next block to wait for it.
-	for _, lie := range lies {
-		lie.request.Forecasts = []*ledgerv1.Forecast{{
-			Peer: last.Source, Segment: pending.Number + 1, FinalInUs: rand.Int64N(500_000),
-		}}
-	}
 
 	if last.After() != pending.Number {
 		lies = append(lies, whole("renumbered", renumber(pending, last.Count)))
@@ -87,15 +80,4 @@ func selfSigned(d wire.Delivery) wire.Delivery {
 	signature := ed25519.Sign(key, slices.Concat([]byte("ferry/header/v1"), root[:], header))
 	d.Attestation = slices.Concat(header, []byte{0}, signature, []byte{1}, signature, []byte{2}, signature)
 	return d
-}
-
-// previewed sends a delivery ahead of its attestation, as is done with large ones.
-func previewed(d wire.Delivery) lie {
-	attestation := &ledgerv1.Attestation{Peer: d.Source, Segment: d.Head.Number, Attestation: d.Attestation}
-	d.Attestation = make([]byte, len(d.Attestation))
-	return lie{
-		"previewed", &ledgerv1.CarryRequest{
-			Previews: [][]byte{d.Encode()}, Attestations: []*ledgerv1.Attestation{attestation},
-		},
-	}
 }

@@ -35,11 +35,11 @@ func (l *ledger) tap(message proto.Message) {
 	note(l.driver, &l.history.Taps, t)
 }
 
-// eavesdrop has one node after another push the rogue all that a relay can ask for, previews included.
+// eavesdrop has one node after another push the rogue all that a relay can ask for.
 func (l *ledger) eavesdrop(ctx context.Context) {
 	var request ledgerv1.CarryRequest
 	for _, peer := range l.peers() {
-		watch := &ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_DELIVERIES, Previews: true}
+		watch := &ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_DELIVERIES}
 		request.Outgoing = append(request.Outgoing, watch)
 		request.Incoming = append(request.Incoming,
 			&ledgerv1.Watch{Peer: peer.Name, Interest: ledgerv1.Interest_INTEREST_PROGRESS})

@@ -32,7 +32,7 @@ func TestOnlyALargeBlockStartsWorkAhead(t *testing.T) {
 		}
 	}
 	f.offer(c, f.gateway, send("late"))
-	c.cut(slot, 0)
+	c.cut(slot)
 	record := finalize(t, c)
 	if savedAt(c, "early") != 2 || savedAt(c, "late") != 2 || record.GetSteps() != 2 ||
 		record.GetTimeUnixMs() != slot.UnixMilli() {
@@ -72,7 +72,7 @@ func TestOpenBlockGivesWayToFaults(t *testing.T) {
 			f := newFixture(t)
 			c, slot := f.busy()
 			f.offer(c, f.gateway, send("first"))
-			c.cut(time.Now(), 0)
+			c.cut(time.Now())
 			c.lastSteps = aheadFromSteps
 			f.offer(c, f.gateway, send("second"))
 			c.workAhead(slot)
@@ -81,7 +81,7 @@ func TestOpenBlockGivesWayToFaults(t *testing.T) {
 			if c.workAhead(cutAt) == (test.second == 0) {
 				t.Error("it works ahead under a fault that forbids it, or not after one that allows it")
 			}
-			c.cut(cutAt, 0)
+			c.cut(cutAt)
 			if first, second := savedAt(c, "first"), savedAt(c, "second"); first != test.first ||
 				second != test.second {
 				t.Errorf("the calls are in blocks %d and %d", first, second)
@@ -125,7 +125,7 @@ func TestWorkAheadKeepsEachHalfOfTheBlock(t *testing.T) {
 			c.workAhead(slot)
 			c.workAhead(slot)
 			arrivals[!callsFirst]()
-			c.cut(slot, 0)
+			c.cut(slot)
 
 			record, decided := finalize(t, c), 0
 			for _, err := range event.Verdicts(record.GetVerdicts()) {
@@ -164,7 +164,7 @@ func TestWorkAheadLeavesRoomForTheLargestDelivery(t *testing.T) {
 	}
 	f.offer(c, f.gateway, large("own", 6)...)
 	c.workAhead(slot)
-	c.cut(slot, 0)
+	c.cut(slot)
 	if len(finalize(t, c).GetVerdicts()) == 0 {
 		t.Error("the delivery is not in the block")
 	}

@@ -50,8 +50,7 @@ type block struct {
 	segments []broker.Sealed
 	txs      []*txn.Tx
 	root     route.TrustRoot
-	// finalAt is later than plannedFinalAt by the time for which the cut was held.
-	plannedFinalAt, finalAt time.Time
+	finalAt  time.Time
 }
 
 func newChain(config Config) *chain {

@@ -10,14 +10,8 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-const (
-	// announcedCuts is how many planned cuts a gateway or relay hears of at a time.
-	announcedCuts = 4
-	// A cut waits for forecast deliveries for maxHold, or for one part in holdParts of the interval if that
-	// is less. The wait delays every call in the block, and saves one route's a whole interval.
-	maxHold   = 20 * time.Millisecond
-	holdParts = 50
-)
+// announcedCuts is how many planned cuts a gateway or relay hears of at a time.
+const announcedCuts = 4
 
 // cutBlocks cuts a block in each slot. A process that has fallen behind cuts one block, for the
 // latest slot that it missed, and is then on schedule again.
@@ -29,8 +23,8 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 		// Otherwise the wall clock was set back during the sleep, and the plan moves with it.
 		if next > slot {
 			c.metrics.missedSlots.Add(float64(next - 1 - slot))
-			planned := c.timeOf(next-1, now)
-			if idle := c.cut(planned, c.hold(ctx, planned)); idle {
+			idle := c.cut(c.timeOf(next-1, now))
+			if idle {
 				select {
 				case <-ctx.Done():
 				case <-c.host.Arrived():
@@ -57,19 +51,9 @@ func (c *chain) timeOf(slot int64, now time.Time) time.Time {
 	return now.Add(c.Schedule.At(slot).Sub(now))
 }
 
-// hold waits for deliveries that are about to arrive, and returns by how much that has put off the cut.
-func (c *chain) hold(ctx context.Context, planned time.Time) time.Duration {
-	if !c.Assist || !c.host.Forecaster().Await(ctx, planned, min(maxHold, c.Schedule.Interval/holdParts)) {
-		return 0
-	}
-	held := time.Since(planned)
-	c.metrics.held.Observe(held.Seconds())
-	return held
-}
-
 // cut makes the block of one slot, if it should have one. It reports whether the ledger is idle: no
 // slot will need a block until a transaction arrives.
-func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
+func (c *chain) cut(planned time.Time) (idle bool) {
 	c.making.Lock()
 	defer c.making.Unlock()
 	defer c.abandonNext()
@@ -90,7 +74,7 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 
 	b := &block{
 		record: output.Record(height, o.time, planned), segments: output.Segments, txs: o.txs, root: c.root,
-		plannedFinalAt: planned.Add(c.Finality), finalAt: planned.Add(held + c.Finality),
+		finalAt: planned.Add(c.Finality),
 	}
 	c.timeMs, c.lastSteps = o.time.UnixMilli(), output.Stats.Steps
 	c.due = output.Due
@@ -99,7 +83,6 @@ func (c *chain) cut(planned time.Time, held time.Duration) (idle bool) {
 	}
 	c.host.Executed(c.store.Tip())
 	c.host.Took(b.record, o.worked+time.Since(began))
-	c.host.Preview(b.record, b.segments)
 	c.waiting.push(b)
 	c.metrics.executed.Observe(time.Since(planned).Seconds())
 	return false

@@ -38,19 +38,6 @@ func TestBlocksKeepToThePlanAndAreShownOnlyWhenFinal(t *testing.T) {
 	must(t, s.stop())
 }
 
-func TestAHeldBlockWaitsOutItsWholeFinality(t *testing.T) {
-	f := newFixture(t)
-	c := f.mustOpen()
-	planned, held := time.Now(), 7*time.Millisecond
-	c.cut(planned, held)
-	if b := c.waiting.takeIfDue(time.Hour); b.finalAt.Sub(planned) != held+f.Finality ||
-		b.record.GetCutUnixUs() != planned.UnixMicro() {
-		t.Errorf("it is final %v after its slot, and records its cut as %d", b.finalAt.Sub(planned),
-			b.record.GetCutUnixUs())
-	}
-	must(t, c.close())
-}
-
 func TestAClockSetBackDuringABlockCostsAtMostOneSlot(t *testing.T) {
 	c := &chain{Config: newFixture(t).Config}
 	now := time.Now()
@@ -97,7 +84,7 @@ func TestCuttingWaitsForAStuckDisk(t *testing.T) {
 	c := newFixture(t).mustOpen()
 	defer c.close()
 	for range 3 * c.waiting.limit {
-		c.cut(time.Now(), 0)
+		c.cut(time.Now())
 	}
 	if unfinalized := len(c.waiting.takeNewest(1000)); unfinalized != c.waiting.limit {
 		t.Fatalf("%d blocks are unfinalized, and the limit is %d", unfinalized, c.waiting.limit)
@@ -109,7 +96,7 @@ func TestWithoutEmptyBlocksOnlyWorkMakesOne(t *testing.T) {
 	f.EmptyBlocks = false
 	f.Genesis.Peers[0].Send.IntakeMessages = 500 // ten in a block, so the rest stay due (R9)
 	c := f.mustOpen()
-	if !c.cut(time.Now(), 0) {
+	if !c.cut(time.Now()) {
 		t.Fatal("a new ledger is not idle")
 	}
 	f.offer(c, f.gateway, sends("key", 100)...)
@@ -118,7 +105,7 @@ func TestWithoutEmptyBlocksOnlyWorkMakesOne(t *testing.T) {
 
 	c = f.mustOpen()
 	defer c.close()
-	for !c.cut(time.Now(), 0) {
+	for !c.cut(time.Now()) {
 		finalize(t, c)
 	}
 	if c.store.Height() < 3 {
@@ -177,14 +164,14 @@ func TestReorgReturnsSurvivorsToTheMempool(t *testing.T) {
 		c := f.mustOpen()
 		for _, key := range []string{"final", "kept", "second", "third"} {
 			f.offer(c, f.gateway, send(key))
-			c.cut(time.Now(), 0)
+			c.cut(time.Now())
 		}
 		finalize(t, c)
 		blocks, dropped := c.reorg(2, drop, rand.New(rand.NewPCG(1, 0)))
 		if blocks != 2 || dropped != int(2*drop) || savedAt(c, "second") != 0 || savedAt(c, "kept") != 3 {
 			t.Fatalf("drop %v: %d blocks and %d transactions went", drop, blocks, dropped)
 		}
-		c.cut(time.Now(), 0)
+		c.cut(time.Now())
 		if second, third := savedAt(c, "second"), savedAt(c, "third"); second != want || third != want {
 			t.Errorf("drop %v: the calls are in blocks %d and %d", drop, second, third)
 		}
@@ -206,15 +193,15 @@ func TestOldValidatorsSignTheRotationAndNewOnesTheRest(t *testing.T) {
 	root := f.addValidators(7, 7)
 
 	f.offer(c, f.admin, rotate(root))
-	c.cut(time.Now(), 0)
+	c.cut(time.Now())
 	c.reorg(1, 1, rand.New(rand.NewPCG(1, 0)))
 	if !attests(f.Genesis.Root, advance(t, c)) {
 		t.Error("a rotation outlived the reorg that lost it")
 	}
 
 	f.offer(c, f.admin, rotate(root))
-	c.cut(time.Now(), 0)
-	c.cut(time.Now(), 0)
+	c.cut(time.Now())
+	c.cut(time.Now())
 	if last, first := finalize(t, c), finalize(t, c); !attests(f.Genesis.Root, last) || !attests(root, first) {
 		t.Error("the validators did not change after the block of the rotation")
 	}

@@ -53,9 +53,6 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("prepare block %d: %w", b.record.GetHeight(), err)
 		}
-		if c.Assist {
-			c.host.Forecaster().Tell(prepared, b.plannedFinalAt)
-		}
 		took := writing + time.Since(start)
 		slowest, lastTwo = max(took, slowest-slowest/16), [2]time.Duration{lastTwo[1], took}
 		c.metrics.prepared.Observe(took.Seconds())

@@ -130,7 +130,7 @@ func finalize(t *testing.T, c *chain) *ledgerv1.Block {
 // advance cuts a block and finalizes it.
 func advance(t *testing.T, c *chain) *ledgerv1.Block {
 	t.Helper()
-	c.cut(time.Now(), 0)
+	c.cut(time.Now())
 	return finalize(t, c)
 }
 

@@ -7,8 +7,8 @@ import (
 
 // metrics answer one question: is the ledger keeping to its schedule, and if not, which stage is late?
 type metrics struct {
-	held, executed, prepared, published prometheus.Histogram
-	missedSlots, discarded              prometheus.Counter
+	executed, prepared, published prometheus.Histogram
+	missedSlots, discarded        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -22,8 +22,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return metrics{
-		held: seconds("ferry_sim_hold_seconds",
-			"How long past its planned time a block waited for forecast deliveries, if it did."),
 		executed: seconds("ferry_sim_execute_seconds", "From a block's planned time until it was executed."),
 		prepared: seconds("ferry_sim_prepare_seconds", "Time to sync and sign a block and to build its deliveries."),
 		published: seconds("ferry_sim_publish_delay_seconds",

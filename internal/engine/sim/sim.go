@@ -55,7 +55,7 @@ type Config struct {
 	// EmptyBlocks makes a block in every slot, even with no transaction and no work due.
 	EmptyBlocks bool
 	// Assist lets the ledger use its schedule as no real one could: it tells clients its planned times,
-	// holds a cut for a delivery, works on a block before its slot, and syncs it before it is final.
+	// works on a block before its slot, and syncs it before it is final.
 	Assist bool
 
 	DataDir string

@@ -25,7 +25,7 @@ func TestABlockWrittenAheadCanBeReplaced(t *testing.T) {
 			advance(t, c)
 		}
 		f.offer(c, f.gateway, send("lost"))
-		c.cut(time.Now(), 0)
+		c.cut(time.Now())
 		_, err := c.writeAhead(0)
 		must(t, err)
 		if blocks, _ := c.reorg(1, 1, random); blocks != 1 {

@@ -65,7 +65,7 @@ func (p *Pool) Screen(raw []byte) *Candidate {
 	if len(raw) > 0 && (raw[0] == route.DeliveryTag || raw[0] == route.AnnouncementTag) {
 		var tx *txn.Tx
 		if tx, err = txn.Parse(p.config.Target, raw); err == nil {
-			return p.ScreenDelivery(tx)
+			return p.screenDelivery(tx)
 		}
 	} else if len(raw) > 0 && raw[0] == member.Tag {
 		p.screenRecord(c)
@@ -76,8 +76,8 @@ func (p *Pool) Screen(raw []byte) *Candidate {
 	return c
 }
 
-// ScreenDelivery is Screen for a delivery or announcement that is parsed, and perhaps hashed, already.
-func (p *Pool) ScreenDelivery(tx *txn.Tx) *Candidate {
+// screenDelivery is Screen for a delivery or an announcement.
+func (p *Pool) screenDelivery(tx *txn.Tx) *Candidate {
 	c := &Candidate{config: &p.config, raw: tx.Raw, entry: entry{tx: tx}}
 	if tx.Delivery != nil {
 		c.Peer, c.Offered = tx.Delivery.Seal.Source, tx.Delivery.Seal.Head.Segment

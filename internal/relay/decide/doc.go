@@ -29,10 +29,9 @@
 //   - Reclaim. A lower-ranked relay carries the route. After a yield, this is
 //     tried ever more rarely.
 //
-// Three refinements have files of their own. A standby steps in before a block
-// is final if the previews of its large segments do not arrive (early.go). It
-// leaves most cursors unwatched while a sibling route vouches for the carrier
-// (doze.go). And it waits longer while machines are busy (lateness.go).
+// Two refinements have files of their own. A standby leaves most cursors
+// unwatched while a sibling route vouches for the carrier (doze.go). And it
+// waits longer while machines are busy (lateness.go).
 //
 // A relay ranked below the standbys is an adopter. It knows of a route only
 // from the sweep, and is done with it as soon as it would go back to waiting.

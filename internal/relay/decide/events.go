@@ -10,8 +10,6 @@ type Parcel struct {
 	// After is the segment that it continues, and Last its own last segment.
 	After, Last uint64
 	Bytes       []byte
-	// Previewed is not zero if Bytes is only an attestation. It is the size of the rest.
-	Previewed int
 }
 
 // A Head is what the source says about the route.
@@ -25,8 +23,6 @@ type Head struct {
 	Busy time.Duration
 	// Delivery is the delivery of that one segment, if the source pushed it.
 	Delivery []byte
-	// Previewed means that Delivery is only the attestation of a preview that the caller has passed on.
-	Previewed bool
 }
 
 // Carrier says whose offer caused a notice.
@@ -64,8 +60,6 @@ type Cursor struct {
 	Carrier Carrier
 	Offered uint64
 	Answer  Answer
-	// Previewed is a segment whose preview the destination has just taken, or 0.
-	Previewed uint64
 }
 
 // Interest is what the relay wants to hear from the source.
@@ -134,25 +128,21 @@ func (r *Route) SourceConnected(up bool) {
 	// The head is forgotten too: a ledger restored from a backup has a lower one.
 	r.sourceUp, r.interest, r.head = up, Unchanged, Head{}
 	r.source, r.fetch = request{wanted: true}, request{}
-	r.retryAt, r.early = 0, early{}
+	r.retryAt = 0
 }
 
 // DestinationConnected reports a new stream to the destination, or the loss of one.
 func (r *Route) DestinationConnected(up bool) {
 	r.destinationUp, r.destination = up, request{wanted: true}
 	r.pipe.reset()
-	r.retryAt, r.behind, r.early = 0, false, early{}
+	r.retryAt, r.behind = 0, false
 }
 
 // Head reports a notice from the source.
 func (r *Route) Head(now time.Duration, head Head) {
 	r.source.open = false
 	if head.Delivery != nil && head.Segment > r.cursor.Pending && r.destinationUp {
-		parcel := Parcel{After: head.Segment - 1, Last: head.Segment, Bytes: head.Delivery}
-		if head.Previewed {
-			parcel.Previewed = max(head.Size, 1)
-		}
-		r.pipe.hold(parcel)
+		r.pipe.hold(Parcel{After: head.Segment - 1, Last: head.Segment, Bytes: head.Delivery})
 	}
 	r.raiseHead(now, head)
 }
@@ -187,7 +177,6 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 			cursor.Pending, cursor.Link = cursor.Offered, [32]byte{}
 		}
 	}
-	r.early.taken(now, cursor.Previewed)
 	old, waited := r.cursor, r.behind
 	r.cursor = cursor
 	if cursor.Pending != old.Pending || cursor.Blocked != old.Blocked {

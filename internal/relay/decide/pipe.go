@@ -84,7 +84,7 @@ func (p *pipe) send(now time.Duration, at int) Parcel {
 	if p.idle() {
 		p.heardAt = now
 	}
-	bytes := len(parcel.Bytes) + parcel.Previewed
+	bytes := len(parcel.Bytes)
 	p.flights = append(p.flights, flight{last: parcel.Last, bytes: bytes})
 	p.flightBytes += bytes
 	return parcel

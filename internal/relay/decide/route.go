@@ -30,7 +30,6 @@ type Route struct {
 	cursor Cursor
 	fork   fork
 	doze   doze
-	early  early
 	// doubtedUntil ends the inquiry that a sweep asked for.
 	doubtedUntil time.Duration
 
@@ -94,7 +93,6 @@ func (r *Route) Next(now time.Duration) Effects {
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
 		r.dozeOrWake(&fx)
-		r.watchPreviews(now, &fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
@@ -263,9 +261,6 @@ func (r *Route) wait(now time.Duration, bytes int) time.Duration {
 
 // nextBytes is what the next delivery has to move: the newest segment, or a piece of a backlog.
 func (r *Route) nextBytes() int {
-	if r.early.previewed > r.cursor.Pending {
-		return 0
-	}
 	older := min(r.head.Segment-r.cursor.Pending-1, maxDeliveryBytes/backlogSegmentBytes)
 	return r.head.Size + int(older)*backlogSegmentBytes
 }

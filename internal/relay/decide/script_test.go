@@ -101,15 +101,11 @@ func (s *script) play(words []string) string {
 		if verb == "push" {
 			head.Delivery = make([]byte, head.Size+1)
 		}
-		if has("previewed") {
-			head.Delivery, head.Previewed = head.Delivery[:1], true
-		}
 		s.route.Head(now, head)
 	case "cursor":
 		s.route.Cursor(now, decide.Cursor{
 			Pending: uint64(s.number(args[0])), Link: link, Blocked: has("blocked"),
-			Previewed: uint64(s.number(options["previewed"])),
-			Carrier:   carriers[options["by"]], Offered: uint64(s.number(options["offered"])),
+			Carrier: carriers[options["by"]], Offered: uint64(s.number(options["offered"])),
 			Answer: answers[options["answer"]],
 		})
 	case "fetched":
@@ -122,8 +118,6 @@ func (s *script) play(words []string) string {
 		s.route.Unsent(now, s.parcel(args[0]))
 	case "neglected":
 		s.route.Neglected(now, uint64(s.number(args[0])))
-	case "upcoming":
-		s.route.Upcoming(now, uint64(s.number(args[0])), s.number(options["kib"])<<10)
 	case "vouched":
 		s.route.Vouched(cmp.Or(time.Duration(s.number(options["for"]))*time.Millisecond, now))
 	case "tick":

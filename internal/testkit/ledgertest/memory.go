@@ -143,7 +143,6 @@ func (m *Memory) Execute() {
 	m.blocks = append(m.blocks, next)
 	m.mu.Unlock()
 	m.Host.Executed(m.lend(next))
-	m.Host.Preview(next.record, next.segments)
 }
 
 func (m *Memory) env(height uint64, now time.Time) broker.Env {

@@ -70,13 +70,6 @@ func (p *Plan) Next(now time.Time) time.Time {
 	return time.Time{}
 }
 
-// MayCut reports whether a block may be cut between two times. That is so beyond the end of a plan, and
-// never for a ledger that has none.
-func (p *Plan) MayCut(from, to time.Time) bool {
-	ahead := p.ahead(from)
-	return len(p.cuts) > 0 && (len(ahead) == 0 || !ahead[0].early.After(to))
-}
-
 // Tell is the plan as a gateway passes it on to an app.
 func (p *Plan) Tell(now time.Time) *ferryv1.Plan {
 	told := &ferryv1.Plan{}

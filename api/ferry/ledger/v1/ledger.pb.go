@@ -210,12 +210,9 @@ func (Section) EnumDescriptor() ([]byte, []int) {
 
 // Watch sets a relay's interest in the route with one peer. The ledger answers with the present head or cursor.
 type Watch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Peer     string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Interest Interest               `protobuf:"varint,2,opt,name=interest,proto3,enum=ferry.ledger.v1.Interest" json:"interest,omitempty"`
-	// On an outgoing route: also announce large segments before they are final, and with
-	// INTEREST_DELIVERIES send their previews.
-	Previews      bool `protobuf:"varint,3,opt,name=previews,proto3" json:"previews,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Interest      Interest               `protobuf:"varint,2,opt,name=interest,proto3,enum=ferry.ledger.v1.Interest" json:"interest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,13 +261,6 @@ func (x *Watch) GetInterest() Interest {
 	return Interest_INTEREST_UNSPECIFIED
 }
 
-func (x *Watch) GetPreviews() bool {
-	if x != nil {
-		return x.Previews
-	}
-	return false
-}
-
 type CarryRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outgoing []*Watch               `protobuf:"bytes,1,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
@@ -279,13 +269,6 @@ type CarryRequest struct {
 	Deliveries [][]byte `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// If not zero, it comes back with or after the answers to this request. Of several that wait, the last does.
 	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
-	// Deliveries whose attestation is zeros. The ledger hashes them, and keeps a few for this stream.
-	Previews [][]byte `protobuf:"bytes,5,rep,name=previews,proto3" json:"previews,omitempty"`
-	// Each completes a preview, and is answered like a delivery: with a gap if that was not kept.
-	// A ledger takes a request's previews first, then these, then its deliveries.
-	Attestations []*Attestation `protobuf:"bytes,6,rep,name=attestations,proto3" json:"attestations,omitempty"`
-	// Deliveries that will come at about the time of a block, which may then wait for them. Not answered.
-	Forecasts []*Forecast `protobuf:"bytes,7,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
 	// Peers' announcements of their encryption keys. Taken before all else, and not answered.
 	Announcements [][]byte `protobuf:"bytes,12,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// A delivery that is accepted need not be answered, unless the route's root or room changes with it.
@@ -352,27 +335,6 @@ func (x *CarryRequest) GetEcho() uint64 {
 	return 0
 }
 
-func (x *CarryRequest) GetPreviews() [][]byte {
-	if x != nil {
-		return x.Previews
-	}
-	return nil
-}
-
-func (x *CarryRequest) GetAttestations() []*Attestation {
-	if x != nil {
-		return x.Attestations
-	}
-	return nil
-}
-
-func (x *CarryRequest) GetForecasts() []*Forecast {
-	if x != nil {
-		return x.Forecasts
-	}
-	return nil
-}
-
 func (x *CarryRequest) GetAnnouncements() [][]byte {
 	if x != nil {
 		return x.Announcements
@@ -387,137 +349,11 @@ func (x *CarryRequest) GetTacit() bool {
 	return false
 }
 
-// Forecast says when a route's segments are planned to be final. It is a hint, and proves nothing.
-type Forecast struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	// The last of them.
-	Segment uint64 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	// From the sending of this message.
-	FinalInUs     int64 `protobuf:"varint,3,opt,name=final_in_us,json=finalInUs,proto3" json:"final_in_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Forecast) Reset() {
-	*x = Forecast{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Forecast) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Forecast) ProtoMessage() {}
-
-func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
-func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Forecast) GetPeer() string {
-	if x != nil {
-		return x.Peer
-	}
-	return ""
-}
-
-func (x *Forecast) GetSegment() uint64 {
-	if x != nil {
-		return x.Segment
-	}
-	return 0
-}
-
-func (x *Forecast) GetFinalInUs() int64 {
-	if x != nil {
-		return x.FinalInUs
-	}
-	return 0
-}
-
-// Attestation is what the preview of one segment lacks.
-type Attestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	Attestation   []byte                 `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Attestation) Reset() {
-	*x = Attestation{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Attestation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Attestation) ProtoMessage() {}
-
-func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
-func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Attestation) GetPeer() string {
-	if x != nil {
-		return x.Peer
-	}
-	return ""
-}
-
-func (x *Attestation) GetSegment() uint64 {
-	if x != nil {
-		return x.Segment
-	}
-	return 0
-}
-
-func (x *Attestation) GetAttestation() []byte {
-	if x != nil {
-		return x.Attestation
-	}
-	return nil
-}
-
 type CarryResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Heads   []*Head                `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
 	Cursors []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	Echo    uint64                 `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
-	// For the routes watched with INTEREST_DELIVERIES, if the engine can tell.
-	Forecasts []*Forecast `protobuf:"bytes,4,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
 	// With each echo. As in SubmitResponse.
 	CutsInUs []int64 `protobuf:"varint,5,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
 	// No relay has surveyed this node for a while, and this one is asked to sweep.
@@ -532,7 +368,7 @@ type CarryResponse struct {
 
 func (x *CarryResponse) Reset() {
 	*x = CarryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +380,7 @@ func (x *CarryResponse) String() string {
 func (*CarryResponse) ProtoMessage() {}
 
 func (x *CarryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +393,7 @@ func (x *CarryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryResponse.ProtoReflect.Descriptor instead.
 func (*CarryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CarryResponse) GetHeads() []*Head {
@@ -579,13 +415,6 @@ func (x *CarryResponse) GetEcho() uint64 {
 		return x.Echo
 	}
 	return 0
-}
-
-func (x *CarryResponse) GetForecasts() []*Forecast {
-	if x != nil {
-		return x.Forecasts
-	}
-	return nil
 }
 
 func (x *CarryResponse) GetCutsInUs() []int64 {
@@ -626,11 +455,6 @@ type Head struct {
 	Delivery []byte `protobuf:"bytes,4,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// About the size of that delivery, on bare heads too; 0 if the node has not pushed it since it started.
 	Bytes uint32 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// If not zero, this is no head: it announces that segment, which is not final yet. `bytes` is
-	// its size, and `delivery` its preview.
-	Upcoming uint64 `protobuf:"varint,6,opt,name=upcoming,proto3" json:"upcoming,omitempty"`
-	// In place of `delivery`, if a preview was sent.
-	Attestation []byte `protobuf:"bytes,7,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	// How long this node took to execute the segment's block; 0 if it has not pushed it since it started.
 	BusyMs        uint32 `protobuf:"varint,8,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,7 +463,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +475,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +488,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetPeer() string {
@@ -702,20 +526,6 @@ func (x *Head) GetBytes() uint32 {
 	return 0
 }
 
-func (x *Head) GetUpcoming() uint64 {
-	if x != nil {
-		return x.Upcoming
-	}
-	return 0
-}
-
-func (x *Head) GetAttestation() []byte {
-	if x != nil {
-		return x.Attestation
-	}
-	return nil
-}
-
 func (x *Head) GetBusyMs() uint32 {
 	if x != nil {
 		return x.BusyMs
@@ -745,16 +555,14 @@ type Cursor struct {
 	Offered uint64 `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
 	Detail  string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The route's share of the mempool had no room for the last delivery offered.
-	Full bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
-	// The segment whose preview caused this notice.
-	Previewed     uint64 `protobuf:"varint,12,opt,name=previewed,proto3" json:"previewed,omitempty"`
+	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +574,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +587,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cursor) GetPeer() string {
@@ -859,13 +667,6 @@ func (x *Cursor) GetFull() bool {
 	return false
 }
 
-func (x *Cursor) GetPreviewed() uint64 {
-	if x != nil {
-		return x.Previewed
-	}
-	return 0
-}
-
 type ReadRouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -879,7 +680,7 @@ type ReadRouteRequest struct {
 
 func (x *ReadRouteRequest) Reset() {
 	*x = ReadRouteRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +692,7 @@ func (x *ReadRouteRequest) String() string {
 func (*ReadRouteRequest) ProtoMessage() {}
 
 func (x *ReadRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +705,7 @@ func (x *ReadRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRouteRequest.ProtoReflect.Descriptor instead.
 func (*ReadRouteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRouteRequest) GetPeer() string {
@@ -940,7 +741,7 @@ type ReadRouteResponse struct {
 
 func (x *ReadRouteResponse) Reset() {
 	*x = ReadRouteResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +753,7 @@ func (x *ReadRouteResponse) String() string {
 func (*ReadRouteResponse) ProtoMessage() {}
 
 func (x *ReadRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +766,7 @@ func (x *ReadRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRouteResponse.ProtoReflect.Descriptor instead.
 func (*ReadRouteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRouteResponse) GetDeliveries() [][]byte {
@@ -992,7 +793,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +805,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +818,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SurveyRequest) GetBrief() bool {
@@ -1040,7 +841,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +853,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +866,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SurveyResponse) GetHeads() []*Head {
@@ -1118,7 +919,7 @@ type Brief struct {
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +931,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +944,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Brief) GetPeers() string {
@@ -1207,7 +1008,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1020,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1033,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetTransactions() [][]byte {
@@ -1266,7 +1067,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1079,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1092,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitResponse) GetAdmission() Admission {
@@ -1345,7 +1146,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1158,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1171,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FollowRequest) GetFrom() uint64 {
@@ -1414,7 +1215,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1227,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1240,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FollowResponse) GetBlock() *Block {
@@ -1483,7 +1284,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1296,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1309,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindRequest) GetFrom() uint64 {
@@ -1572,7 +1373,7 @@ type FindResponse struct {
 
 func (x *FindResponse) Reset() {
 	*x = FindResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1385,7 @@ func (x *FindResponse) String() string {
 func (*FindResponse) ProtoMessage() {}
 
 func (x *FindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1398,7 @@ func (x *FindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindResponse.ProtoReflect.Descriptor instead.
 func (*FindResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindResponse) GetHeight() uint64 {
@@ -1653,7 +1454,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1466,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1479,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1808,7 +1609,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1621,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1634,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 type InfoResponse struct {
@@ -1858,7 +1659,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1671,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1684,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -1977,7 +1778,7 @@ type CallRef struct {
 
 func (x *CallRef) Reset() {
 	*x = CallRef{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +1790,7 @@ func (x *CallRef) String() string {
 func (*CallRef) ProtoMessage() {}
 
 func (x *CallRef) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +1803,7 @@ func (x *CallRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRef.ProtoReflect.Descriptor instead.
 func (*CallRef) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CallRef) GetService() string {
@@ -2044,7 +1845,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +1857,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +1870,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupRequest) GetCalls() []*CallRef {
@@ -2096,7 +1897,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +1909,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +1922,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -2147,7 +1948,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +1960,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +1973,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PairsRequest) GetPairs() []*v1.Pair {
@@ -2192,7 +1993,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2005,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2018,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -2245,7 +2046,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2058,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2071,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2299,7 +2100,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2112,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2125,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2356,7 +2157,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2169,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2182,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type RoutesResponse struct {
@@ -2405,7 +2206,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2218,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2231,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -2504,7 +2305,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2317,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2330,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -2571,7 +2372,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2384,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2397,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -2626,7 +2427,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2439,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2452,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -2696,7 +2497,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2509,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2522,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2765,7 +2566,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2578,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2591,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -2822,7 +2623,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2635,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2648,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 type RegistryResponse struct {
@@ -2863,7 +2664,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2676,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2689,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2923,7 +2724,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +2736,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +2749,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2975,7 +2776,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +2788,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +2801,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3026,7 +2827,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +2839,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +2852,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3074,7 +2875,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +2887,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +2900,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3127,50 +2928,35 @@ var File_ferry_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"n\n" +
+	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"X\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
-	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterest\x12\x1a\n" +
-	"\bpreviews\x18\x03 \x01(\bR\bpreviews\"\xfd\x02\n" +
+	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\xec\x01\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x03 \x03(\fR\n" +
 	"deliveries\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1a\n" +
-	"\bpreviews\x18\x05 \x03(\fR\bpreviews\x12@\n" +
-	"\fattestations\x18\x06 \x03(\v2\x1c.ferry.ledger.v1.AttestationR\fattestations\x127\n" +
-	"\tforecasts\x18\a \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12$\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
 	"\rannouncements\x18\f \x03(\fR\rannouncements\x12\x14\n" +
-	"\x05tacit\x18\r \x01(\bR\x05tacit\"X\n" +
-	"\bForecast\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1e\n" +
-	"\vfinal_in_us\x18\x03 \x01(\x03R\tfinalInUs\"]\n" +
-	"\vAttestation\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x04R\asegment\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation\"\xbe\x02\n" +
+	"\x05tacit\x18\r \x01(\bR\x05tacitJ\x04\b\x05\x10\b\"\x8b\x02\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\x04R\x04echo\x127\n" +
-	"\tforecasts\x18\x04 \x03(\v2\x19.ferry.ledger.v1.ForecastR\tforecasts\x12\x1c\n" +
+	"\x04echo\x18\x03 \x01(\x04R\x04echo\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
 	"\x05sweep\x18\x06 \x01(\bR\x05sweep\x12\"\n" +
 	"\fannouncement\x18\f \x01(\fR\fannouncement\x12(\n" +
-	"\x10hold_interval_us\x18\r \x01(\x03R\x0eholdIntervalUs\"\xd1\x01\n" +
+	"\x10hold_interval_us\x18\r \x01(\x03R\x0eholdIntervalUsJ\x04\b\x04\x10\x05\"\x9f\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\fR\x04link\x12\x1a\n" +
 	"\bdelivery\x18\x04 \x01(\fR\bdelivery\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\rR\x05bytes\x12\x1a\n" +
-	"\bupcoming\x18\x06 \x01(\x04R\bupcoming\x12 \n" +
-	"\vattestation\x18\a \x01(\fR\vattestation\x12\x17\n" +
-	"\abusy_ms\x18\b \x01(\rR\x06busyMs\"\xe4\x02\n" +
+	"\x05bytes\x18\x05 \x01(\rR\x05bytes\x12\x17\n" +
+	"\abusy_ms\x18\b \x01(\rR\x06busyMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xcc\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x04R\apending\x12!\n" +
@@ -3184,8 +2970,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aoffered\x18\t \x01(\x04R\aoffered\x12\x16\n" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
-	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
-	"\tpreviewed\x18\f \x01(\x04R\tpreviewed\"`\n" +
+	"\x04full\x18\v \x01(\bR\x04fullJ\x04\b\f\x10\r\"`\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\"\n" +
@@ -3414,123 +3199,118 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
 	(Section)(0),              // 2: ferry.ledger.v1.Section
 	(*Watch)(nil),             // 3: ferry.ledger.v1.Watch
 	(*CarryRequest)(nil),      // 4: ferry.ledger.v1.CarryRequest
-	(*Forecast)(nil),          // 5: ferry.ledger.v1.Forecast
-	(*Attestation)(nil),       // 6: ferry.ledger.v1.Attestation
-	(*CarryResponse)(nil),     // 7: ferry.ledger.v1.CarryResponse
-	(*Head)(nil),              // 8: ferry.ledger.v1.Head
-	(*Cursor)(nil),            // 9: ferry.ledger.v1.Cursor
-	(*ReadRouteRequest)(nil),  // 10: ferry.ledger.v1.ReadRouteRequest
-	(*ReadRouteResponse)(nil), // 11: ferry.ledger.v1.ReadRouteResponse
-	(*SurveyRequest)(nil),     // 12: ferry.ledger.v1.SurveyRequest
-	(*SurveyResponse)(nil),    // 13: ferry.ledger.v1.SurveyResponse
-	(*Brief)(nil),             // 14: ferry.ledger.v1.Brief
-	(*SubmitRequest)(nil),     // 15: ferry.ledger.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 16: ferry.ledger.v1.SubmitResponse
-	(*FollowRequest)(nil),     // 17: ferry.ledger.v1.FollowRequest
-	(*FollowResponse)(nil),    // 18: ferry.ledger.v1.FollowResponse
-	(*FindRequest)(nil),       // 19: ferry.ledger.v1.FindRequest
-	(*FindResponse)(nil),      // 20: ferry.ledger.v1.FindResponse
-	(*Block)(nil),             // 21: ferry.ledger.v1.Block
-	(*InfoRequest)(nil),       // 22: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 23: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 24: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 25: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 26: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 27: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 28: ferry.ledger.v1.PairsResponse
-	(*HeldRequest)(nil),       // 29: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 30: ferry.ledger.v1.HeldResponse
-	(*RoutesRequest)(nil),     // 31: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 32: ferry.ledger.v1.RoutesResponse
-	(*Validators)(nil),        // 33: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 34: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 35: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 36: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 37: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 38: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 39: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 40: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 41: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 42: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 43: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 44: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 45: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 46: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 47: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 48: ferry.v1.WaitingCall
+	(*CarryResponse)(nil),     // 5: ferry.ledger.v1.CarryResponse
+	(*Head)(nil),              // 6: ferry.ledger.v1.Head
+	(*Cursor)(nil),            // 7: ferry.ledger.v1.Cursor
+	(*ReadRouteRequest)(nil),  // 8: ferry.ledger.v1.ReadRouteRequest
+	(*ReadRouteResponse)(nil), // 9: ferry.ledger.v1.ReadRouteResponse
+	(*SurveyRequest)(nil),     // 10: ferry.ledger.v1.SurveyRequest
+	(*SurveyResponse)(nil),    // 11: ferry.ledger.v1.SurveyResponse
+	(*Brief)(nil),             // 12: ferry.ledger.v1.Brief
+	(*SubmitRequest)(nil),     // 13: ferry.ledger.v1.SubmitRequest
+	(*SubmitResponse)(nil),    // 14: ferry.ledger.v1.SubmitResponse
+	(*FollowRequest)(nil),     // 15: ferry.ledger.v1.FollowRequest
+	(*FollowResponse)(nil),    // 16: ferry.ledger.v1.FollowResponse
+	(*FindRequest)(nil),       // 17: ferry.ledger.v1.FindRequest
+	(*FindResponse)(nil),      // 18: ferry.ledger.v1.FindResponse
+	(*Block)(nil),             // 19: ferry.ledger.v1.Block
+	(*InfoRequest)(nil),       // 20: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),      // 21: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),           // 22: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),     // 23: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),    // 24: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),      // 25: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),     // 26: ferry.ledger.v1.PairsResponse
+	(*HeldRequest)(nil),       // 27: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 28: ferry.ledger.v1.HeldResponse
+	(*RoutesRequest)(nil),     // 29: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 30: ferry.ledger.v1.RoutesResponse
+	(*Validators)(nil),        // 31: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),      // 32: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),         // 33: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 34: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 35: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 36: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 37: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 38: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 39: ferry.ledger.v1.QueryResponse
+	(*EvidenceRequest)(nil),   // 40: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 41: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 42: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 43: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 44: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 45: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 46: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
 	3,  // 1: ferry.ledger.v1.CarryRequest.outgoing:type_name -> ferry.ledger.v1.Watch
 	3,  // 2: ferry.ledger.v1.CarryRequest.incoming:type_name -> ferry.ledger.v1.Watch
-	6,  // 3: ferry.ledger.v1.CarryRequest.attestations:type_name -> ferry.ledger.v1.Attestation
-	5,  // 4: ferry.ledger.v1.CarryRequest.forecasts:type_name -> ferry.ledger.v1.Forecast
-	8,  // 5: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
-	9,  // 6: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
-	5,  // 7: ferry.ledger.v1.CarryResponse.forecasts:type_name -> ferry.ledger.v1.Forecast
-	1,  // 8: ferry.ledger.v1.Cursor.admission:type_name -> ferry.ledger.v1.Admission
-	8,  // 9: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
-	8,  // 10: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
-	9,  // 11: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
-	14, // 12: ferry.ledger.v1.SurveyResponse.brief:type_name -> ferry.ledger.v1.Brief
-	1,  // 13: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
-	2,  // 14: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
-	21, // 15: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	44, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
-	24, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	45, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	44, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	46, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	46, // 21: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	47, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	33, // 23: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	35, // 24: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	44, // 25: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	37, // 26: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	46, // 27: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	48, // 28: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	4,  // 29: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	10, // 30: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	12, // 31: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	22, // 32: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	15, // 33: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	17, // 34: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	19, // 35: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	25, // 36: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	27, // 37: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	29, // 38: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	31, // 39: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	34, // 40: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	38, // 41: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	40, // 42: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	42, // 43: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	7,  // 44: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	11, // 45: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	13, // 46: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	23, // 47: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	16, // 48: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	18, // 49: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	20, // 50: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	26, // 51: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	28, // 52: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	30, // 53: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	32, // 54: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	36, // 55: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	39, // 56: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	41, // 57: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	43, // 58: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	44, // [44:59] is the sub-list for method output_type
-	29, // [29:44] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 3: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
+	7,  // 4: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	1,  // 5: ferry.ledger.v1.Cursor.admission:type_name -> ferry.ledger.v1.Admission
+	6,  // 6: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
+	6,  // 7: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
+	7,  // 8: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	12, // 9: ferry.ledger.v1.SurveyResponse.brief:type_name -> ferry.ledger.v1.Brief
+	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
+	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
+	19, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
+	42, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	22, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
+	43, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	42, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	44, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	44, // 18: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	45, // 19: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	31, // 20: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	33, // 21: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	42, // 22: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	35, // 23: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	44, // 24: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	46, // 25: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	4,  // 26: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	8,  // 27: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	10, // 28: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	20, // 29: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	13, // 30: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	15, // 31: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	17, // 32: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	23, // 33: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	25, // 34: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	27, // 35: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	29, // 36: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	32, // 37: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	36, // 38: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	38, // 39: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	40, // 40: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	5,  // 41: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	9,  // 42: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	11, // 43: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	21, // 44: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	14, // 45: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	16, // 46: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	18, // 47: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	24, // 48: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	26, // 49: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	28, // 50: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	30, // 51: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	34, // 52: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	37, // 53: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	39, // 54: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	41, // 55: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	41, // [41:56] is the sub-list for method output_type
+	26, // [26:41] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -3544,7 +3324,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
