@@ -2,6 +2,7 @@ package docs_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,11 +13,30 @@ import (
 var notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
 
 func TestRelativeLinksResolve(t *testing.T) {
+	checkLinks(t, "..")
+}
+
+func TestThePackagesHoldTheAPIAndEveryLinkTarget(t *testing.T) {
+	packaged := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "../deploy/copy-manual", packaged).CombinedOutput()
+	if err != nil {
+		t.Fatalf("copy-manual: %v\n%s", err, output)
+	}
+	// gateway.proto imports status.proto.
+	for _, file := range []string{"proto/ferry/v1/gateway.proto", "proto/ferry/v1/status.proto", "docs/api.md"} {
+		if read(t, filepath.Join(packaged, file)) != read(t, filepath.Join("..", file)) {
+			t.Errorf("the packages have another %s", file)
+		}
+	}
+	checkLinks(t, packaged)
+}
+
+// checkLinks follows every relative link of the pages under root, which is shaped like the repository.
+func checkLinks(t *testing.T, root string) {
+	t.Helper()
 	var pages []string
-	for _, pattern := range []string{
-		"*.md", "../*.md", "../deploy/*.md", "../examples/*/*.md", "../experiments/*/*.md", "../journal/*.md",
-	} {
-		matches, err := filepath.Glob(pattern)
+	for _, pattern := range []string{"*.md", "*/*.md", "examples/*/*.md", "experiments/*/*.md"} {
+		matches, err := filepath.Glob(filepath.Join(root, pattern))
 		must(t, err)
 		pages = append(pages, matches...)
 	}
