@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,8 @@ func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err
 type bucket interface {
 	// put returns once the object is durable. It appears whole or not at all.
 	put(ctx context.Context, name string, content []byte) error
-	// open fails with ErrMissing if there is no such object.
-	open(ctx context.Context, name string) (io.ReadCloser, error)
+	// open fails with ErrMissing if there is no such object. The size is negative if the store does not say.
+	open(ctx context.Context, name string) (object io.ReadCloser, size int64, err error)
 }
 
 func openBucket(location string) (bucket, error) {
@@ -42,11 +43,14 @@ func openBucket(location string) (bucket, error) {
 	return openS3(address)
 }
 
+// get reads the first mostObjectBytes of an object, into memory that is allocated once.
 func get(ctx context.Context, from bucket, name string) ([]byte, error) {
-	object, err := from.open(ctx, name)
+	object, size, err := from.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer object.Close()
-	return io.ReadAll(io.LimitReader(object, mostObjectBytes))
+	content := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), mostObjectBytes)+bytes.MinRead))
+	_, err = content.ReadFrom(io.LimitReader(object, mostObjectBytes))
+	return content.Bytes(), err
 }

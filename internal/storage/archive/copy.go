@@ -26,7 +26,7 @@ func (a *Archive) Bring(ctx context.Context, m Manifest, from Former) error {
 
 func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, from Former) error {
 	name := a.partName(first, p)
-	present, err := a.bucket.open(ctx, name)
+	present, _, err := a.bucket.open(ctx, name)
 	if err == nil {
 		return present.Close()
 	} else if !errors.Is(err, ErrMissing) {

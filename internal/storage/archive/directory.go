@@ -45,15 +45,21 @@ func (d directory) put(_ context.Context, name string, content []byte) error {
 	return err
 }
 
-func (d directory) open(_ context.Context, name string) (io.ReadCloser, error) {
+func (d directory) open(_ context.Context, name string) (io.ReadCloser, int64, error) {
 	root, err := os.OpenRoot(string(d))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer root.Close()
 	file, err := root.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrMissing
+		return nil, 0, ErrMissing
+	} else if err != nil {
+		return nil, 0, err
 	}
-	return file, err
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
 }

@@ -30,7 +30,7 @@ func (a *Archive) getPart(ctx context.Context, from bucket, m Manifest, first ui
 }
 
 func getLarge(ctx context.Context, from bucket, name string, p part, mostBytes int64) ([]byte, error) {
-	passing, err := from.open(ctx, name)
+	passing, _, err := from.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func getLarge(ctx context.Context, from bucket, name string, p part, mostBytes i
 	if [sha256.Size]byte(digest.Sum(nil)) != p.digest {
 		return nil, ErrDamaged
 	}
-	again, err := from.open(ctx, name)
+	again, _, err := from.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}

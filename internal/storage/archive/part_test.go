@@ -41,7 +41,8 @@ func TestAPlantedObjectIsNotReadIntoMemory(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		err := read()
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrDamaged) || allocated > planted/2 {
+		allocated := after.TotalAlloc - before.TotalAlloc
+		if !errors.Is(err, ErrDamaged) || allocated > mostObjectBytes+slackBytes {
 			t.Errorf("%s took %d MiB, and gave %v", name, allocated>>20, err)
 		}
 	}

@@ -62,11 +62,11 @@ func (b *s3) put(ctx context.Context, name string, content []byte) error {
 	return err
 }
 
-func (b *s3) open(ctx context.Context, name string) (io.ReadCloser, error) {
-	object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, name),
+func (b *s3) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	object, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, name),
 		minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, ErrMissing
+		return nil, 0, ErrMissing
 	}
-	return object, err
+	return object, info.Size, err
 }

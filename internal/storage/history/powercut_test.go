@@ -67,9 +67,14 @@ func TestPowerCutAtEachStepOfArchiving(t *testing.T) {
 	// The second span takes two parts, so that a cut falls between them.
 	blocks[SpanBlocks+5].Logs, blocks[SpanBlocks+9].Logs = make([]byte, 600<<10), make([]byte, 600<<10)
 	dir := t.TempDir()
+	// Under the race detector, each fresh page interrupts every core that the process is running on. So more nodes
+	// at once finish no sooner, and each one's wait would time the work of them all.
+	running := make(chan struct{}, 4)
 	for i, cut := range cutsWhileArchiving(t, dir, blocks) {
 		t.Run(fmt.Sprint("cut ", i), func(t *testing.T) {
 			t.Parallel()
+			running <- struct{}{}
+			t.Cleanup(func() { <-running })
 			left := t.TempDir()
 			for _, object := range cut.objects {
 				path := left + object[len(dir):]
