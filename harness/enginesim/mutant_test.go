@@ -31,22 +31,22 @@ var mutants = []mutant{
 	// Locking.
 	{
 		name: "a restart forgets the lock", symptom: "broke its lock", needs: blackout,
-		file:   engine + "consensuslog.go",
-		anchor: "func (l consensusLog) read(height int64) (entries []logged, err error) {",
+		file:   engine + "bft/log.go",
+		anchor: "func (l Log) read(height int64) (entries []logged, err error) {",
 		code:   "return nil, nil",
 	},
 	{
 		name: "the lock is not synced before a precommit", symptom: "broke its lock", needs: blackout,
-		file:   engine + "consensuslog.go",
-		anchor: "func (v loggedVoter) SignVote(chainID string, vote *cmtproto.Vote) error {",
-		code:   "if vote.Type == cmtproto.PrecommitType { return v.voter.SignVote(chainID, vote) }",
+		file:   engine + "bft/signer.go",
+		anchor: "func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {",
+		code:   "if vote.Type == cmtproto.PrecommitType { v.log = &logWriter{file: unsynced{v.log.file}} }",
 	},
 
 	// Signing.
 	{
 		name: "earlier signatures are ignored", symptom: "signed twice", needs: blackout,
-		file:   engine + "signer.go",
-		anchor: "func (l *lastSigned) record(at step, digest, detail []byte) error {",
+		file:   engine + "bft/signer.go",
+		anchor: "func (l *LastSigned) record(at decide.Step, digest, detail []byte) error {",
 		code:   "return nil",
 	},
 	{
@@ -69,14 +69,14 @@ var mutants = []mutant{
 	},
 	{
 		name: "a proposal's signature is not checked", symptom: "forged proposal",
-		file:   engine + "epoch.go",
-		anchor: "func (e *epoch) checkProposal(proposal *types.Proposal) error {",
+		file:   engine + "bft/epoch.go",
+		anchor: "func (e *Epoch) CheckProposal(proposed *Block) error {",
 		code:   "return nil",
 	},
 	{
 		name: "a vote's signature is not checked", symptom: "is accused",
-		file:   engine + "epoch.go",
-		anchor: "func (e *epoch) checkVote(vote *types.Vote) error {",
+		file:   engine + "bft/epoch.go",
+		anchor: "func (e *Epoch) CheckVote(vote decide.Vote) error {",
 		code:   "return nil",
 	},
 
@@ -95,8 +95,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "a peer's word for a decision is taken", symptom: "forged precommit",
-		file:   engine + "epoch.go",
-		anchor: "func (e *epoch) checkCommit(commit *types.Commit) error {",
+		file:   engine + "bft/epoch.go",
+		anchor: "func (e *Epoch) CheckDecision(decided *Block) error {",
 		code:   "return nil",
 	},
 }

@@ -1,16 +1,6 @@
 package comet
 
-import "time"
-
-// outlook is what a machine needs to know to set its timeouts.
-type outlook struct {
-	slot     time.Time
-	patience time.Duration
-	// held is the longest that this node has held a prevote at the height. Others may be that far behind it.
-	held time.Duration
-	// absent has the validators whose proposals are not worth waiting for.
-	absent map[address]bool
-}
+import "tidewater.example/ferry/internal/engine/comet/decide"
 
 // doubtTurns is how long a validator is first passed over, and how long a miss is held against it.
 const doubtTurns = 16
@@ -26,20 +16,24 @@ type misses struct {
 // then spent before the slot, and cost no time. A wrong guess costs one vote for nothing, or one quick round.
 //
 // A validator is present if its node is connected, signing, and has the last block. It may be a little late with that.
-func (n *node) outlook() *outlook {
-	b, view := n.ballot, &outlook{slot: n.ballot.slot, patience: n.pacer.patience(), held: n.ballot.longestHold}
+func (n *node) outlook() *decide.Outlook {
+	b := n.ballot
+	view := &decide.Outlook{
+		Turns: n.chain.epoch.Turns, Self: n.signer.Address, Slot: b.slot, Patience: n.pacer.patience(),
+		Held: b.longestHold,
+	}
 	ready := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height >= b.height-1 })
 	nearly := n.standing.others(func(p *heard) bool { return p.connected && p.Signing && p.Height == b.height-2 })
-	for _, validator := range n.chain.epoch.turns {
+	for _, validator := range n.chain.epoch.Turns {
 		present := ready[validator] || n.keys.keys[validator] != nil
 		if present && n.misses[validator].until < b.height || !n.due(b.slot.Add(-n.cfg.Interval/2)) ||
-			nearly[validator] && !n.due(b.opened.Add(view.patience/2)) {
+			nearly[validator] && !n.due(b.opened.Add(view.Patience/2)) {
 			continue
 		}
-		if view.absent == nil {
-			view.absent = map[address]bool{}
+		if view.Absent == nil {
+			view.Absent = map[address]bool{}
 		}
-		view.absent[validator], b.skipped[validator] = true, true
+		view.Absent[validator], b.skipped[validator] = true, true
 	}
 	return view
 }
@@ -49,10 +43,10 @@ func (n *node) outlook() *outlook {
 // clear it, or a faulty one could waste every other turn for good.
 func (n *node) judgeProposers(decided int32) {
 	b, e := n.ballot, n.chain.epoch
-	doubt := doubtTurns * int64(len(e.turns))
+	doubt := doubtTurns * int64(len(e.Turns))
 	n.metrics.lostRounds.Add(float64(decided))
-	for round := range min(decided, int32(len(e.turns))) {
-		if proposer := e.proposer(b.height, round); b.joined && !b.skipped[proposer] {
+	for round := range min(decided, int32(len(e.Turns))) {
+		if proposer := e.Proposer(b.height, round); b.joined && !b.skipped[proposer] {
 			missed := n.misses[proposer]
 			missed.count, missed.last = missed.count+1, b.height
 			if missed.count >= 2 {
@@ -61,7 +55,7 @@ func (n *node) judgeProposers(decided int32) {
 			n.misses[proposer] = missed
 		}
 	}
-	proposer := e.proposer(b.height, decided)
+	proposer := e.Proposer(b.height, decided)
 	if missed := n.misses[proposer]; b.height > max(missed.last, missed.until)+doubt {
 		delete(n.misses, proposer)
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/ferry/internal/engine/comet/bft"
 )
 
 // watcher is validator a of seven, half an interval before the slot of block 70, at which the others are level.
@@ -14,9 +16,9 @@ func watcher() *node {
 	n := &node{
 		cfg: &Config{Interval: time.Hour}, pacer: &pacer{interval: time.Hour},
 		metrics:  newMetrics(prometheus.NewRegistry()),
-		chain:    &chain{epoch: &epoch{turns: []address{"b", "c", "d", "e", "f", "g", "a"}}},
-		standing: newStanding(0, 2),
-		keys:     newValidatorKeys(""), misses: map[address]misses{},
+		chain:    &chain{epoch: &bft.Epoch{Turns: []address{"b", "c", "d", "e", "f", "g", "a"}}},
+		standing: newStanding(0, 2), signer: &bft.Signer{Address: "a"},
+		keys: newValidatorKeys(""), misses: map[address]misses{},
 	}
 	n.keys.keys["a"] = []byte{}
 	n.moveTo(70)
@@ -28,13 +30,13 @@ func (n *node) moveTo(height int64) {
 		height: height, slot: time.Now().Add(29 * time.Minute), opened: time.Now().Add(-time.Minute),
 		skipped: map[address]bool{}, joined: true,
 	}
-	n.standing.advance(height-1, n.chain.epoch.turns, []address{"a"})
-	for _, peer := range n.chain.epoch.turns[:6] {
+	n.standing.advance(height-1, n.chain.epoch.Turns, []address{"a"})
+	for _, peer := range n.chain.epoch.Turns[:6] {
 		n.standing.hear(string(peer), report{Height: height - 1, Signing: true, Keys: [][]byte{[]byte(peer)}})
 	}
 }
 
-func (n *node) absent() []address { return slices.Sorted(maps.Keys(n.outlook().absent)) }
+func (n *node) absent() []address { return slices.Sorted(maps.Keys(n.outlook().Absent)) }
 
 func TestDeadPausedAndCatchingUpProposersAreNotWaitedFor(t *testing.T) {
 	n := watcher()
@@ -62,9 +64,9 @@ func TestSilentProposersAreSoonPassedOver(t *testing.T) {
 	n, waited := watcher(), map[address]int{}
 	for height := int64(70); height < 70+7*40; height++ {
 		n.moveTo(height)
-		absent, round := n.outlook().absent, int32(0)
-		for ; n.chain.epoch.proposer(height, round) == "b" || n.chain.epoch.proposer(height, round) == "c"; round++ {
-			if proposer := n.chain.epoch.proposer(height, round); !absent[proposer] {
+		absent, round := n.outlook().Absent, int32(0)
+		for ; n.chain.epoch.Proposer(height, round) == "b" || n.chain.epoch.Proposer(height, round) == "c"; round++ {
+			if proposer := n.chain.epoch.Proposer(height, round); !absent[proposer] {
 				waited[proposer]++
 			}
 		}
@@ -82,7 +84,7 @@ func TestAProposerCannotWasteEveryOtherTurn(t *testing.T) {
 	n, given, wasted := watcher(), 0, 0
 	for turn := range int64(200) {
 		n.moveTo(70 + 7*turn)
-		passedOver, wastes := n.outlook().absent["b"], turn < 100 && given%2 == 0
+		passedOver, wastes := n.outlook().Absent["b"], turn < 100 && given%2 == 0
 		round := int32(0)
 		if passedOver || wastes {
 			round = 1

@@ -52,7 +52,7 @@ func (u *unattested) height() int64 { return int64(u.header.Height) }
 func (u *unattested) sign(keys *validatorKeys) {
 	for position, public := range quorum.Validators(u.root.Data) {
 		if key := keys.find(public); key != nil && u.own == nil && !u.barred {
-			signature := u.header.Sign(u.root, ed25519.PrivateKey(key))
+			signature := u.header.Sign(u.root, key)
 			u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
 			u.own = append(append(u.own, u.header.Commitment[:]...), signature...)
 			u.agree(position, signature)

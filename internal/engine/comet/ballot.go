@@ -6,10 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 // ballot is all that a node knows about the height after its last stored block.
@@ -25,7 +24,7 @@ type ballot struct {
 	// from the first sign that a block is needed.
 	slot, opened, busy time.Time
 
-	votes      *tally
+	votes      *decide.Tally
 	proposals  map[int32]*offer
 	gatherings map[hash]*gathering
 	// drafted says that a proposer has sent its manifest ahead. own is this node's, for the round in hand.
@@ -46,7 +45,7 @@ type ballot struct {
 	leaving      time.Time
 	leavingRound int32
 
-	decision *decision
+	decision *candidate
 	// decidedBy is the peer that sent the decision, or -1. heardDecided is when a peer first said that there is one.
 	decidedBy    int
 	heardDecided time.Time
@@ -64,7 +63,7 @@ type ballot struct {
 
 // offer is a proposal as this node received it.
 type offer struct {
-	*proposal
+	*candidate
 	source                 int
 	timely, refused, given bool
 }
@@ -72,8 +71,8 @@ type offer struct {
 func (n *node) newBallot() {
 	b := &ballot{
 		height: n.chain.height() + 1, last: n.chain.last, unrunnable: n.chain.mayRunNext(), slot: time.Now(),
-		votes: newTally(n.chain.epoch), proposals: map[int32]*offer{}, gatherings: map[hash]*gathering{},
-		skipped: map[address]bool{}, rules: n.rules(),
+		votes: decide.NewTally(len(n.chain.epoch.Turns)), proposals: map[int32]*offer{},
+		gatherings: map[hash]*gathering{}, skipped: map[address]bool{}, rules: n.rules(),
 	}
 	if !n.pacer.next.IsZero() {
 		b.slot = n.clock.local(n.pacer.next)
@@ -83,7 +82,7 @@ func (n *node) newBallot() {
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
 	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
 	n.standing.skipping = b.rules >= skippingRules
-	n.disk.lastSigned.lazy.Store(n.standing.skipping)
+	n.disk.lastSigned.Lazy.Store(n.standing.skipping)
 }
 
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
@@ -103,23 +102,22 @@ func (b *ballot) close(decided hash) *executed {
 }
 
 // takeVote takes a vote from a peer, or from this node's own disk.
-func (n *node) takeVote(encoded *cmtproto.Vote) {
+func (n *node) takeVote(vote decide.Vote) {
 	b := n.ballot
-	vote, err := types.VoteFromProto(encoded)
-	if err != nil || vote.Height != b.height || b.decision != nil || vote.ValidateBasic() != nil ||
-		!b.votes.wants(vote) || n.chain.epoch.checkVote(vote) != nil {
+	if vote.Height != b.height || b.decision != nil || !b.votes.Wants(vote) || n.chain.epoch.CheckVote(vote) != nil {
 		return
 	}
-	if n.keys.keys[address(vote.ValidatorAddress)] != nil {
-		n.disk.lastSigned.recall(seatOf(vote).step)
+	if n.keys.keys[vote.Validator] != nil {
+		n.disk.lastSigned.Recall(vote.Step)
 	}
-	cast := b.votes.add(vote)
+	b.votes.Add(vote)
+	cast := b.votes.InPlaceOf(vote)
 	if len(cast) > 1 {
 		n.reportConflict(cast[0], vote)
 	}
 	for i := range cast {
 		if b.joined {
-			n.machine.giveVote(cast[i], len(cast) > 1)
+			n.machine.GiveVote(cast[i], len(cast) > 1)
 		}
 	}
 }
@@ -127,24 +125,24 @@ func (n *node) takeVote(encoded *cmtproto.Vote) {
 // takeProposal keeps the first valid proposal of each round that is not far off.
 func (n *node) takeProposal(m message) {
 	b, e := n.ballot, n.chain.epoch
-	p, err := decodeProposal(m.height, m.body)
-	if err != nil || b.proposals[p.signed.Round] != nil || int(p.signed.Round) > int(n.round())+2*len(e.turns) ||
-		e.checkProposal(p.signed) != nil {
+	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
+	if err != nil || b.proposals[p.Round] != nil || int(p.Round) > int(n.round())+2*len(e.Turns) ||
+		e.CheckProposal(p.Block) != nil {
 		return
 	}
-	round := p.signed.Round
-	if n.keys.keys[e.proposer(b.height, round)] != nil {
-		n.disk.lastSigned.recall(step{b.height, round, cmtproto.ProposalType})
+	round := p.Round
+	if n.keys.keys[e.Proposer(b.height, round)] != nil {
+		n.disk.lastSigned.Recall(decide.Step{Height: b.height, Round: round, Kind: decide.Proposal})
 	}
 	arrived := n.clock.now().Add(-time.Since(m.arrived))
-	b.proposals[round] = &offer{proposal: p, source: m.peer, timely: n.pacer.timely(p.stamp, arrived, round)}
+	b.proposals[round] = &offer{candidate: p, source: m.peer, timely: n.pacer.timely(p.stamp, arrived, round)}
 }
 
 // takeDraft starts on a manifest, or the first parts of one, that the round's proposer has sent before signing it.
 func (n *node) takeDraft(m message) {
 	b := n.ballot
 	sender := n.standing.peers[n.peers[m.peer].name]
-	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.proposer(b.height,
+	proposing := n.standing.others(func(p *heard) bool { return p == sender })[n.chain.epoch.Proposer(b.height,
 		n.round())]
 	draft, err := decodeManifest(m.height, m.body)
 	switch {
@@ -167,8 +165,8 @@ func (n *node) takeDecision(m message) error {
 	if !forParent && (m.height != b.height || b.decision != nil) {
 		return nil
 	}
-	d, invalid := decodeDecision(m.height, m.body)
-	if valid := invalid == nil && n.chain.epoch.checkCommit(d.commit) == nil; !valid {
+	d, invalid := decodeCandidate(bft.ReadDecision, m.height, m.body)
+	if valid := invalid == nil && n.chain.epoch.CheckDecision(d.Block) == nil; !valid {
 		return nil
 	}
 	if forParent {
@@ -210,7 +208,7 @@ func (n *node) commit() (done bool, err error) {
 		}
 	}
 	block.record.CutUnixUs = cut.UnixMicro()
-	n.judgeProposers(d.commit.Round)
+	n.judgeProposers(d.Round)
 	stored, err := n.chain.commit(block)
 	if err != nil {
 		block.draft.Abandon()

@@ -1,47 +1,75 @@
 package comet
 
 import (
-	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 func TestAVoterKeepsThePaceWhateverTheProposerDoes(t *testing.T) {
 	block := contentOf(5)
-	p := newCouncil(4).propose(0, nil, block.manifest)
-	n := &node{cfg: &Config{Interval: time.Hour}, machine: &machine{inputs: make(chan func(*consensus.State), 1)}}
+	p := must(decodeCandidate(bft.ReadProposal, 5, newCouncil(4).propose(block.manifest, nil)))
+	n := &node{cfg: &Config{Interval: time.Hour}, machine: new(bft.Machine)}
 	n.ballot = &ballot{
-		height: 5, proposals: map[int32]*offer{0: {proposal: p, timely: true}},
+		height: 5, proposals: map[int32]*offer{0: {candidate: p, timely: true}},
 		gatherings: map[hash]*gathering{p.id: {content: block}},
 	}
 	for _, early := range []time.Duration{time.Hour, 16 * time.Minute, 14 * time.Minute} {
 		n.ballot.slot = time.Now().Add(early)
-		if n.giveProposal(); len(n.machine.inputs) > 0 != (early < 15*time.Minute) {
-			t.Errorf("%v before its slot, the proposal was given %d times", early, len(n.machine.inputs))
+		if n.giveProposal(); n.ballot.proposals[0].given != (early < 15*time.Minute) {
+			t.Errorf("%v before its slot, the proposal was given: %v", early, n.ballot.proposals[0].given)
+		}
+	}
+}
+
+// firstVote has a machine propose a block and leave the round, and returns the first vote that it signs.
+func firstVote(t *testing.T, c council, last *bft.LastSigned) decide.Vote {
+	self := c.Proposer(10, 0)
+	m := must(bft.Start(t.Context(), bft.Config{
+		Signer: bft.NewSigner(last, c.Epoch, c.keys[self]), Height: 10, Logger: slog.New(slog.DiscardHandler),
+		Outlook: &decide.Outlook{Turns: c.Turns, Self: self, Patience: time.Hour},
+		Log:     bft.Log{Disk: vfs.Default, Path: t.TempDir() + "/log", Contents: func() error { return nil }},
+	}))
+	defer m.Stop()
+	for {
+		switch output := (<-m.Outputs).(type) {
+		case error:
+			t.Fatal(output)
+		case bft.Wanted:
+			m.Propose(hash{1})
+		case bft.Doubt:
+			m.Answer(true)
+			m.EndRound(10, 0)
+		case decide.Vote:
+			return output
 		}
 	}
 }
 
 func TestOnlyItsOwnTrueVoteSilencesASigner(t *testing.T) {
-	c, at := newCouncil(4), step{10, 0, cmtproto.PrevoteType}
+	c := newCouncil(4)
+	emptyDisk := func() *bft.LastSigned {
+		last := must(bft.OpenLastSigned(vfs.Default, t.TempDir()))
+		t.Cleanup(func() { _ = last.Close() })
+		return last
+	}
 	for _, forged := range []bool{true, false} {
-		self, keys := c.signer(t, t.TempDir(), c.turns[0]), newValidatorKeys("")
-		keys.keys = c.keys
 		n := &node{
-			keys: keys, disk: &disk{lastSigned: self.last}, chain: &chain{epoch: c.epoch},
-			ballot: &ballot{height: 10, votes: newTally(c.epoch)},
+			keys: &validatorKeys{keys: c.keys}, disk: &disk{lastSigned: emptyDisk()}, chain: &chain{epoch: c.Epoch},
+			ballot: &ballot{height: 10, votes: decide.NewTally(4)},
 		}
-		shown := c.vote(c.turns[0], at, someBlock("one"))
+		shown := firstVote(t, c, emptyDisk())
 		if forged {
-			shown.Signature = c.vote(c.turns[1], at, someBlock("one")).Signature
+			shown.Signature[0]++
 		}
-		n.takeVote(shown.ToProto())
-		if _, err := self.signVote(c.vote(c.turns[0], at, someBlock("two")).ToProto()); errors.Is(err,
-			errWithheld) == forged {
-			t.Errorf("shown a vote that is forged (%v), its signature gave %v", forged, err)
+		n.takeVote(shown)
+		if next := firstVote(t, c, n.disk.lastSigned); (next.Step == shown.Step) != forged {
+			t.Errorf("shown a prevote that is forged (%v), it next signed %+v", forged, next.Step)
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 // tip is where the store ends.
 func (n *node) tip() hindsight.Tip {
 	return hindsight.Tip{
-		Height: uint64(n.chain.height()), Root: n.chain.epoch.root,
+		Height: uint64(n.chain.height()), Root: n.chain.epoch.Root,
 		GenesisMs: n.cfg.GenesisTime.UnixMilli(),
 	}
 }
@@ -79,7 +79,7 @@ func (n *node) reviewProof() {
 	if n.proof == nil {
 		return
 	}
-	handedOver := !n.proof.Root.Equal(n.chain.epoch.root)
+	handedOver := !n.proof.Root.Equal(n.chain.epoch.Root)
 	if handedOver {
 		n.lookAround()
 	}

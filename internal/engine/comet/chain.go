@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
@@ -26,7 +27,7 @@ type chain struct {
 
 	// last is the last decided block, or nil. epoch decides the next.
 	last  *ledgerv1.Block
-	epoch *epoch
+	epoch *bft.Epoch
 	// unattested is the last block or none, unless a crash has lost the attestations of more.
 	unattested []*unattested
 	// due and backlog are the queued work that the last block left.
@@ -65,13 +66,13 @@ func (c *chain) load() (err error) {
 	store, root := c.disk.store, c.cfg.Genesis.Root
 	c.last, c.unattested, c.due, c.backlog = nil, nil, true, 0
 	if store.Height() == 0 {
-		c.epoch = newEpoch(c.cfg.settings(), root)
+		c.epoch = bft.NewEpoch(c.cfg.settings(), root)
 		// A genesis that the broker refuses must not get as far as being decided.
 		return c.executor.broker.Genesis(kv.Memory{}, c.cfg.Genesis)
 	}
 	state := store.Final()
 	defer state.Release()
-	c.epoch = newEpoch(c.cfg.settings(), c.executor.broker.View(state).Registry().Root)
+	c.epoch = bft.NewEpoch(c.cfg.settings(), c.executor.broker.View(state).Registry().Root)
 	if store.Attested() == store.Height() {
 		if c.last, err = store.Block(store.Height()); err != nil {
 			return err
@@ -90,7 +91,7 @@ func (c *chain) load() (err error) {
 
 // restore queues a stored block that is not in the history.
 func (c *chain) restore(record *ledgerv1.Block, last bool) error {
-	block := newUnattested(record, c.epoch.root)
+	block := newUnattested(record, c.epoch.Root)
 	if copied := len(record.GetAttestation()) == 0; copied {
 		// It came from a peer before its attestation, and has no note. Its root is unknown only while the history
 		// has a gap, and the node then waits until it is far enough behind to copy again.
@@ -133,15 +134,15 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 		return nil, err
 	}
 	c.host.Took(block.record, block.took)
-	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.root.Encode()),
+	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.Root.Encode()),
 		c.last.GetAttestation()...)
 	c.disk.store.owe(block.record)
-	stored := newUnattested(block.record, c.epoch.root)
+	stored := newUnattested(block.record, c.epoch.Root)
 	stored.segments = block.out.Segments
 	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due,
 		block.out.Stats.Backlog
 	if block.out.Rotation != nil {
-		c.epoch = newEpoch(c.cfg.settings(), *block.out.Rotation)
+		c.epoch = bft.NewEpoch(c.cfg.settings(), *block.out.Rotation)
 	}
 	c.metrics.execute.Observe(block.took.Seconds())
 	c.metrics.skipped.Add(float64(block.skipped))

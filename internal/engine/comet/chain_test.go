@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"crypto/ed25519"
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -13,14 +12,14 @@ import (
 // The block was copied before it was attested, and the validators have changed since.
 func TestACopiedBlockTakesTheAttestationOfItsOwnValidatorsR14(t *testing.T) {
 	former := newCouncil(1)
-	c := &chain{epoch: newCouncil(1).epoch, rootAt: func(uint64) (route.TrustRoot, error) { return former.root, nil }}
+	c := &chain{epoch: newCouncil(1).Epoch, rootAt: func(uint64) (route.TrustRoot, error) { return former.Root, nil }}
 	record := &ledgerv1.Block{Height: 9, Statements: [][]byte{{1}}}
 	header := quorum.Header{Height: 9, Commitment: commitmentOf(record)}
-	signature := header.Sign(former.root, ed25519.PrivateKey(former.keys[former.turns[0]]))
+	signature := header.Sign(former.Root, former.keys[former.Turns[0]])
 	if err := c.restore(record, false); err != nil {
 		t.Fatal(err)
 	}
-	err := c.waiting(9).takeAttestation(attest.Attest(former.root, header, map[int][]byte{0: signature}))
+	err := c.waiting(9).takeAttestation(attest.Attest(former.Root, header, map[int][]byte{0: signature}))
 	if c.waiting(9).attestation == nil {
 		t.Errorf("it does not take the attestation: %v", err)
 	}

@@ -33,7 +33,7 @@ type drafting struct {
 }
 
 func (n *node) newDrafting(stamp time.Time) *drafting {
-	m := newManifest(n.ballot.height, stamp, n.host.Proposal(), n.host.Limits(), nil)
+	m := newManifest(n.ballot.height, stamp, n.host.Proposal(), n.host.Limits())
 	return &drafting{content: content{manifest: m}, taken: map[*txn.Tx]bool{}}
 }
 
@@ -65,7 +65,7 @@ func (n *node) cutAhead() {
 // mayCutAhead is false after a crowded block, whose successor must be shared out all at once (R9).
 func (n *node) mayCutAhead() bool {
 	b := n.ballot
-	proposing := n.chain.epoch.proposer(b.height, n.round()) == n.machine.self
+	proposing := n.chain.epoch.Proposer(b.height, n.round()) == n.signer.Address
 	crowded := int(b.last.GetSteps()) > aheadSteps(n.cfg.BlockSteps)
 	mayAdd := b.drafting == nil || len(b.drafting.parts) < maxParts
 	return proposing && b.rules >= partsRules && !crowded && mayAdd && !b.trialFailed()

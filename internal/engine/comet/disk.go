@@ -3,12 +3,10 @@ package comet
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/storage/store"
 )
@@ -18,11 +16,9 @@ import (
 type disk struct {
 	store      *blocks
 	recent     *recent
-	log        consensusLog
+	log        bft.Log
 	watermark  *watermark.File
-	lastSigned *lastSigned
-	// lastPassed has the number of the last round that this node passed.
-	lastPassed *watermark.File
+	lastSigned *bft.LastSigned
 	closers    []func() error
 }
 
@@ -43,7 +39,7 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.recent.close)
-	d.log = consensusLog{cfg.Disk, filepath.Join(dir, "log"), d.recent.synced}
+	d.log = bft.Log{Disk: cfg.Disk, Path: filepath.Join(dir, "log"), Contents: d.recent.synced}
 	d.store.signed.Store(d.recent.reach(d.store.Height()))
 
 	// Where there are peers, they stand in for a lost watermark.
@@ -57,17 +53,10 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
-	d.lastSigned, err = openLastSigned(cfg.Disk, filepath.Join(filepath.Dir(cfg.Watermark), "last-signed"))
-	if err != nil {
-		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
+	if d.lastSigned, err = bft.OpenLastSigned(cfg.Disk, filepath.Dir(cfg.Watermark)); err != nil {
+		return nil, err
 	}
-	d.closers = append(d.closers, d.lastSigned.file.Close)
-	d.lastPassed, err = watermark.Open(cfg.Disk, filepath.Join(filepath.Dir(cfg.Watermark), "last-passed"), true)
-	if err != nil {
-		return nil, fmt.Errorf("%w; if so, delete that file", err)
-	}
-	d.closers = append(d.closers, d.lastPassed.Close)
-	d.lastSigned.pass(d.lastPassed.Mark().Height)
+	d.closers = append(d.closers, d.lastSigned.Close)
 	return d, nil
 }
 
@@ -101,21 +90,4 @@ func (d *disk) close() (err error) {
 		err = errors.Join(err, d.closers[i]())
 	}
 	return err
-}
-
-func readFile(disk vfs.FS, path string) ([]byte, error) {
-	file, err := disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -29,7 +29,7 @@ func (n *node) drive() (err error) {
 
 		var outputs <-chan any
 		if n.machine != nil {
-			outputs = n.machine.outputs
+			outputs = n.machine.Outputs
 		}
 		var arrived <-chan struct{}
 		if n.ballot != nil && n.ballot.busy.IsZero() {
@@ -160,7 +160,7 @@ func (n *node) resume() error {
 	}
 	height := n.chain.height()
 	if d := n.disk.recent.decision(height); d != nil && !n.chain.beginsEpoch() &&
-		n.chain.epoch.checkCommit(d.commit) != nil {
+		n.chain.epoch.CheckDecision(d.Block) != nil {
 		return fmt.Errorf("%s holds another ledger, or this one with other first validators, "+
 			"block_ms, block_steps or block_mib: restore those in the network file", n.cfg.DataDir)
 	}
@@ -183,11 +183,9 @@ func (n *node) resume() error {
 	}
 	n.newBallot()
 	n.seat()
-	entries, err := n.disk.log.read(height + 1)
-	for _, entry := range entries {
-		if entry.vote != nil {
-			n.takeVote(entry.vote.ToProto())
-		}
+	votes, err := n.disk.log.Votes(height + 1)
+	for _, vote := range votes {
+		n.takeVote(vote)
 	}
 	n.backfill()
 	return err

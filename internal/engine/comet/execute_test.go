@@ -57,7 +57,8 @@ func contentOf(height int64, txs ...[]byte) *content {
 	for _, tx := range txs {
 		ids = append(ids, sha256.Sum256(tx))
 	}
-	return &content{newManifest(height, time.Unix(1_800_000_000+height, 0), broker.Proposal{}, nil, ids), txs}
+	empty := newManifest(height, time.Unix(1_800_000_000+height, 0), broker.Proposal{}, nil)
+	return &content{empty.extended(ids, false), txs}
 }
 
 // runBlocks executes the genesis and then the blocks on a new store.

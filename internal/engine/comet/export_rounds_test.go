@@ -1,12 +1,16 @@
 package comet
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+)
 
 // Hurry makes a report say that its node has passed a far round of the next block.
 func (p *Packet) Hurry() {
 	var r report
 	must(0, json.Unmarshal(p.message().body, &r))
-	r.Passed = step{r.Height + 1, 1 << 20, passKind}.number()
+	r.Passed = decide.Step{Height: r.Height + 1, Round: 1 << 20, Kind: decide.Passed}.Number()
 	p.setBody(must(json.Marshal(r)))
 }
 

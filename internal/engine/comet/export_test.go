@@ -2,6 +2,7 @@ package comet
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -11,9 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // MoveClock makes a node's clock wrong from its start.
@@ -96,30 +99,62 @@ type Forger struct {
 func NewForger(cfg *Config) Forger {
 	keys := newValidatorKeys(cfg.ValidatorKeys)
 	must(0, keys.refresh())
-	return Forger{council{newEpoch(cfg.settings(), cfg.Genesis.Root), keys.keys}, keys.addresses()[0]}
+	return Forger{council{bft.NewEpoch(cfg.settings(), cfg.Genesis.Root), keys.keys}, keys.addresses()[0]}
 }
 
 // Turn is the validator's place in the order of proposers.
-func (f Forger) Turn() int { return slices.Index(f.turns, f.self) }
+func (f Forger) Turn() int { return slices.Index(f.Turns, f.self) }
+
+// forge makes a proposal of this validator a valid one for an edited manifest, if the edit returns true.
+func (f Forger) forge(p *Packet, edit func(*manifest) bool) bool {
+	honest := must(decodeCandidate(bft.ReadProposal, p.Height(), p.message().body))
+	forged := *honest.manifest
+	forged.parts = nil
+	if f.Proposer(honest.height, honest.Round) != f.self || !edit(&forged) {
+		return false
+	}
+	p.setBody(f.propose(forged.extended(nil, false), honest))
+	return true
+}
 
 // Vary turns a proposal of this validator into a valid one for the same block with its stamp moved.
 func (f Forger) Vary(p *Packet, by time.Duration) bool {
-	old := must(decodeProposal(p.Height(), p.message().body))
-	if f.proposer(old.height, old.signed.Round) != f.self || old.height == 1 {
-		return false
-	}
-	var block cmtproto.Block
-	must(0, block.Unmarshal(old.part.Bytes))
-	m := newManifest(old.height, old.stamp.Add(by), old.choices, old.limits, old.txs)
-	p.setBody(f.propose(old.signed.Round, must(types.CommitFromProto(block.LastCommit)), m).encode())
-	return true
+	return f.forge(p, func(m *manifest) bool {
+		m.stamp = m.stamp.Add(by)
+		return m.height > 1
+	})
+}
+
+// NameKey has a proposal of this validator name an encryption key, and reports whether it was one.
+func (f Forger) NameKey(p *Packet, key route.PublicKey) bool {
+	return f.forge(p, func(m *manifest) bool {
+		m.choices.Key = key
+		return m.height > 1
+	})
+}
+
+// Smuggle adds a transaction to a proposal in this validator's turn, and reports whether it was that.
+func (f Forger) Smuggle(p *Packet, tx []byte) bool {
+	return f.forge(p, func(m *manifest) bool {
+		m.txs = append(m.txs, sha256.Sum256(tx))
+		return true
+	})
+}
+
+// DropLimits takes the limits, and any orders with them, out of a proposal of this validator. Its draft keeps them.
+func (f Forger) DropLimits(p *Packet) bool {
+	return f.forge(p, func(m *manifest) bool {
+		had := len(m.limits) > 0
+		m.limits = nil
+		return had
+	})
 }
 
 // LoseUnsyncedLog cuts a stopped node's consensus log back to where it was when the node made its last
 // signature, if that is the log's last vote. Nothing after that point need have reached the disk.
 func LoseUnsyncedLog(path, lastSignedPath string) error {
-	last := must(openLastSigned(vfs.Default, lastSignedPath))
-	defer last.file.Close()
+	last := must(watermark.Open(vfs.Default, lastSignedPath, true))
+	defer last.Close()
 	written := must(os.ReadFile(path))
 	reader := bytes.NewReader(written)
 	for decoder := consensus.NewWALDecoder(reader); ; {
@@ -130,7 +165,7 @@ func LoseUnsyncedLog(path, lastSignedPath string) error {
 		}
 		if info := must(consensus.WALToProto(entry.Msg)).GetMsgInfo(); info != nil && info.PeerID == "" {
 			if vote := info.Msg.GetVote().GetVote(); vote != nil &&
-				(step{vote.Height, vote.Round, vote.Type}).number() == last.file.Mark().Height {
+				must(bft.DecodeVote(must(vote.Marshal()))).Number() == last.Mark().Height {
 				return os.Truncate(path, int64(start+5)) // the write is torn
 			}
 		}

@@ -4,9 +4,9 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"github.com/cometbft/cometbft/types"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/network/identity"
 )
 
@@ -41,15 +41,15 @@ func (n *node) showValidators() {
 }
 
 // reportConflict logs two votes of one validator in one place. With the chain's ID they prove it to anyone.
-func (n *node) reportConflict(first, second *types.Vote) {
+func (n *node) reportConflict(first, second decide.Vote) {
 	e := n.chain.epoch
-	key := identity.PublicKey(e.set.Validators[first.ValidatorIndex].PubKey.Bytes()).String()
+	key := identity.PublicKey(e.Key(first.Seat)).String()
 	if !slices.Contains(n.doubleSigners, key) {
 		n.doubleSigners = append(slices.Clone(n.doubleSigners), key)
 	}
 	n.metrics.doubleSigned.Inc()
 	n.cfg.Logger.Error("a validator signed two conflicting votes: find the machines that hold its key, and "+
 		"rotate it out",
-		"validator", key, "height", first.Height, "chain", e.chainID,
-		"first", hex.EncodeToString(marshal(first.ToProto())), "second", hex.EncodeToString(marshal(second.ToProto())))
+		"validator", key, "height", first.Height, "chain", e.ChainID,
+		"first", hex.EncodeToString(bft.EncodeVote(first)), "second", hex.EncodeToString(bft.EncodeVote(second)))
 }

@@ -9,10 +9,9 @@ import (
 	"slices"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
-
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -24,7 +23,10 @@ const (
 	maxParts = 15
 )
 
-type hash = [sha256.Size]byte
+type (
+	hash    = decide.Hash
+	address = decide.Address
+)
 
 // manifest is all that a proposer chooses about a block. It names the transactions by their hashes, since
 // every node has nearly all of them already. CometBFT agrees on the manifest's own hash.
@@ -47,33 +49,29 @@ type manifest struct {
 	id      hash
 }
 
-func newManifest(height int64, stamp time.Time, choices broker.Proposal, limits []byte, txs []hash) *manifest {
-	out := codec.AppendUints(nil, uint64(height), uint64(stamp.UnixMicro()))
-	out = codec.AppendBytes(choices.Append(out), limits)
-	for _, tx := range txs {
-		out = append(out, tx[:]...)
-	}
-	return &manifest{
-		height: height, stamp: time.UnixMicro(stamp.UnixMicro()), choices: choices, limits: limits, txs: txs,
-		encoded: out, id: sha256.Sum256(out),
-	}
+func newManifest(height int64, stamp time.Time, choices broker.Proposal, limits []byte) *manifest {
+	return &manifest{height: height, stamp: time.UnixMicro(stamp.UnixMicro()), choices: choices, limits: limits}
 }
 
-// extended returns the manifest with more transactions. If that is partial, they end a new part.
-func (m *manifest) extended(more []hash, partial bool) *manifest {
-	next := newManifest(m.height, m.stamp, m.choices, m.limits, slices.Concat(m.txs, more))
-	next.parts, next.partial = m.parts, partial
+// extended returns the manifest with more transactions, and encoded. If that is partial, they end a new part.
+func (m manifest) extended(more []hash, partial bool) *manifest {
+	m.txs, m.partial = slices.Concat(m.txs, more), partial
 	if partial {
-		next.parts = append(slices.Clip(m.parts), len(next.txs))
+		m.parts = append(slices.Clip(m.parts), len(m.txs))
 	}
-	for _, end := range next.parts {
-		next.encoded = binary.BigEndian.AppendUint16(next.encoded, uint16(end))
+	out := codec.AppendUints(nil, uint64(m.height), uint64(m.stamp.UnixMicro()))
+	out = codec.AppendBytes(m.choices.Append(out), m.limits)
+	for _, tx := range m.txs {
+		out = append(out, tx[:]...)
+	}
+	for _, end := range m.parts {
+		out = binary.BigEndian.AppendUint16(out, uint16(end))
 	}
 	if partial {
-		next.encoded = append(next.encoded, 0)
+		out = append(out, 0)
 	}
-	next.id = sha256.Sum256(next.encoded)
-	return next
+	m.encoded, m.id = out, sha256.Sum256(out)
+	return &m
 }
 
 // extends reports whether a block under m does all that a partial manifest does, in the same order, and then more.
@@ -125,95 +123,27 @@ func sizeOf(parts [][]byte) (size int) {
 	return size
 }
 
-// candidate is a CometBFT block, which is small enough to be one part, with the manifest that it names.
+// candidate is a proposal or a decision, with the manifest that it names.
 type candidate struct {
 	*manifest
-	blockID types.BlockID
-	part    *types.Part
+	*bft.Block
 }
 
-func (c candidate) append(out []byte) []byte {
-	return append(codec.AppendBytes(out, c.part.Bytes), c.encoded...)
-}
+func (c *candidate) encode() []byte { return append(c.Encode(), c.encoded...) }
 
-// readCandidate needs the very block that a proposal or commit names.
-func readCandidate(r *codec.Reader, height int64, named types.BlockID) (c candidate, err error) {
-	encoded := r.Bytes()
+// decodeCandidate takes bft.ReadProposal or bft.ReadDecision.
+func decodeCandidate(
+	read func(*codec.Reader, int64) (*bft.Block, error), height int64, encoded []byte,
+) (c *candidate, err error) {
+	r, c := codec.NewReader(encoded), new(candidate)
+	if c.Block, err = read(&r, height); err != nil {
+		return nil, err
+	}
 	if c.manifest, err = decodeManifest(height, r.Rest()); err != nil {
-		return c, fmt.Errorf("its manifest: %w", err)
+		return nil, fmt.Errorf("its manifest: %w", err)
 	}
-	if c.partial {
-		return c, errors.New("its manifest is partial")
-	}
-	var message cmtproto.Block
-	if err := message.Unmarshal(encoded); err != nil {
-		return c, err
-	}
-	block, err := types.BlockFromProto(&message)
-	if err != nil {
-		return c, err
-	}
-	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
-	c.blockID, c.part = types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts.GetPart(0)
-	if !c.blockID.Equals(named) || parts.Total() != 1 || len(block.Evidence.Evidence) > 0 || len(block.Txs) != 1 ||
-		string(block.Txs[0]) != string(c.id[:]) {
-		return c, errors.New("it does not hold the block that it names")
+	if c.partial || c.id != c.Manifest {
+		return nil, errors.New("its manifest is partial, or another block's")
 	}
 	return c, nil
-}
-
-// proposal is a candidate with its proposer's signature.
-type proposal struct {
-	candidate
-	signed *types.Proposal
-}
-
-func (p *proposal) encode() []byte {
-	return p.append(codec.AppendBytes(nil, marshal(p.signed.ToProto())))
-}
-
-func decodeProposal(height int64, encoded []byte) (p *proposal, err error) {
-	r, p := codec.NewReader(encoded), new(proposal)
-	var message cmtproto.Proposal
-	if err := message.Unmarshal(r.Bytes()); err != nil || message.Height != height {
-		return nil, codec.ErrMalformed
-	}
-	if p.signed, err = types.ProposalFromProto(&message); err != nil {
-		return nil, err
-	}
-	p.candidate, err = readCandidate(&r, height, p.signed.BlockID)
-	return p, err
-}
-
-// decision is a candidate with the precommits that decided it.
-type decision struct {
-	candidate
-	commit *types.Commit
-}
-
-func (d *decision) encode() []byte {
-	return d.append(codec.AppendBytes(nil, marshal(d.commit.ToProto())))
-}
-
-func decodeDecision(height int64, encoded []byte) (d *decision, err error) {
-	r, d := codec.NewReader(encoded), new(decision)
-	var message cmtproto.Commit
-	if err := message.Unmarshal(r.Bytes()); err != nil || message.Height != height {
-		return nil, codec.ErrMalformed
-	}
-	if d.commit, err = types.CommitFromProto(&message); err != nil {
-		return nil, err
-	}
-	d.candidate, err = readCandidate(&r, height, d.commit.BlockID)
-	return d, err
-}
-
-// marshal encodes one of CometBFT's messages. That fails only for a time that protobuf cannot hold, and
-// every time here was decoded from protobuf or read from the clock.
-func marshal(message interface{ Marshal() ([]byte, error) }) []byte {
-	encoded, err := message.Marshal()
-	if err != nil {
-		panic(err)
-	}
-	return encoded
 }

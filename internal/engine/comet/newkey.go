@@ -11,13 +11,13 @@ const keyPoll = 5 * time.Millisecond
 
 // awaitsKey reports whether a proposal's new encryption key keeps this node from voting for it (R19).
 func (n *node) awaitsKey(p *offer) bool {
-	if p.choices.Key.IsZero() || n.ballot.votes.backed(p.blockID) {
+	if p.choices.Key.IsZero() || n.ballot.votes.Backed(p.ID) {
 		return false
 	}
-	e, round := n.chain.epoch, p.signed.Round
-	mayBeFaulty := (len(e.turns) - 1) / 3
+	e, round := n.chain.epoch, p.Round
+	mayBeFaulty := (len(e.Turns) - 1) / 3
 	if n.host.BacksKey(keyring.Offer{
-		Key: p.choices.Key, Proposer: string(e.proposer(p.height, round)), Late: int(round) > mayBeFaulty,
+		Key: p.choices.Key, Proposer: string(e.Proposer(p.height, round)), Late: int(round) > mayBeFaulty,
 	}) {
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/engine/hindsight"
@@ -26,7 +27,6 @@ import (
 type node struct {
 	ctx     context.Context
 	cfg     *Config
-	log     logger
 	metrics *metrics
 	disk    *disk
 	host    *host.Host
@@ -49,13 +49,13 @@ type node struct {
 
 	// signer is nil unless the node has a key of the epoch seatedIn.
 	keys     *validatorKeys
-	signer   *signer
-	seatedIn *epoch
+	signer   *bft.Signer
+	seatedIn *bft.Epoch
 	// machine runs while the node is signing. It was last at that position, and may want a block or a verdict.
 	signing bool
-	machine *machine
-	at      position
-	wanted  *wanted
+	machine *bft.Machine
+	at      bft.Entered
+	wanted  *bft.Wanted
 	doubt   *doubt
 	misses  map[address]misses
 
@@ -86,7 +86,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{
-		ctx: ctx, cfg: cfg, log: newLogger(ctx, cfg.Logger), metrics: newMetrics(cfg.Metrics),
+		ctx: ctx, cfg: cfg, metrics: newMetrics(cfg.Metrics),
 		clock:  newClock(len(cfg.Nodes)),
 		events: make(chan func() error, 256), pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase},
 		keys: newValidatorKeys(cfg.ValidatorKeys), misses: map[address]misses{},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
 )
@@ -44,8 +45,8 @@ func TestAManifestHasOneEncodingOfItsParts(t *testing.T) {
 			t.Errorf("a manifest with %s is valid", name)
 		}
 	}
-	partial := newCouncil(4).propose(0, nil, m.manifest)
-	if _, err := decodeProposal(5, partial.encode()); err == nil {
+	partial := newCouncil(4).propose(m.manifest, nil)
+	if _, err := decodeCandidate(bft.ReadProposal, 5, partial); err == nil {
 		t.Error("a partial manifest can be proposed")
 	}
 }
@@ -130,5 +131,26 @@ func TestAPartsTransactionsAreWrittenOnceAndReadBack(t *testing.T) {
 		if got := r.content(5, want.id); got == nil || !slices.EqualFunc(got.bodies, want.bodies, bytes.Equal) {
 			t.Errorf("a content of %d transactions is not read back", len(want.bodies))
 		}
+	}
+}
+
+func TestAProposalBindsItsManifest(t *testing.T) {
+	c := newCouncil(4)
+	p := contentOf(5, []byte("a"), []byte("b")).manifest
+	encoded := c.propose(p, nil)
+	if decoded, err := decodeCandidate(bft.ReadProposal, 5, encoded); err != nil || decoded.id != p.id ||
+		c.CheckProposal(decoded.Block) != nil {
+		t.Fatalf("an honest proposal: %v", err)
+	}
+	for i := range encoded {
+		encoded[i] ^= 1
+		if decoded, err := decodeCandidate(bft.ReadProposal, 5, encoded); err == nil &&
+			c.CheckProposal(decoded.Block) == nil && decoded.id != p.id {
+			t.Errorf("byte %d changes the manifest of a valid proposal", i)
+		}
+		encoded[i] ^= 1
+	}
+	if _, err := decodeManifest(5, contentOf(5, make([][]byte, maxBlockTransactions+1)...).encoded); err == nil {
+		t.Error("a manifest with too many transactions is valid")
 	}
 }

@@ -6,8 +6,7 @@ import (
 	"reflect"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -157,9 +156,8 @@ func (n *node) take(m message) error {
 		return n.takeDecision(m)
 	case m.height < b.height || b.decision != nil:
 	case m.kind == voteMessage:
-		var vote cmtproto.Vote
-		if valid := vote.Unmarshal(m.body) == nil; valid {
-			n.takeVote(&vote)
+		if vote, invalid := bft.DecodeVote(m.body); invalid == nil {
+			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
 		n.takeProposal(m)
@@ -203,7 +201,7 @@ func (n *node) report() {
 	now := n.reported
 	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
 	now.Proofs = n.keys.prove(n.cfg.Key)
-	now.OneShort, now.Passed = n.standing.oneShort(), n.passed().number()
+	now.OneShort, now.Passed = n.standing.oneShort(), n.passed().Number()
 	if height := n.standing.height; height != now.Height || n.reportedAt.IsZero() {
 		now.Height, now.Oldest = height, n.disk.recent.oldest(height)
 	}
@@ -214,7 +212,7 @@ func (n *node) report() {
 		return
 	}
 	n.reported, n.reportedAt = now, time.Now()
-	now.Signed, now.ClockUs = n.disk.lastSigned.number(), n.clock.own().UnixMicro()
+	now.Signed, now.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
 	now.Decided = max(n.chain.height(), n.standing.marked)
 	encoded, _ := json.Marshal(now) // every field has a type that marshals
 	n.broadcast(reportMessage, now.Height, encoded)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -63,7 +65,7 @@ type recentFile struct {
 
 type kept struct {
 	contents map[hash]*content
-	decision *decision
+	decision *candidate
 }
 
 func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
@@ -73,7 +75,7 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 			err = errors.Join(fmt.Errorf("open the recent blocks in %s: %w", dir, err), r.close())
 		}
 	}()
-	if err := errors.Join(disk.MkdirAll(dir, 0o700), syncDir(disk, disk.PathDir(dir))); err != nil {
+	if err := errors.Join(disk.MkdirAll(dir, 0o700), files.SyncDir(disk, disk.PathDir(dir))); err != nil {
 		return nil, err
 	}
 	for i := range r.files {
@@ -82,7 +84,7 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 			return nil, err
 		}
 		// A killed process may have left records in the page cache alone.
-		written, err := readFile(disk, path)
+		written, err := files.Read(disk, path)
 		if err := errors.Join(err, r.files[i].SyncData()); err != nil {
 			return nil, err
 		}
@@ -90,7 +92,7 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 			return nil, err
 		}
 	}
-	return r, syncDir(disk, dir)
+	return r, files.SyncDir(disk, dir)
 }
 
 // load takes a file's records, up to the first that is torn or left from an earlier height.
@@ -104,7 +106,7 @@ func (r *recent) load(file *recentFile, written []byte) error {
 		}
 		var err error
 		if record := written[headerBytes:end]; kind == decisionRecord {
-			r.at(height).decision, err = decodeDecision(height, record)
+			r.at(height).decision, err = decodeCandidate(bft.ReadDecision, height, record)
 		} else {
 			err = r.loadContent(file, height, record, kind == extensionRecord)
 		}
@@ -215,7 +217,7 @@ func (file *recentFile) writeContent(c *content) error {
 }
 
 // decide returns once the decision is on the disk. It forgets the contents that lost, and the oldest heights.
-func (r *recent) decide(d *decision) error {
+func (r *recent) decide(d *candidate) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if r.failed != nil {
@@ -260,7 +262,7 @@ func (r *recent) content(height int64, id hash) *content {
 	return nil
 }
 
-func (r *recent) decision(height int64) *decision {
+func (r *recent) decision(height int64) *candidate {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if k := r.heights[height]; k != nil {

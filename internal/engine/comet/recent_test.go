@@ -13,14 +13,13 @@ import (
 func (r *recent) keep(c *content) error { return r.list(c)() }
 
 func TestRecentBlocksSurviveATornWrite(t *testing.T) {
-	c, dir := newCouncil(4), t.TempDir()
+	dir := t.TempDir()
 	r := must(openRecent(vfs.Default, dir))
 	decide := func(block *content) {
-		p := c.propose(0, nil, block.manifest)
 		if err := r.keep(block); err != nil {
 			t.Fatal(err)
 		}
-		if err := r.decide(&decision{p.candidate, c.commit(block.height, p.blockID)}); err != nil {
+		if err := r.decide(decisionOf(block.manifest)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/engine/comet/bft"
 )
 
 // longestAskGap bounds the wait between two requests for the same thing, which doubles each time.
@@ -86,8 +88,8 @@ func (n *node) answer(p *peer, height int64) {
 		for _, offered := range b.proposals {
 			p.send(proposalMessage, height, offered.encode())
 		}
-		for _, vote := range b.votes.all() {
-			p.send(voteMessage, height, marshal(vote.ToProto()))
+		for _, vote := range b.votes.All() {
+			p.send(voteMessage, height, bft.EncodeVote(vote))
 		}
 	}
 }

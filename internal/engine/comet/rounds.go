@@ -1,11 +1,10 @@
 package comet
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
@@ -28,23 +27,23 @@ type progress struct {
 func (n *node) progress() progress {
 	b, e := n.ballot, n.chain.epoch
 	passed, inReach := map[address]int32{}, map[address]bool{}
-	note := func(validator address, pass step, connected bool) {
+	note := func(validator address, pass decide.Step, connected bool) {
 		inReach[validator] = connected
-		if pass.height == b.height {
-			passed[validator] = pass.round
+		if pass.Height == b.height {
+			passed[validator] = pass.Round
 		}
 	}
 	for _, p := range n.standing.peers {
 		if validator, holds := n.standing.seatOf(p); holds {
-			note(validator, stepNumbered(p.Passed), p.connected)
+			note(validator, decide.StepNumbered(p.Passed), p.connected)
 		}
 	}
-	note(n.signer.address(), n.passed(), true)
+	note(n.signer.Address, n.passed(), true)
 
-	reached, left := make([]int32, len(e.turns)), make([]int32, len(e.turns))
-	for i, validator := range e.turns {
+	reached, left := make([]int32, len(e.Turns)), make([]int32, len(e.Turns))
+	for i, validator := range e.Turns {
 		reached[i], left[i] = -1, -1
-		if round, voted := b.votes.highest[validator]; voted {
+		if round, voted := b.votes.Highest(validator); voted {
 			reached[i], left[i] = round, round-1
 		}
 		if round, has := passed[validator]; has {
@@ -52,9 +51,9 @@ func (n *node) progress() progress {
 		}
 	}
 	slices.Sort(reached)
-	needed := quorum.Threshold(len(e.turns))
+	needed := quorum.Threshold(len(e.Turns))
 	found, remaining := progress{reached: reached[len(reached)-needed], left: slices.Max(left)}, 0
-	for i, validator := range e.turns {
+	for i, validator := range e.Turns {
 		if inReach[validator] && left[i] < found.reached {
 			remaining++
 		}
@@ -71,19 +70,19 @@ func (n *node) maySign() (bool, error) {
 		return true, nil
 	}
 	// A node that lost its data may once have passed a later height, and this one is then decided.
-	if !n.standing.maySign(b.height, true) || n.passed().height > b.height || !n.isNeeded() {
+	if !n.standing.maySign(b.height, true) || n.passed().Height > b.height || !n.isNeeded() {
 		return false, nil
 	}
 	next := int32(0)
-	if passed := n.passed(); passed.height == b.height {
-		next = passed.round + 1
+	if passed := n.passed(); passed.Height == b.height {
+		next = passed.Round + 1
 	}
 	// It keeps pace with a quorum, so a witness that overstates its round cannot make it run ahead for good.
 	for ; !n.standing.isFresh(b.height, next); next++ {
 		if next > n.progress().reached+1 {
 			return false, nil
 		}
-		if err := n.pass(next); err != nil {
+		if err := n.disk.lastSigned.Pass(decide.Step{Height: b.height, Round: next, Kind: decide.Passed}); err != nil {
 			return false, err
 		}
 	}
@@ -91,22 +90,12 @@ func (n *node) maySign() (bool, error) {
 }
 
 // passed is the last round that this node has passed.
-func (n *node) passed() step { return stepNumbered(n.disk.lastPassed.Mark().Height) }
-
-// pass returns once it is on the disk that this node signs nothing more in a round of the open ballot.
-func (n *node) pass(round int32) error {
-	number := step{n.ballot.height, round, passKind}.number()
-	if err := n.disk.lastPassed.Advance(watermark.Mark{Height: number}); err != nil {
-		return fmt.Errorf("record a round: %w", err)
-	}
-	n.disk.lastSigned.pass(number)
-	return nil
-}
+func (n *node) passed() decide.Step { return n.disk.lastSigned.Passed() }
 
 // isNeeded reports whether the open ballot cannot be decided without this node, or has not been for too long.
 func (n *node) isNeeded() bool {
 	b := n.ballot
-	return n.passed().height == b.height || n.standing.lacksSigners() ||
+	return n.passed().Height == b.height || n.standing.lacksSigners() ||
 		n.due(b.opened.Add(n.cfg.Interval+2*n.pacer.patience()))
 }
 
@@ -114,21 +103,21 @@ func (n *node) isNeeded() bool {
 // round could still be decided it waits, and longer for each, so a faulty validator cannot hurry a ballot for good.
 func (n *node) skipRounds() {
 	b := n.ballot
-	if b.votes.top <= n.at.round && !n.anyonePassed() {
+	if b.votes.Top() <= n.at.Round && !n.anyonePassed() {
 		return
 	}
 	found := n.progress()
 	last := min(found.reached, found.left)
-	if last < n.at.round {
+	if last < n.at.Round {
 		return
 	}
 	if b.leaving.IsZero() || last != b.leavingRound {
 		b.leavingRound, b.leaving = last, time.Now()
 	}
-	overtaken := n.at.round < found.reached
+	overtaken := n.at.Round < found.reached
 	if overtaken || found.hopeless || n.due(b.leaving.Add(n.pacer.patience()*time.Duration(1+last)/2)) {
-		b.skipped[n.chain.epoch.proposer(b.height, n.at.round)] = true
-		n.machine.endRound(b.height, n.at.round)
+		b.skipped[n.chain.epoch.Proposer(b.height, n.at.Round)] = true
+		n.machine.EndRound(b.height, n.at.Round)
 	}
 }
 
@@ -136,9 +125,9 @@ func (n *node) skipRounds() {
 func (n *node) anyonePassed() bool {
 	height := n.ballot.height
 	for _, p := range n.standing.peers {
-		if stepNumbered(p.Passed).height == height {
+		if decide.StepNumbered(p.Passed).Height == height {
 			return true
 		}
 	}
-	return n.passed().height == height
+	return n.passed().Height == height
 }

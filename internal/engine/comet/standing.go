@@ -3,7 +3,7 @@ package comet
 import (
 	"slices"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 // report is what a node tells its peers when it connects, and whenever it changes.
@@ -180,7 +180,7 @@ func (s *standing) isFresh(height int64, round int32) bool {
 	if round < 2 {
 		return false
 	}
-	before := step{height, round - 1, cmtproto.ProposalType}.number()
+	before := decide.Step{Height: height, Round: round - 1, Kind: decide.Proposal}.Number()
 	return s.quorumTestifies(func(r *report) bool { return r.Signed < before })
 }
 

@@ -1,6 +1,10 @@
 package comet
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+)
 
 var fourValidators = []address{"a", "b", "c", "d"}
 
@@ -207,21 +211,23 @@ func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
 
 // Node a has block 9. Its witnesses last signed at these steps, and b may be lying.
 func TestAFreshRoundIsTwoPastAQuorum(t *testing.T) {
-	at := func(height int64, round int32) step { return step{height, round, stepKinds[1]} }
+	at := func(height int64, round int32) decide.Step {
+		return decide.Step{Height: height, Round: round, Kind: decide.Prevote}
+	}
 	for _, c := range []struct {
-		signed []step
+		signed []decide.Step
 		fresh  int32
 	}{
-		{[]step{at(9, 7), at(9, 7)}, 2},
-		{[]step{at(10, 0), at(10, 0)}, 2},
-		{[]step{at(10, 3), at(10, 1)}, 5},
-		{[]step{at(10, 900), at(10, 1), at(10, 2)}, 4},
+		{[]decide.Step{at(9, 7), at(9, 7)}, 2},
+		{[]decide.Step{at(10, 0), at(10, 0)}, 2},
+		{[]decide.Step{at(10, 3), at(10, 1)}, 5},
+		{[]decide.Step{at(10, 900), at(10, 1), at(10, 2)}, 4},
 	} {
 		s := newStanding(0, 2)
 		s.advance(9, fourValidators, []address{"a"})
 		for i, signed := range c.signed {
 			r := from(string(fourValidators[i+1]), 9, true)
-			r.Signed = signed.number()
+			r.Signed = signed.Number()
 			s.hear(string(r.Keys[0]), r)
 		}
 		if s.isFresh(10, c.fresh-1) || !s.isFresh(10, c.fresh) {

@@ -3,31 +3,30 @@ package comet
 import (
 	"time"
 
-	"github.com/cometbft/cometbft/types"
-
-	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 // round is the one that this node's machine has reached, or 0.
 func (n *node) round() int32 {
-	if n.at.height != n.ballot.height {
+	if n.at.Height != n.ballot.height {
 		return 0
 	}
-	return n.at.round
+	return n.at.Round
 }
 
 // steer does this node's part in deciding the open ballot. A node that may not sign runs no machine, and
 // takes each decision from a peer.
 func (n *node) steer() (err error) {
 	b := n.ballot
-	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || len(b.votes.cast)+len(b.proposals) > 0 ||
+	if b.busy.IsZero() && (n.cfg.EmptyBlocks || n.chain.due || b.drafted || b.votes.Len()+len(b.proposals) > 0 ||
 		n.host.Backlogged() || n.anyonePassed()) {
 		b.busy = time.Now()
 	}
 	// Repeating its last votes contradicts nothing, so even a node that may not sign does that.
 	if n.signer != nil && !b.repeated {
 		b.repeated = true
-		for _, vote := range n.signer.lastVotes(b.height) {
+		for _, vote := range n.signer.LastVotes(b.height) {
 			n.cast(vote)
 		}
 	}
@@ -45,13 +44,13 @@ func (n *node) steer() (err error) {
 			return err
 		}
 	}
-	n.machine.outlook.Store(view)
+	n.machine.SetOutlook(view)
 	// A later round's block usually has limits, so what is slow in it is more likely this machine.
 	rounds := time.Duration(1 + n.round())
-	n.judgeTrial(view.patience * 3 / 4 * rounds * rounds)
+	n.judgeTrial(view.Patience * 3 / 4 * rounds * rounds)
 	n.settleDoubt()
 	n.propose()
-	if n.at.height != b.height {
+	if n.at.Height != b.height {
 		return nil
 	}
 	if !b.joined {
@@ -63,18 +62,18 @@ func (n *node) steer() (err error) {
 	n.skipRounds()
 	if !b.begun && !b.busy.IsZero() && n.due(n.beginning(view)) {
 		b.begun = true
-		wake.Raise(n.at.begin)
+		n.machine.Begin(b.height)
 	}
 	return nil
 }
 
-func (n *node) startMachine(view *outlook) (err error) {
+func (n *node) startMachine(view *decide.Outlook) (err error) {
 	b := n.ballot
-	var parent *types.Commit
+	cfg := bft.Config{Signer: n.signer, Height: b.height, Outlook: view, Log: n.disk.log, Logger: n.cfg.Logger}
 	if !n.chain.beginsEpoch() {
-		parent = n.disk.recent.decision(b.height - 1).commit
+		cfg.Parent = n.disk.recent.decision(b.height - 1).Block
 	}
-	n.machine, err = startMachine(n.log, n.disk.log, n.chain.epoch, n.signer, b.height, parent, view)
+	n.machine, err = bft.Start(n.ctx, cfg)
 	return err
 }
 
@@ -82,8 +81,8 @@ func (n *node) stopMachine() {
 	if n.machine == nil {
 		return
 	}
-	n.machine.stop()
-	n.machine, n.at, n.wanted, n.doubt = nil, position{}, nil, nil
+	n.machine.Stop()
+	n.machine, n.at, n.wanted, n.doubt = nil, bft.Entered{}, nil, nil
 	b := n.ballot
 	b.joined, b.begun, b.repeated, b.own = false, false, false, nil
 	for _, p := range b.proposals {
@@ -97,45 +96,48 @@ func (n *node) hearMachine(output any) error {
 	switch output := output.(type) {
 	case error:
 		return output
-	case position:
+	case bft.Entered:
 		n.at = output
-	case wanted:
+	case bft.Wanted:
 		n.wanted = &output
-	case *doubt:
-		n.doubt = output
-	case *types.Vote:
+	case bft.Doubt:
+		n.doubt = &doubt{output, time.Now()}
+	case decide.Vote:
 		n.metrics.voted.Set(float64(output.Height))
 		n.cast(output)
-	case agreed:
-		// The content is lacking only if the node's files were tampered with. A peer then supplies the decision.
-		c := n.disk.recent.content(b.height, output.manifest)
-		if c == nil {
-			return nil
-		}
-		if signed := output.proposal; signed != nil {
-			p := &proposal{candidate{c.manifest, signed.BlockID, output.part}, signed}
-			b.proposals[signed.Round] = &offer{proposal: p, timely: true, given: true}
+	case bft.Proposed:
+		if p := n.candidateOf(output.Block); p != nil {
+			b.proposals[p.Round] = &offer{candidate: p, timely: true, given: true}
 			n.broadcast(proposalMessage, b.height, p.encode())
-		} else {
-			b.decision, b.decidedBy = &decision{
-				candidate{c.manifest, output.commit.BlockID, output.part}, output.commit,
-			}, -1
+		}
+	case bft.Decided:
+		if d := n.candidateOf(output.Block); d != nil {
+			b.decision, b.decidedBy = d, -1
 		}
 	}
 	return nil
 }
 
-// cast sends out one of this node's own votes.
-func (n *node) cast(vote *types.Vote) {
-	if b := n.ballot; vote.Height == b.height && b.votes.wants(vote) {
-		b.votes.add(vote)
+// candidateOf finds a block's manifest. That is lacking only if the node's files were tampered with, and a peer then
+// supplies the decision.
+func (n *node) candidateOf(block *bft.Block) *candidate {
+	if c := n.disk.recent.content(n.ballot.height, block.Manifest); c != nil {
+		return &candidate{c.manifest, block}
 	}
-	n.broadcast(voteMessage, vote.Height, marshal(vote.ToProto()))
+	return nil
+}
+
+// cast sends out one of this node's own votes.
+func (n *node) cast(vote decide.Vote) {
+	if b := n.ballot; vote.Height == b.height {
+		b.votes.Add(vote)
+	}
+	n.broadcast(voteMessage, vote.Height, bft.EncodeVote(vote))
 }
 
 func (n *node) giveVotes() {
-	for _, vote := range n.ballot.votes.all() {
-		n.machine.giveVote(vote, n.ballot.votes.contested(vote))
+	for _, vote := range n.ballot.votes.All() {
+		n.machine.GiveVote(vote, len(n.ballot.votes.InPlaceOf(vote)) > 1)
 	}
 }
 
@@ -144,8 +146,8 @@ func (n *node) giveVotes() {
 // An early proposal is kept waiting, with a quarter of the interval allowed for clocks that differ.
 func (n *node) giveProposal() {
 	b := n.ballot
-	p := b.proposals[n.at.round]
-	if p == nil || p.given || !p.timely && !b.votes.backed(p.blockID) {
+	p := b.proposals[n.at.Round]
+	if p == nil || p.given || !p.timely && !b.votes.Backed(p.ID) {
 		return
 	}
 	g := n.gather(p.manifest, p.source, nil)
@@ -155,7 +157,7 @@ func (n *node) giveProposal() {
 	if g.content == nil || !n.due(b.slot.Add(-n.cfg.Interval/4)) {
 		return
 	}
-	if g.refusal != nil && !b.votes.backed(p.blockID) {
+	if g.refusal != nil && !b.votes.Backed(p.ID) {
 		if !p.refused {
 			n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", g.refusal)
 		}
@@ -163,21 +165,21 @@ func (n *node) giveProposal() {
 		return
 	}
 	p.given = true
-	n.machine.giveProposal(p.proposal)
+	n.machine.GiveProposal(p.Block)
 }
 
 // beginning is when to end the machine's wait in round 0.
-func (n *node) beginning(view *outlook) time.Time {
+func (n *node) beginning(view *decide.Outlook) time.Time {
 	b := n.ballot
-	switch proposer := n.chain.epoch.proposer(b.height, 0); {
-	case proposer == n.machine.self:
+	switch proposer := n.chain.epoch.Proposer(b.height, 0); {
+	case proposer == n.signer.Address:
 		return b.slot
-	case view.absent[proposer], b.trialFailed():
+	case view.Absent[proposer], b.trialFailed():
 		return time.Time{}
 	case b.drafted || len(b.proposals) > 0:
-		return b.expected().Add(3 * view.patience) // its transactions are on their way
+		return b.expected().Add(3 * view.Patience) // its transactions are on their way
 	}
-	return b.expected().Add(view.patience)
+	return b.expected().Add(view.Patience)
 }
 
 // expected is when a busy ballot's block should be cut.
@@ -194,7 +196,7 @@ func later(a, b time.Time) time.Time {
 // that they collect, sync and execute it while this node does.
 func (n *node) propose() {
 	b := n.ballot
-	if n.wanted == nil || n.wanted.height != b.height || !n.due(b.slot) {
+	if n.wanted == nil || n.wanted.Height != b.height || !n.due(b.slot) {
 		return
 	}
 	var bodies [][]byte
@@ -205,7 +207,7 @@ func (n *node) propose() {
 		n.broadcast(draftMessage, b.height, b.own.encoded)
 	}
 	if n.gather(b.own, -1, bodies).content != nil {
-		n.wanted.answer <- b.own.id
+		n.machine.Propose(b.own.id)
 		n.wanted, b.own = nil, nil
 	}
 }

@@ -7,8 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/types"
-
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -44,15 +43,10 @@ type trial struct {
 	before atomic.Pointer[trial]
 }
 
-// doubt is the machine's question whether to prevote for a block. The machine does nothing until it is answered, so
-// no round times out on a block that is still running.
+// doubt is the machine's question whether to prevote for a block.
 type doubt struct {
-	height   int64
-	round    int32
-	manifest hash
-	blockID  types.BlockID
-	since    time.Time
-	answer   chan bool
+	bft.Doubt
+	since time.Time
 }
 
 func (t *trial) manifest() *manifest { return t.latest.Load().manifest }
@@ -161,7 +155,7 @@ func (t *trial) conclude(decided hash) {
 func (n *node) judgeTrial(tolerated time.Duration) {
 	b := n.ballot
 	t := b.trial.Load()
-	if t == nil || t.failed.Load() || t.passed.Load() || int(n.round()) >= len(n.chain.epoch.turns) {
+	if t == nil || t.failed.Load() || t.passed.Load() || int(n.round()) >= len(n.chain.epoch.Turns) {
 		return
 	}
 	began := t.began.Load()
@@ -176,13 +170,13 @@ func (n *node) judgeTrial(tolerated time.Duration) {
 	t.failed.Store(true)
 	n.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits", "height", b.height,
 		"services", services)
-	b.skipped[n.chain.epoch.proposer(b.height, n.round())] = true
+	b.skipped[n.chain.epoch.Proposer(b.height, n.round())] = true
 }
 
 // settleDoubt answers the machine, once it is known whether this node may prevote for the block.
 func (n *node) settleDoubt() {
 	b, d := n.ballot, n.doubt
-	if d == nil || d.height != b.height {
+	if d == nil || d.Height != b.height {
 		return
 	}
 	accepted, known := n.verdict(d)
@@ -192,15 +186,15 @@ func (n *node) settleDoubt() {
 	held := time.Since(d.since)
 	n.metrics.held.Observe(held.Seconds())
 	b.longestHold, n.doubt = max(b.longestHold, held), nil
-	n.machine.outlook.Store(n.outlook())
-	d.answer <- accepted
+	n.machine.SetOutlook(n.outlook())
+	n.machine.Answer(accepted)
 }
 
 func (n *node) verdict(d *doubt) (accepted, known bool) {
 	b := n.ballot
 	t := b.trial.Load()
-	onTrial := t != nil && t.manifest().id == d.manifest
-	if b.votes.backed(d.blockID) {
+	onTrial := t != nil && t.manifest().id == d.Manifest
+	if b.votes.Backed(d.Block) {
 		if onTrial {
 			t.Needed.Store(true)
 		}
@@ -211,9 +205,9 @@ func (n *node) verdict(d *doubt) (accepted, known bool) {
 		failed := t.failed.Load()
 		return passed && !failed, passed || failed
 	}
-	c := n.disk.recent.content(d.height, d.manifest)
+	c := n.disk.recent.content(d.Height, d.Manifest)
 	// A machine that is replaying its log may ask about the very block that the last process hung in, long ago.
-	if c == nil || !b.joined && !n.pacer.timely(c.stamp, n.clock.now(), d.round) {
+	if c == nil || !b.joined && !n.pacer.timely(c.stamp, n.clock.now(), d.Round) {
 		return false, true
 	}
 	n.tryAfter(b, t, c)

@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/network/identity"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -22,14 +22,16 @@ import (
 // validatorKeys is the validator keys that a node has found in its directory since it started.
 type validatorKeys struct {
 	dir  string
-	keys map[address]cmted25519.PrivKey
+	keys map[address]ed25519.PrivateKey
 	read map[string]bool
 	// proofs is what prove last gave.
 	proofs [][]byte
+	// warnedAt is when a file that cannot be read was last logged.
+	warnedAt time.Time
 }
 
 func newValidatorKeys(dir string) *validatorKeys {
-	return &validatorKeys{dir: dir, keys: map[address]cmted25519.PrivKey{}, read: map[string]bool{}}
+	return &validatorKeys{dir: dir, keys: map[address]ed25519.PrivateKey{}, read: map[string]bool{}}
 }
 
 // refresh reads the files that are new. With an error it still keeps those that it could read.
@@ -44,8 +46,7 @@ func (k *validatorKeys) refresh() error {
 			err = errors.Join(err, keyErr)
 			continue
 		}
-		private := cmted25519.PrivKey(key)
-		k.keys[address(private.PubKey().Address())], k.read[entry.Name()] = private, true
+		k.keys[bft.AddressOf(key.Public().(ed25519.PublicKey))], k.read[entry.Name()] = key, true
 	}
 	return err
 }
@@ -55,7 +56,7 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 	if len(k.proofs) != len(k.keys) {
 		k.proofs = nil
 		for _, key := range k.keys {
-			k.proofs = append(k.proofs, identity.ProvePossession(ed25519.PrivateKey(key), identity.Public(own)))
+			k.proofs = append(k.proofs, identity.ProvePossession(key, identity.Public(own)))
 		}
 	}
 	return k.proofs
@@ -67,39 +68,38 @@ func (c *Config) heldValidators() (*memberv1.ValidatorsResponse, error) {
 	err := held.refresh()
 	response := &memberv1.ValidatorsResponse{Proofs: held.prove(c.Key), ConsensusAddress: c.self().ConsensusAddress}
 	for _, key := range held.keys {
-		response.Keys = append(response.Keys, key.PubKey().Bytes())
+		response.Keys = append(response.Keys, key.Public().(ed25519.PublicKey))
 	}
 	return response, err
 }
 
-func (k *validatorKeys) find(public ed25519.PublicKey) cmted25519.PrivKey {
-	return k.keys[addressOf(public)]
+func (k *validatorKeys) find(public ed25519.PublicKey) ed25519.PrivateKey {
+	return k.keys[bft.AddressOf(public)]
 }
-
-func addressOf(key []byte) address { return address(cmted25519.PubKey(key).Address()) }
 
 func (k *validatorKeys) addresses() []address { return slices.Sorted(maps.Keys(k.keys)) }
 
 // seat looks for new keys, and finds the one with which this node signs the next block.
 func (n *node) seat() {
-	if err := n.keys.refresh(); err != nil {
-		n.log.Error("cannot read every validator key", "error", err)
+	if err := n.keys.refresh(); err != nil && time.Since(n.keys.warnedAt) > time.Second {
+		n.keys.warnedAt = time.Now()
+		n.cfg.Logger.Warn("cannot read every validator key", "error", err)
 	}
 	e := n.chain.epoch
-	n.standing.advance(n.chain.attested(), e.turns, n.keys.addresses())
-	at := slices.IndexFunc(e.turns, func(a address) bool { return n.keys.keys[a] != nil })
+	n.standing.advance(n.chain.attested(), e.Turns, n.keys.addresses())
+	at := slices.IndexFunc(e.Turns, func(a address) bool { return n.keys.keys[a] != nil })
 	if n.seatedIn == e && (at >= 0) == (n.signer != nil) {
 		return
 	}
-	if n.seatedIn != nil && !n.seatedIn.root.Equal(e.root) {
+	if n.seatedIn != nil && !n.seatedIn.Root.Equal(e.Root) {
 		n.doubleSigners = nil
 	}
 	n.seatedIn, n.signer = e, nil
 	if at >= 0 {
-		n.signer = &signer{last: n.disk.lastSigned, epoch: e, key: n.keys.keys[e.turns[at]]}
+		n.signer = bft.NewSigner(n.disk.lastSigned, e, n.keys.keys[e.Turns[at]])
 	}
-	n.cfg.Logger.Info("validator set", "from_height", n.chain.height()+1, "validators", len(e.turns), "member", at >= 0)
-	if at < 0 && len(n.cfg.Nodes) <= len(e.turns) {
+	n.cfg.Logger.Info("validator set", "from_height", n.chain.height()+1, "validators", len(e.Turns), "member", at >= 0)
+	if at < 0 && len(n.cfg.Nodes) <= len(e.Turns) {
 		n.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its " +
 			"present key in " + n.keys.dir)
 	}
@@ -143,7 +143,7 @@ func (n *node) signers(set []ed25519.PublicKey) int {
 			continue
 		}
 		seat(func(key ed25519.PublicKey) bool {
-			claims := slices.ContainsFunc(p.Keys, func(held []byte) bool { return address(held) == addressOf(key) })
+			claims := slices.ContainsFunc(p.Keys, func(held []byte) bool { return address(held) == bft.AddressOf(key) })
 			return claims && (takesWord || identity.Possesses(other.Key, identity.PublicKey(key), p.Proofs))
 		})
 	}

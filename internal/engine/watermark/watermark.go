@@ -13,6 +13,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/files"
 )
 
 // The file has two slots, written in turn and in place: a torn write spoils only the mark that was
@@ -43,8 +45,6 @@ type File struct {
 	// previous is in the other slot, or zero if that is torn.
 	previous Mark
 
-	disk vfs.FS
-	path string
 	// staged says that the mark awaits its Sync.
 	staged bool
 }
@@ -56,7 +56,7 @@ func Open(disk vfs.FS, path string, unused bool) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the watermark %s (is another process signing with these keys?): %w", path, err)
 	}
-	f := &File{lock: lock, slot: -1, disk: disk, path: path}
+	f := &File{lock: lock, slot: -1}
 	if err := f.load(disk, path, unused); err != nil {
 		return nil, errors.Join(fmt.Errorf("watermark %s: %w", path, err), f.Close())
 	}
@@ -104,15 +104,7 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 		f.previous = mark
 	}
 	// A killed process may have left the file, or its last mark, in the page cache alone.
-	return errors.Join(f.file.Sync(), f.syncDir())
-}
-
-func (f *File) syncDir() error {
-	dir, err := f.disk.OpenDir(f.disk.PathDir(f.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(f.file.Sync(), files.SyncDir(disk, disk.PathDir(path)))
 }
 
 // Mark returns the last mark.

@@ -1,4 +1,4 @@
-package comet
+package bft
 
 import (
 	"context"
@@ -8,13 +8,13 @@ import (
 
 // Consensus ends at every shutdown, and a node that heard of it would exit as if it had failed.
 func TestAStoppingMachineReportsNoFailure(t *testing.T) {
-	m := &machine{outputs: make(chan any, 64)}
+	m := &Machine{Outputs: make(chan any, 64)}
 	m.ctx, m.cancel = context.WithCancel(t.Context())
 	m.cancel()
-	for range cap(m.outputs) {
+	for range cap(m.Outputs) {
 		m.tell(errors.New("consensus has ended"))
 	}
-	if len(m.outputs) > 0 {
-		t.Errorf("it reported %d failures", len(m.outputs))
+	if len(m.Outputs) > 0 {
+		t.Errorf("it reported %d failures", len(m.Outputs))
 	}
 }

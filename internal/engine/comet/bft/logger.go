@@ -1,4 +1,4 @@
-package comet
+package bft
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 // information.
 type logger struct {
 	to *slog.Logger
-	// stopping ends with the node. What CometBFT says after that is about the shutdown itself.
+	// stopping ends with the machine. What CometBFT says after that is about the shutdown itself.
 	stopping context.Context
 	// fields are formatted only when a line is written, because CometBFT adds some at every step.
 	fields []any

@@ -1,7 +1,6 @@
-package comet
+package bft
 
 import (
-	"log/slog"
 	"os"
 	ossignal "os/signal"
 	"syscall"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 // A node starts a machine every few minutes, for years.
@@ -18,12 +19,9 @@ func TestAStoppedMachineLeavesNothingRunning(t *testing.T) {
 	defer ossignal.Stop(hangups)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 
-	c, dir := newCouncil(4), t.TempDir()
-	log, key := newLogger(t.Context(), slog.New(slog.DiscardHandler)), c.signer(t, dir, c.proposer(5, 1))
-	m := must(startMachine(log, logIn(dir), c.epoch, key, 5, nil,
-		&outlook{patience: time.Hour}))
-	<-m.outputs
-	m.stop()
+	m := newCouncil(4).starter(t, 5, nil, decide.Outlook{Patience: time.Hour})()
+	<-m.Outputs
+	m.Stop()
 
 	// A handler that was left with a closed channel would panic before the second signal came.
 	for range 2 {

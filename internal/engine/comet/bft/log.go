@@ -1,4 +1,4 @@
-package comet
+package bft
 
 import (
 	"bytes"
@@ -13,37 +13,39 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/storage/files"
 )
 
-// consensusLog is the file of the messages that CometBFT has had at one height, in CometBFT's own encoding.
+// Log is the file of the messages that CometBFT has had at one height, in CometBFT's own encoding.
 // Replaying them gives a validator back its lock.
-type consensusLog struct {
-	disk vfs.FS
-	path string
-	// contents returns once the transactions of every block that CometBFT has seen are on the disk.
-	contents func() error
+type Log struct {
+	Disk vfs.FS
+	Path string
+	// Contents returns once the transactions of every block that CometBFT has seen are on the disk.
+	Contents func() error
 }
 
 // logged is one entry of the log, with its vote if it is one.
 type logged struct {
 	*consensus.TimedWALMessage
-	vote *types.Vote
+	vote *decide.Vote
 	// round is one that the machine had reached, as a timeout or a proposal shows. ends says that the entry ended it.
 	round int32
 	ends  bool
 }
 
 // read returns what the log holds for one height.
-func (l consensusLog) read(height int64) (entries []logged, err error) {
+func (l Log) read(height int64) (entries []logged, err error) {
 	names, err := l.rotated()
 	if err != nil {
 		return nil, err
 	}
 	var written []byte
-	for _, name := range append(names, l.path) {
-		more, err := readFile(l.disk, name)
+	for _, name := range append(names, l.Path) {
+		more, err := files.Read(l.Disk, name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
@@ -59,32 +61,40 @@ func (l consensusLog) read(height int64) (entries []logged, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("read CometBFT's log: %w", err)
 		}
-		timeout := encoded.GetTimeoutInfo()
-		of, round := timeout.GetHeight(), timeout.GetRound()
-		var vote *types.Vote
-		if info := encoded.GetMsgInfo(); info != nil {
-			round = info.Msg.GetProposal().GetProposal().Round
-			cast := info.Msg.GetVote().GetVote()
-			if of = max(cast.GetHeight(), info.Msg.GetProposal().GetProposal().Height,
-				info.Msg.GetBlockPart().GetHeight()); cast != nil {
-				vote, _ = types.VoteFromProto(cast) // the decoder has done the same
-			}
+		timeout, message := encoded.GetTimeoutInfo(), encoded.GetMsgInfo().GetMsg()
+		proposal, cast := message.GetProposal().GetProposal(), message.GetVote().GetVote()
+		of := max(timeout.GetHeight(), proposal.Height, cast.GetHeight(), message.GetBlockPart().GetHeight())
+		if of != height {
+			continue
 		}
-		if of == height {
-			ends := timeout.GetStep() == uint32(cstypes.RoundStepPrecommitWait)
-			entries = append(entries, logged{entry, vote, round, ends})
+		found := logged{TimedWALMessage: entry, round: max(timeout.GetRound(), proposal.Round)}
+		found.ends = timeout.GetStep() == uint32(cstypes.RoundStepPrecommitWait)
+		if vote, invalid := voteFrom(cast); invalid == nil {
+			found.vote = &vote
 		}
+		entries = append(entries, found)
 	}
 }
 
+// Votes returns those that the log holds for a height.
+func (l Log) Votes(height int64) (votes []decide.Vote, err error) {
+	entries, err := l.read(height)
+	for _, entry := range entries {
+		if entry.vote != nil {
+			votes = append(votes, *entry.vote)
+		}
+	}
+	return votes, err
+}
+
 // rotated lists the files that CometBFT's own writer moved aside under an earlier release, oldest first.
-func (l consensusLog) rotated() (paths []string, err error) {
-	dir := l.disk.PathDir(l.path)
-	names, err := l.disk.List(dir)
+func (l Log) rotated() (paths []string, err error) {
+	dir := l.Disk.PathDir(l.Path)
+	names, err := l.Disk.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		suffix, found := strings.CutPrefix(name, l.disk.PathBase(l.path)+".")
+		suffix, found := strings.CutPrefix(name, l.Disk.PathBase(l.Path)+".")
 		if found && strings.Trim(suffix, "0123456789") == "" {
-			paths = append(paths, l.disk.PathJoin(dir, name))
+			paths = append(paths, l.Disk.PathJoin(dir, name))
 		}
 	}
 	return paths, err
@@ -95,20 +105,20 @@ func (l consensusLog) rotated() (paths []string, err error) {
 // A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
 // its first is left out. That one may have taken the machine to a round, so the end of each round is written out:
 // a replay that stayed behind would ignore the proposal that it had locked on.
-func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
+func (l Log) open(e *Epoch, height int64) (_ *logWriter, err error) {
 	entries, err := l.read(height)
 	if err != nil {
 		return nil, err
 	}
-	votes := newTally(e)
+	votes := decide.NewTally(len(e.Turns))
 	for _, entry := range entries {
-		if entry.vote != nil && votes.wants(entry.vote) {
-			votes.add(entry.vote)
+		if entry.vote != nil {
+			votes.Add(*entry.vote)
 		}
 	}
 	w := &logWriter{height: height}
 	w.encoder = consensus.NewWALEncoder(&w.entries)
-	if w.file, err = l.disk.Create(l.path+".new", vfs.WriteCategoryUnspecified); err != nil {
+	if w.file, err = l.Disk.Create(l.Path+".new", vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
 	var round int32
@@ -119,7 +129,7 @@ func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
 		if entry.ends && entry.round == round {
 			round++
 		}
-		if entry.vote == nil || !votes.overruled(entry.vote) {
+		if entry.vote == nil || !votes.Overruled(*entry.vote) {
 			err = errors.Join(err, w.encoder.Encode(entry.TimedWALMessage))
 		}
 	}
@@ -133,17 +143,17 @@ func (l consensusLog) open(e *epoch, height int64) (_ *logWriter, err error) {
 }
 
 // replace puts the new file in the place of all the old ones.
-func (l consensusLog) replace() error {
+func (l Log) replace() error {
 	rotated, err := l.rotated()
 	if err == nil {
-		err = l.disk.Rename(l.path+".new", l.path)
+		err = l.Disk.Rename(l.Path+".new", l.Path)
 	}
 	for _, path := range rotated {
 		if err == nil {
-			err = l.disk.Remove(path)
+			err = l.Disk.Remove(path)
 		}
 	}
-	return errors.Join(err, syncDir(l.disk, l.disk.PathDir(l.path)))
+	return errors.Join(err, files.SyncDir(l.Disk, l.Disk.PathDir(l.Path)))
 }
 
 // logWriter takes the place of CometBFT's own, which syncs five times a block, and after one failed write
@@ -180,7 +190,7 @@ func (w *logWriter) Write(message consensus.WALMessage) error {
 // WriteSync is for this validator's own votes, which its last signatures restore, and for the end of a height.
 func (w *logWriter) WriteSync(message consensus.WALMessage) error { return w.Write(message) }
 
-// FlushAndSync comes before each signature, and is not told which. loggedVoter is, and syncs in its place.
+// FlushAndSync comes before each signature, and is not told which. The voter is, and syncs in its place.
 func (*logWriter) FlushAndSync() error { return nil }
 
 func (w *logWriter) sync() error {
@@ -205,45 +215,3 @@ func (w *logWriter) SearchForEndHeight(height int64, _ *consensus.WALSearchOptio
 func (*logWriter) Start() error  { return nil }
 func (w *logWriter) Stop() error { return w.file.Close() }
 func (*logWriter) Wait()         {}
-
-// loggedVoter signs only once all that led to the signature is on the disk. The exceptions are the proposal and
-// the prevote of round 0: no lock can precede them, and neither makes one.
-type loggedVoter struct {
-	voter
-	log      *logWriter
-	contents func() error
-}
-
-func (v loggedVoter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
-	if err := v.syncIf(proposal.Round > 0); err != nil {
-		return err
-	}
-	return v.voter.SignProposal(chainID, proposal)
-}
-
-func (v loggedVoter) SignVote(chainID string, vote *cmtproto.Vote) error {
-	if err := v.syncIf(vote.Round > 0 || vote.Type == cmtproto.PrecommitType); err != nil {
-		return err
-	}
-	return v.voter.SignVote(chainID, vote)
-}
-
-// syncIf ends the node on a failed write. It signs nothing more meanwhile, since a second sync may falsely succeed.
-func (v loggedVoter) syncIf(needed bool) error {
-	if v.machine.ctx.Err() != nil {
-		return errWithheld
-	}
-	if !needed {
-		return nil
-	}
-	// The transactions go first, or a replay could lock on a block that nobody can run.
-	err := v.contents()
-	if err == nil {
-		err = v.log.sync()
-	}
-	if err != nil {
-		v.machine.tell(fmt.Errorf("sync before a signature: %w", err))
-		v.machine.cancel()
-	}
-	return err
-}

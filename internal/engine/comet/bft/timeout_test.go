@@ -1,28 +1,25 @@
-package comet
+package bft
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
 // machineAt starts the machine of the validator that proposes last at a height, and stops it with the test.
-func (c council) machineAt(t *testing.T, height int64, view *outlook) *machine {
-	dir := t.TempDir()
-	key, log := c.signer(t, dir, c.proposer(height, 3)), newLogger(t.Context(), slog.New(slog.DiscardHandler))
-	m := must(startMachine(log, logIn(dir), c.epoch, key, height, nil, view))
-	t.Cleanup(m.stop)
+func (c council) machineAt(t *testing.T, height int64, view decide.Outlook) *Machine {
+	m := c.starter(t, height, nil, view)()
+	t.Cleanup(m.Stop)
 	return m
 }
 
-func awaitRound(t *testing.T, m *machine, round int32) {
+func awaitRound(t *testing.T, m *Machine, round int32) {
 	for hung := time.After(time.Minute); ; {
 		select {
-		case output := <-m.outputs:
-			if at, is := output.(position); is && at.round >= round {
+		case output := <-m.Outputs:
+			if at, is := output.(Entered); is && at.Round >= round {
 				return
 			}
 		case <-hung:
@@ -33,7 +30,7 @@ func awaitRound(t *testing.T, m *machine, round int32) {
 
 // CometBFT's loop takes more steps after it has been told to stop, and each may schedule a timeout.
 func TestAStoppingMachineCanScheduleTimeouts(t *testing.T) {
-	m := newCouncil(4).machineAt(t, 40, &outlook{patience: time.Hour})
+	m := newCouncil(4).machineAt(t, 40, decide.Outlook{Patience: time.Hour})
 	awaitRound(t, m, 0)
 	if err := m.state.Stop(); err != nil {
 		t.Fatal(err)
@@ -55,10 +52,10 @@ func TestAStoppingMachineCanScheduleTimeouts(t *testing.T) {
 // Otherwise a node that has held no prevote would give up on each proposal before its proposer began the round.
 func TestAHeldPrevoteDoesNotDelayTheNextRound(t *testing.T) {
 	c := newCouncil(4)
-	m := c.machineAt(t, 40, &outlook{patience: time.Millisecond, held: time.Hour})
+	m := c.machineAt(t, 40, decide.Outlook{Patience: time.Millisecond, Held: time.Hour})
 	for turn := range int32(3) {
-		vote := c.vote(c.proposer(40, turn), step{40, 5, cmtproto.PrecommitType}, someBlock(fmt.Sprint(turn)))
-		m.giveVote(vote, false)
+		vote := c.vote(c.Proposer(40, turn), step(40, 5, decide.Precommit), someBlock(fmt.Sprint(turn)))
+		m.GiveVote(vote, false)
 	}
 	awaitRound(t, m, 6)
 }

@@ -1,0 +1,206 @@
+package bft
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/crypto"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/watermark"
+)
+
+// errWithheld refuses a signature that might contradict an earlier one.
+var errWithheld = errors.New("this validator has signed here before")
+
+// LastSigned guards a node's validator keys against contradicting themselves. It has two memories: files
+// beside the keys with the last signature and the last round passed, and the signatures of its own that peers have
+// shown it. Either may fall short after a start, which the node's standing allows for.
+type LastSigned struct {
+	// Lazy lets the signatures of round 0 leave before they are synced. That saves two or three syncs a block,
+	// and every start skips that round.
+	Lazy atomic.Bool
+
+	mu           sync.Mutex
+	file, passed *watermark.File
+	recalled     map[decide.Step]bool
+}
+
+// OpenLastSigned opens the files in a directory, or makes them.
+func OpenLastSigned(disk vfs.FS, dir string) (*LastSigned, error) {
+	file, err := watermark.Open(disk, disk.PathJoin(dir, "last-signed"), true)
+	if err != nil {
+		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
+	}
+	passed, err := watermark.Open(disk, disk.PathJoin(dir, "last-passed"), true)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w; if so, delete that file", err), file.Close())
+	}
+	return &LastSigned{file: file, passed: passed, recalled: map[decide.Step]bool{}}, nil
+}
+
+// Close follows the last machine's Stop.
+func (l *LastSigned) Close() error { return errors.Join(l.passed.Close(), l.file.Close()) }
+
+// Number is that of the last step that was signed or passed.
+func (l *LastSigned) Number() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.file.Mark().Height, l.passed.Mark().Height)
+}
+
+// Passed is the last step that Pass was given. The two belong to one goroutine.
+func (l *LastSigned) Passed() decide.Step { return decide.StepNumbered(l.passed.Mark().Height) }
+
+// Pass returns once it is on the disk that nothing more is signed up to a step.
+func (l *LastSigned) Pass(upTo decide.Step) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.passed.Advance(watermark.Mark{Height: upTo.Number()}); err != nil {
+		return fmt.Errorf("record a round: %w", err)
+	}
+	return nil
+}
+
+// Recall notes a signature that this node made, and forgets those of earlier heights.
+func (l *LastSigned) Recall(signed decide.Step) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.recalled, func(old decide.Step, _ bool) bool { return old.Height < signed.Height })
+	l.recalled[signed] = true
+}
+
+// record returns once the signature that is about to be made is on the disk, or in round 0 on its way there.
+// It allows the last one again.
+func (l *LastSigned) record(at decide.Step, digest, detail []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	mark, last := watermark.Mark{Height: at.Number()}, l.file.Mark()
+	copy(mark.Digest[:], digest)
+	copy(mark.Detail[:], detail)
+	taken := l.recalled[at] || mark.Height <= max(last.Height, l.passed.Mark().Height)
+	if mark != last && (taken || at.Round >= decide.MaxRounds) {
+		return errWithheld
+	}
+	if at.Round == 0 && l.Lazy.Load() {
+		return l.file.Note(mark)
+	}
+	return l.file.Advance(mark)
+}
+
+// Signer is one validator key, for one epoch.
+type Signer struct {
+	Address decide.Address
+	last    *LastSigned
+	epoch   *Epoch
+	key     ed25519.PrivateKey
+}
+
+// NewSigner takes a key of the epoch's set.
+func NewSigner(last *LastSigned, epoch *Epoch, key ed25519.PrivateKey) *Signer {
+	return &Signer{AddressOf(key.Public().(ed25519.PublicKey)), last, epoch, key}
+}
+
+func (s *Signer) signVote(vote *cmtproto.Vote) (decide.Vote, error) {
+	if err := s.last.record(stepOf(vote), vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash); err != nil {
+		return decide.Vote{}, err
+	}
+	vote.Timestamp = voteTime(vote.Height)
+	vote.Signature = ed25519.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, vote))
+	return voteFrom(vote)
+}
+
+// LastVotes makes the last two signatures again, if they were votes at this height. They may have reached
+// nobody, and nothing else can be signed in their places.
+func (s *Signer) LastVotes(height int64) (votes []decide.Vote) {
+	s.last.mu.Lock()
+	marks := []watermark.Mark{s.last.file.Previous(), s.last.file.Mark()}
+	s.last.mu.Unlock()
+	for _, mark := range marks {
+		vote := decide.Vote{Step: decide.StepNumbered(mark.Height), Validator: s.Address}
+		if vote.Height != height || vote.Kind != decide.Prevote && vote.Kind != decide.Precommit {
+			continue
+		}
+		vote.Seat, _ = s.epoch.set.GetByAddress([]byte(s.Address))
+		if mark.Digest != (decide.Hash{}) {
+			vote.Block = decide.BlockID{Hash: mark.Digest, PartsHash: mark.Detail, Parts: 1}
+		}
+		vote.Signature = ed25519.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, cometVote(vote).ToProto()))
+		votes = append(votes, vote)
+	}
+	return votes
+}
+
+// voter is the signer as CometBFT sees it. It signs only once all that led to the signature is on the disk. The
+// exceptions are the proposal and the prevote of round 0: no lock can precede them, and neither makes one.
+type voter struct {
+	*Machine
+	log      *logWriter
+	contents func() error
+}
+
+func (v voter) GetPubKey() (crypto.PubKey, error) {
+	return cmted25519.PrivKey(v.signer.key).PubKey(), nil
+}
+
+// SignVote gives the vote to the driver as soon as it is signed.
+func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {
+	if err := v.syncIf(vote.Round > 0 || vote.Type == cmtproto.PrecommitType); err != nil {
+		return err
+	}
+	signed, err := v.signer.signVote(vote)
+	if err == nil {
+		v.tell(signed)
+	}
+	return v.report(err)
+}
+
+func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if err := v.syncIf(proposal.Round > 0); err != nil {
+		return err
+	}
+	signed := types.ProposalSignBytes(chainID, proposal)
+	at := decide.Step{Height: proposal.Height, Round: proposal.Round, Kind: decide.Proposal}
+	digest := sha256.Sum256(signed)
+	err := v.signer.last.record(at, digest[:], nil)
+	if err == nil {
+		proposal.Signature = ed25519.Sign(v.signer.key, signed)
+	}
+	return v.report(err)
+}
+
+// syncIf ends the node on a failed write. It signs nothing more meanwhile, since a second sync may falsely succeed.
+func (v voter) syncIf(needed bool) error {
+	if needed && v.ctx.Err() == nil {
+		// The transactions go first, or a replay could lock on a block that nobody can run.
+		err := v.contents()
+		if err == nil {
+			err = v.log.sync()
+		}
+		if err != nil {
+			v.tell(fmt.Errorf("sync before a signature: %w", err))
+			v.cancel()
+		}
+	}
+	if v.ctx.Err() != nil {
+		return errWithheld
+	}
+	return nil
+}
+
+// report ends the node on a failed write, which CometBFT would only log.
+func (v voter) report(err error) error {
+	if err != nil && !errors.Is(err, errWithheld) {
+		v.tell(fmt.Errorf("record a signature: %w", err))
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package bft
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+)
+
+func TestOnlyALazyVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
+	c := newCouncil(4)
+	self := c.Turns[0]
+	for _, test := range []struct {
+		lazy  bool
+		round int32
+		want  error
+	}{{true, 0, nil}, {true, 1, syscall.ENOSPC}, {false, 0, syscall.ENOSPC}, {false, 1, syscall.ENOSPC}} {
+		dir, failing := t.TempDir(), false
+		last := must(OpenLastSigned(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing && op.Kind == errorfs.OpFileSyncData && op.Path == filepath.Join(dir, "last-signed") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), dir))
+		t.Cleanup(func() { _ = last.Close() })
+		last.Lazy.Store(test.lazy)
+		failing = true
+		vote := c.vote(self, step(10, test.round, decide.Prevote), someBlock("one"))
+		signed, err := NewSigner(last, c.Epoch, c.keys[self]).signVote(cometVote(vote).ToProto())
+		if !errors.Is(err, test.want) || (signed.Signature == nil) != (err != nil) {
+			t.Errorf("%+v gave %v and %v", test, signed, err)
+		}
+	}
+}
