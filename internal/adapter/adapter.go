@@ -26,6 +26,7 @@ import (
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -115,10 +116,8 @@ func (a *adapter) keepFollowing(ctx context.Context) {
 			a.warned = time.Now()
 			a.Logger.Warn("not answering until the chain's node can be read", "reason", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -56,10 +57,7 @@ func newSender(to chain.Chain, from *host.Host, interval time.Duration, logger *
 func (s *sender) executed(height uint64, key broker.OwnKey) {
 	s.keyNumber.Store(key.Number)
 	s.height.Store(height)
-	select {
-	case s.moved <- struct{}{}:
-	default:
-	}
+	wake.Raise(s.moved)
 }
 
 func (s *sender) run(ctx context.Context) {

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -35,9 +34,8 @@ func (s service) ReadRoute(
 		}
 	}
 	return read(s, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
-		peers := p.Registry().Peers
-		at := slices.IndexFunc(peers, func(peer registry.Peer) bool { return peer.Name == request.GetPeer() })
-		if at < 0 {
+		peer := p.Registry().Peer(request.GetPeer())
+		if peer == nil {
 			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a peer of ledger %s", request.GetPeer(),
 				s.config.Ledger)
 		}
@@ -48,7 +46,7 @@ func (s service) ReadRoute(
 		}
 		last := min(response.Head.GetSegment(), after+readSegments)
 		for size := 0; after < last && size+pieceBytes <= readBytes; {
-			delivery, segments, err := s.rebuild(ctx, p, &peers[at], after, last)
+			delivery, segments, err := s.rebuild(ctx, p, peer, after, last)
 			if err != nil || delivery == nil {
 				return response, err
 			}

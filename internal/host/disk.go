@@ -1,15 +1,10 @@
 package host
 
-import "sync/atomic"
-
 // Disk is where an engine keeps its blocks.
 type Disk interface {
 	// Space returns the bytes that are free, and how many of them should be left to the calls that are already saved.
 	Space() (free, reserve int64)
 }
-
-// diskWatch remembers the last answer, so that only a change is logged.
-type diskWatch struct{ low atomic.Bool }
 
 // diskLow reports whether this node's next block should refuse new calls.
 func (h *Host) diskLow() bool {
@@ -18,7 +13,7 @@ func (h *Host) diskLow() bool {
 	}
 	free, reserve := h.config.Disk.Space()
 	low := free < reserve
-	switch was := h.disk.low.Swap(low); {
+	switch was := h.wasDiskLow.Swap(low); {
 	case low && !was:
 		h.config.Logger.Error("the disk is nearly full, so this node's blocks refuse new calls: free some space",
 			"free_bytes", free, "reserve_bytes", reserve)

@@ -35,6 +35,7 @@ import (
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -99,11 +100,13 @@ type Reads interface {
 
 // Host is the ledger interface of one node. It is safe for concurrent use.
 type Host struct {
-	config     Config
-	history    *history.History
-	limits     mempool.Config
-	started    time.Time
-	counts     counts
+	config  Config
+	history *history.History
+	limits  mempool.Config
+	started time.Time
+	counts  counts
+	// wasDiskLow is the last answer of diskLow, so that only a change is logged.
+	wasDiskLow atomic.Bool
 	validators atomic.Pointer[ledgerv1.Validators]
 
 	// Each has a lock of its own, so that publishing never waits for admission.
@@ -116,7 +119,6 @@ type Host struct {
 	handlers  handlers
 	queries   *queries
 	budget    budget
-	disk      diskWatch
 	senders   senders
 	announcer announcer
 	ring      *keyring.Ring
@@ -187,18 +189,13 @@ func (h *Host) Register(server *connect.Server) {
 	h.history.Register(server)
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
-	// The role is checked before a request is decoded, so a stranger's bytes cost nothing.
-	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
 		defer h.catchUnreadable(&err)
-		if err := h.Authorize(ctx, allowedRoles[spec.Procedure]); err != nil {
+		if err := h.Authorize(ctx, allowedRoles[method]); err != nil {
 			return err
 		}
-		info, _ := connect.CallInfoForServerContext(ctx)
-		return handlers.Call(ctx, spec.Procedure, info, stream)
-	}
-	for spec := range handlers.Specs() {
-		server.Register(connect.Method{Spec: spec, Handler: guarded})
-	}
+		return serve()
+	})
 }
 
 // service keeps the handlers out of the API that engines see.

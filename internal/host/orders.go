@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
+	"github.com/google/renameio/v2"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/broker"
@@ -66,11 +67,9 @@ func (o *orders) add(order skip.Order) error {
 	defer o.adding.Unlock()
 	kept := o.inForce(order.Height, func(old skip.Order) bool { return old.Call != order.Call })
 	kept = append(kept[max(0, len(kept)+1-skip.MaxOrders):], order)
-	next := o.path + ".new"
-	if err := errors.Join(os.RemoveAll(next), identity.WriteSecret(next, skip.Encode(kept...))); err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(next, o.path), identity.SyncDir(filepath.Dir(o.path))); err != nil {
+	dir := filepath.Dir(o.path)
+	err := renameio.WriteFile(o.path, skip.Encode(kept...), 0o600, renameio.WithTempDir(dir))
+	if err := errors.Join(err, identity.SyncDir(dir)); err != nil {
 		return err
 	}
 	o.held.Store(&kept)

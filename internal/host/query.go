@@ -18,7 +18,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -71,7 +70,7 @@ func newQueries(config Config) *queries {
 
 // answer runs a service's Query handler on one input. The state is not read after it returns.
 func (q *queries) answer(ctx context.Context, r reading, service string, input []byte) ([]byte, error) {
-	if !slices.ContainsFunc(r.Registry().Services, func(s registry.Service) bool { return s.Name == service }) {
+	if r.Registry().Service(service) == nil {
 		return nil, broker.ErrNoQuery
 	}
 	id := sha256.Sum256(append(codec.AppendBytes(nil, service), input...))

@@ -21,17 +21,12 @@ const mostAttestations = 4 * keptRoots
 func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	sightingv1connect.RegisterSightingServiceHandler(handlers, service{b})
-	// The caller is checked before a request is decoded, so a stranger's bytes cost nothing.
-	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+	rpcserver.Guard(server, handlers, func(ctx context.Context, _ string, serve func() error) error {
 		if b.ledgerOfCaller(ctx) == "" {
 			return connect.NewError(connect.CodePermissionDenied, "only a ledger's nodes may ask what was seen of it")
 		}
-		info, _ := connect.CallInfoForServerContext(ctx)
-		return handlers.Call(ctx, spec.Procedure, info, stream)
-	}
-	for spec := range handlers.Specs() {
-		server.Register(connect.Method{Spec: spec, Handler: guarded})
-	}
+		return serve()
+	})
 }
 
 func (b *Book) ledgerOfCaller(ctx context.Context) string {

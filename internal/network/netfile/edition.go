@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -97,26 +96,20 @@ func (n *Network) Add(part *Network, edition int) error {
 //
 // A relay's key may have moved to its machine, so the share has every relay that is not named after another party.
 func (n *Network) Share(layout Layout) *Network {
-	held := func(path string) bool {
-		_, err := os.Stat(path)
-		return err == nil
-	}
 	share, others := &Network{Name: n.Name}, []string{}
 	for _, m := range n.Members {
-		if m.Joined = 0; held(layout.RecordKey(m.Name)) || held(layout.AdminKey(m.Name)) {
+		if m.Joined = 0; Has(layout.RecordKey(m.Name)) || Has(layout.AdminKey(m.Name)) {
 			share.Members = append(share.Members, m)
 		} else {
 			others = append(others, m.Name)
 		}
 	}
 	for _, l := range n.Ledgers {
-		if !held(layout.AdminKey(l.Name)) {
+		if !Has(layout.AdminKey(l.Name)) {
 			others = append(others, l.Name)
 			continue
 		}
-		if len(l.Rotations) > 0 {
-			l.Validators = l.Rotations[len(l.Rotations)-1].Validators
-		}
+		l.Validators = l.LatestValidators()
 		l.Joined, l.Rotations, l.FormerGateways, l.Services, l.Tokens = 0, nil, nil, nil, nil
 		l.Gateways = slices.Clone(l.Gateways)
 		for i := range l.Gateways {
@@ -127,7 +120,7 @@ func (n *Network) Share(layout Layout) *Network {
 	administers := len(share.Members)+len(share.Ledgers) > 0
 	for _, relay := range n.Relays {
 		foreign := slices.ContainsFunc(others, func(other string) bool { return member.Owns(other, relay.Name) })
-		if relay.Joined = 0; administers && !foreign || held(layout.ProcessKey(relay.Name)) {
+		if relay.Joined = 0; administers && !foreign || Has(layout.ProcessKey(relay.Name)) {
 			share.Relays = append(share.Relays, relay)
 		}
 	}

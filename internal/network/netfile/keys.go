@@ -42,7 +42,7 @@ func (l Layout) FirstValidator(ledger *Ledger, node string) error {
 // Holder returns the place of the node that keeps a validator key on this machine, or -1.
 func (l Layout) Holder(ledger *Ledger, key identity.PublicKey) int {
 	for node := range ledger.Nodes {
-		if _, err := os.Stat(keyFile(l.SigningKeys(ledger, node), key)); err == nil {
+		if Has(keyFile(l.SigningKeys(ledger, node), key)) {
 			return node
 		}
 	}

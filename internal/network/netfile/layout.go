@@ -84,3 +84,9 @@ func (l Layout) Certificate(gateway string) string {
 
 // Log is the file to which a launched process writes.
 func (l Layout) Log(process string) string { return filepath.Join(l.Dir, "logs", process+".log") }
+
+// Has reports whether this machine has one of a layout's files.
+func Has(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -24,10 +24,7 @@ type Member struct {
 
 // Member returns the named member, or nil.
 func (n *Network) Member(name string) *Member {
-	if i := slices.IndexFunc(n.Members, func(m Member) bool { return m.Name == name }); i >= 0 {
-		return &n.Members[i]
-	}
-	return nil
+	return first(n.Members, func(m Member) bool { return m.Name == name })
 }
 
 // Owner returns the member that may publish a process of this name, or "".
@@ -160,8 +157,8 @@ func (n *Network) lay(record *member.Record) {
 		}
 		l := n.Ledger(record.Name)
 		for i, node := range published.Nodes {
-			if at := slices.IndexFunc(l.Nodes, func(old Node) bool { return old.Name == node.Name }); at >= 0 {
-				published.Nodes[i].Chain = l.Nodes[at].Chain
+			if old := l.Node(node.Name); old != nil {
+				published.Nodes[i].Chain = old.Chain
 			}
 		}
 		byHand := slices.DeleteFunc(slices.Clone(l.Gateways), func(g Gateway) bool {

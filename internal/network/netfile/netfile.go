@@ -145,18 +145,37 @@ func (l *Ledger) MakesEmptyBlocks() bool { return l.EmptyBlocks == nil || *l.Emp
 // Assists reports whether a simulated ledger may use its knowledge of its own schedule.
 func (l *Ledger) Assists() bool { return l.Assist == nil || *l.Assist }
 
+// LatestValidators is the last set that the file knows of.
+func (l *Ledger) LatestValidators() []identity.PublicKey {
+	if len(l.Rotations) == 0 {
+		return l.Validators
+	}
+	return l.Rotations[len(l.Rotations)-1].Validators
+}
+
 // Ledger returns the named ledger, or nil.
 func (n *Network) Ledger(name string) *Ledger {
-	if i := slices.IndexFunc(n.Ledgers, func(l Ledger) bool { return l.Name == name }); i >= 0 {
-		return &n.Ledgers[i]
-	}
-	return nil
+	return first(n.Ledgers, func(l Ledger) bool { return l.Name == name })
 }
 
 // Relay returns the named relay, or nil.
 func (n *Network) Relay(name string) *Relay {
-	if i := slices.IndexFunc(n.Relays, func(r Relay) bool { return r.Name == name }); i >= 0 {
-		return &n.Relays[i]
+	return first(n.Relays, func(r Relay) bool { return r.Name == name })
+}
+
+// Node returns the named node, or nil.
+func (l *Ledger) Node(name string) *Node {
+	return first(l.Nodes, func(n Node) bool { return n.Name == name })
+}
+
+// Gateway returns the named gateway, or nil.
+func (l *Ledger) Gateway(name string) *Gateway {
+	return first(l.Gateways, func(g Gateway) bool { return g.Name == name })
+}
+
+func first[Entry any](list []Entry, matches func(Entry) bool) *Entry {
+	if at := slices.IndexFunc(list, matches); at >= 0 {
+		return &list[at]
 	}
 	return nil
 }

@@ -163,11 +163,10 @@ func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) 
 // EditService changes a service that the ledger has.
 func (a *Admin) EditService(ctx context.Context, name string, edit func(*registry.Service) error) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		at := slices.IndexFunc(r.Services, func(s registry.Service) bool { return s.Name == name })
-		if at < 0 {
+		if r.Service(name) == nil {
 			return registry.Change{}, fmt.Errorf("ledger %s has no service %q", a.Ledger.Name, name)
 		}
-		service := r.Services[at]
+		service := *r.Service(name)
 		service.Callers = slices.Clone(service.Callers)
 		return registry.Change{SetService: &service}, edit(&service)
 	})
@@ -176,11 +175,10 @@ func (a *Admin) EditService(ctx context.Context, name string, edit func(*registr
 // EditPeer changes a peer that the ledger has.
 func (a *Admin) EditPeer(ctx context.Context, name string, edit func(*registry.Peer) error) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		at := slices.IndexFunc(r.Peers, func(p registry.Peer) bool { return p.Name == name })
-		if at < 0 {
+		if r.Peer(name) == nil {
 			return registry.Change{}, fmt.Errorf("ledger %s has no peer %q", a.Ledger.Name, name)
 		}
-		peer := r.Peers[at]
+		peer := *r.Peer(name)
 		return registry.Change{SetPeer: &peer}, edit(&peer)
 	})
 }
@@ -188,7 +186,7 @@ func (a *Admin) EditPeer(ctx context.Context, name string, edit func(*registry.P
 // AddPeer registers a ledger of the network file as a peer. One that is registered is left as it is.
 func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		if slices.ContainsFunc(r.Peers, func(p registry.Peer) bool { return p.Name == peer.Name }) {
+		if r.Peer(peer.Name) != nil {
 			return registry.Change{}, nil
 		}
 		return registry.Change{SetPeer: new(a.network.Peer(a.Ledger, peer))}, nil

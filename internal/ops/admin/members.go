@@ -10,6 +10,7 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -83,7 +84,7 @@ func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pa
 				}
 			}
 		})
-	faulty := (len(lists) - 1) / 3
+	faulty := quorum.Faulty(len(lists))
 	lists = slices.DeleteFunc(lists, func(list *memberv1.OpenPairsResponse) bool { return list == nil })
 	if len(lists) <= 2*faulty {
 		return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -35,7 +36,7 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (recorded int, err e
 				has[i] = true
 			}
 		}
-		if 3*len(has) > 2*validators {
+		if len(has) >= quorum.Threshold(validators) {
 			return len(has), nil
 		}
 		if 3*refusals(failures) > validators || !wake.Sleep(ctx, offerAgain) {

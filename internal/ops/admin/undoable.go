@@ -28,7 +28,7 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 		return nil
 	}
 	// Over a third of the nodes must answer for the admin to believe them.
-	needed, signers := (len(next)-1)/3+1, 0
+	needed, signers := quorum.Faulty(len(next))+1, 0
 	if a.Ledger.Traits().Consensus {
 		signers = quorum.Threshold(len(ValidatorsOf(current)))
 	}
@@ -36,13 +36,13 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	var spared []netfile.Node
 	count := 0
 	for _, node := range next {
-		at := slices.IndexFunc(present, func(old netfile.Node) bool { return old.Name == node.Name })
-		if at < 0 || present[at].ConsensusAddress != node.ConsensusAddress || !a.mayHaveKey(present[at], node.Key) {
+		old := a.network.Ledger(name).Node(node.Name)
+		if old == nil || old.ConsensusAddress != node.ConsensusAddress || !a.mayHaveKey(*old, node.Key) {
 			continue
 		}
 		spared, count = append(spared, node), count+1
-		if !node.Same(present[at]) {
-			spared = append(spared, present[at])
+		if !node.Same(*old) {
+			spared = append(spared, *old)
 		}
 	}
 	if count < max(needed, signers) {

@@ -139,13 +139,13 @@ func (a *Admin) AddContract(ctx context.Context, name string) error {
 // reportsWithout leaves out fewer nodes than it would take to halt the ledger.
 func (a *Admin) reportsWithout(ctx context.Context, current *registry.Registry, without []string) ([]Report, error) {
 	for _, name := range without {
-		if !slices.ContainsFunc(a.config.Nodes, func(node ledger.Node) bool { return node.Name == name }) {
+		if a.Ledger.Node(name) == nil {
 			return nil, fmt.Errorf("ledger %s has no node %.80q", a.Ledger.Name, name)
 		}
 	}
 	reports := slices.DeleteFunc(a.Reports(ctx), func(r Report) bool { return slices.Contains(without, r.Node) })
 	left := len(a.config.Nodes) - len(reports)
-	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); 3*left >= voters {
+	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); left > quorum.Faulty(voters) {
 		return nil, fmt.Errorf("ledger %s would halt without %d of its %d validating nodes", a.Ledger.Name,
 			left, voters)
 	}

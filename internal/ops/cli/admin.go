@@ -92,11 +92,7 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 func (a *app) readCommand(
 	cmd *cobra.Command, run func(ctx context.Context, client *admin.Admin, args []string) error,
 ) *cobra.Command {
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		l, err := findLedger(network, args[0])
 		if err != nil {
 			return err
@@ -104,7 +100,7 @@ func (a *app) readCommand(
 		ctx, cancel := context.WithTimeout(cmd.Context(), inspect.ReadTimeout)
 		defer cancel()
 		return a.withAdmin(network, l, func(client *admin.Admin) error { return run(ctx, client, args) })
-	}
+	})
 	return cmd
 }
 
@@ -187,6 +183,11 @@ func (s *session) onEach(ledgers []*netfile.Ledger, change string, apply func(*a
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// asAdmin reads one of the network's ledgers.
+func (s *session) asAdmin(ledger string, use func(*admin.Admin) error) error {
+	return s.withAdmin(s.network, s.network.Ledger(ledger), use)
 }
 
 // withAdmin runs use as a ledger's admin, and adds the next step to its error.

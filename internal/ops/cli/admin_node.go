@@ -27,7 +27,7 @@ With --replace this waits until it has caught up, gives it the other node's seat
 that node, which need not be running. If it is cut short, run it again.`,
 		Args: Arguments(3, 3),
 	}
-	key := keyFlag(cmd)
+	key := keyFlag(cmd, newKeyHelp)
 	consensus := cmd.Flags().String("consensus", "", "the `host:port` on which the other nodes reach it")
 	old := cmd.Flags().String("replace", "", "the `node` whose place it takes")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
@@ -42,7 +42,7 @@ that node, which need not be running. If it is cut short, run it again.`,
 				"move one with `ferry admin node move`")
 		case !member.Owns(l.Name, node.Name) || *old == node.Name || *consensus == "":
 			return usageError{fmt.Errorf("give --consensus, and a new name that starts with %q", l.Name+".")}
-		case *old != "" && nodeAt(l, *old) < 0 && nodeAt(l, node.Name) < 0:
+		case *old != "" && l.Node(*old) == nil && l.Node(node.Name) == nil:
 			return noNode(l, *old)
 		}
 		if node.Key = *key; key.IsZero() {
@@ -58,7 +58,7 @@ that node, which need not be running. If it is cut short, run it again.`,
 		}); err != nil || *old == "" {
 			return err
 		}
-		if nodeAt(l, *old) < 0 {
+		if l.Node(*old) == nil {
 			// Either an earlier run has done it all, or the name is mistyped.
 			seated, err := s.hasSeat(ctx, l.Name, node.Name)
 			if err == nil && !seated {
@@ -79,7 +79,7 @@ func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
 	var seats *admin.Seats
 	var validators []identity.PublicKey
 	if err := until(ctx, func() error {
-		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) (err error) {
+		return s.asAdmin(ledger, func(client *admin.Admin) (err error) {
 			if seats, err = client.Seats(ctx); err == nil {
 				validators, err = seats.Passing(from, to)
 			}
@@ -100,11 +100,7 @@ func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
 	}
 	// An earlier run may have been cut short between the rotation and this.
 	l := s.draft.Ledger(ledger)
-	noted := l.Validators
-	for _, rotation := range l.Rotations {
-		noted = rotation.Validators
-	}
-	if s.network.TrustRoot(l, noted).Equal(s.network.TrustRoot(l, present)) {
+	if s.network.TrustRoot(l, l.LatestValidators()).Equal(s.network.TrustRoot(l, present)) {
 		return nil
 	}
 	return s.noteRotation(ledger, present)
@@ -122,10 +118,7 @@ If not, stop it afterwards and move its data and keys there.
 A new --key or --consensus is refused if the ledger could not go on without the node.`,
 		Args: Arguments(3, 3),
 	}
-	key := new(identity.PublicKey)
-	cmd.Flags().Func("key", "its new public `key` (default the one that it has)", func(text string) error {
-		return key.UnmarshalText([]byte(text))
-	})
+	key := keyFlag(cmd, "its new public `key` (default the one that it has)")
 	consensus := cmd.Flags().String("consensus", "", "its new `host:port` for the other CometBFT nodes")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := s.nodesOf(ctx, args[0])
@@ -133,11 +126,10 @@ A new --key or --consensus is refused if the ledger could not go on without the 
 			return err
 		}
 		return s.publish(ctx, l.Name, "move node "+args[1], func(next *draftRecord) error {
-			at := nodeAt(&next.Ledgers[0], args[1])
-			if at < 0 {
+			node := next.Ledgers[0].Node(args[1])
+			if node == nil {
 				return noNode(l, args[1])
 			}
-			node := &next.Ledgers[0].Nodes[at]
 			node.Address, node.ConsensusAddress, node.Key = args[2], cmp.Or(*consensus, node.ConsensusAddress),
 				cmp.Or(*key, node.Key)
 			return nil
@@ -154,7 +146,7 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if nodeAt(l, args[1]) < 0 {
+		if l.Node(args[1]) == nil {
 			return noNode(l, args[1])
 		}
 		if l.Traits().Consensus {
@@ -175,7 +167,7 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 func (s *session) hasSeat(ctx context.Context, ledger, node string) (bool, error) {
 	seat := -1
 	err := until(ctx, func() error {
-		return s.withAdmin(s.network, s.network.Ledger(ledger), func(client *admin.Admin) error {
+		return s.asAdmin(ledger, func(client *admin.Admin) error {
 			seats, err := client.Seats(ctx)
 			if err == nil {
 				seat, err = seats.Of(node)
@@ -208,10 +200,6 @@ func (s *session) nodesOf(ctx context.Context, name string) (*netfile.Ledger, er
 			"run `ferry member publish%s %s` first", s.pathFlags(), name)
 	}
 	return s.network.Ledger(name), nil
-}
-
-func nodeAt(l *netfile.Ledger, name string) int {
-	return slices.IndexFunc(l.Nodes, func(n netfile.Node) bool { return n.Name == name })
 }
 
 func noNode(l *netfile.Ledger, name string) error {

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,18 +93,17 @@ func checkOrderable(ctx context.Context, client *admin.Admin, deliveryBytes int6
 // checkAccepted refuses terms for sending that would get a ledger frozen (R15). It can tell only if the
 // peer's admin key is here too, since no other member can read the peer's registry.
 func (s *session) checkAccepted(ctx context.Context, sender, peer string, send map[string]int64) error {
-	l := s.network.Ledger(peer)
-	if len(send) == 0 || !slices.Contains(admin.Held(s.network, s.layout()), l) {
+	if len(send) == 0 || !s.administers(peer) {
 		return nil
 	}
-	return s.withAdmin(s.network, l, func(client *admin.Admin) error {
+	return s.asAdmin(peer, func(client *admin.Admin) error {
 		theirs, err := client.Current(ctx)
 		if err != nil {
 			return err
 		}
 		var accepted map[string]int64
-		if at := slices.IndexFunc(theirs.Peers, func(p registry.Peer) bool { return p.Name == sender }); at >= 0 {
-			encoded, _ := json.Marshal(theirs.Peers[at].Accept) // a struct of numbers
+		if registered := theirs.Peer(sender); registered != nil {
+			encoded, _ := json.Marshal(registered.Accept) // a struct of numbers
 			_ = json.Unmarshal(encoded, &accepted)
 		}
 		for term, value := range send {
@@ -208,4 +207,13 @@ func parseKeys(texts []string) ([]identity.PublicKey, error) {
 		}
 	}
 	return keys, nil
+}
+
+// joinKeys writes what parseKeys reads.
+func joinKeys(keys []identity.PublicKey) string {
+	texts := make([]string, len(keys))
+	for i, key := range keys {
+		texts[i] = key.String()
+	}
+	return strings.Join(texts, ",")
 }

@@ -17,10 +17,11 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-func keyFlag(cmd *cobra.Command) *identity.PublicKey {
+const newKeyHelp = "its public `key`, if it runs elsewhere (default a key made here)"
+
+func keyFlag(cmd *cobra.Command, help string) *identity.PublicKey {
 	key := new(identity.PublicKey)
-	cmd.Flags().Func("key", "its public `key`, if it runs elsewhere (default a key made here)",
-		func(text string) error { return key.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("key", help, func(text string) error { return key.UnmarshalText([]byte(text)) })
 	return key
 }
 
@@ -46,7 +47,7 @@ func (a *app) relayAddCommand() *cobra.Command {
 		Use: "add NAME", Short: "Add a relay: by your record if its name starts with yours and a dot",
 		Args: Arguments(1, 1),
 	}
-	key := keyFlag(cmd)
+	key := keyFlag(cmd, newKeyHelp)
 	host := cmd.Flags().String("host", "", "the host whose `ferry up --host` runs it")
 	old := cmd.Flags().String("replace", "", "the `relay` of yours whose place it takes, which may have the same name")
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
@@ -73,9 +74,11 @@ func (a *app) relayAddCommand() *cobra.Command {
 			if err := s.save(); err != nil {
 				return err
 			}
-		} else if relay = *known; !key.IsZero() && *key != relay.Key {
+		} else if !key.IsZero() && *key != known.Key {
 			return hint.Next(fmt.Errorf("relay %s is in the network file with another key", relay.Name),
 				"choose another name, or remove that relay first")
+		} else {
+			relay = *known
 		}
 		s.result.Details["key"] = relay.Key
 		s.result.Next = fmt.Sprintf("run `ferry relay%s %s`; other members run `ferry admin relay add %[2]s --key %s`",
@@ -146,8 +149,7 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 		err = s.onEach(ledgers, "remove relay "+args[0], func(client *admin.Admin) (uint64, error) {
 			return client.RemoveRelay(ctx, args[0])
 		})
-		known := s.network.Relay(args[0]) != nil ||
-			slices.ContainsFunc(s.network.FormerRelays, func(f netfile.Former) bool { return f.Name == args[0] }) ||
+		known := s.network.Relay(args[0]) != nil || wasListed(s.network.FormerRelays, args[0]) ||
 			slices.ContainsFunc(s.result.Changes, func(c applied) bool { return c.Height > 0 })
 		if err == nil && !known {
 			s.result.Changes = nil
@@ -157,20 +159,25 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 	})
 }
 
+func wasListed(formers []netfile.Former, name string) bool {
+	return slices.ContainsFunc(formers, func(f netfile.Former) bool { return f.Name == name })
+}
+
 func (a *app) gatewayAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add LEDGER NAME HOST:PORT",
 		Short: "Add a gateway: by your record if its name starts with yours and a dot", Args: Arguments(3, 3),
 	}
-	key := keyFlag(cmd)
+	key := keyFlag(cmd, newKeyHelp)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := findLedger(s.network, args[0])
 		if err != nil {
 			return err
 		}
 		gateway := netfile.Gateway{Name: args[1], Address: args[2], Joined: s.draft.NextEdition()}
-		if at := slices.IndexFunc(l.Gateways, func(g netfile.Gateway) bool { return g.Name == gateway.Name }); at >= 0 {
-			if gateway = l.Gateways[at]; gateway.Address != args[2] || !key.IsZero() && *key != gateway.Key {
+		if known := l.Gateway(gateway.Name); known != nil {
+			gateway = *known
+			if gateway.Address != args[2] || !key.IsZero() && *key != gateway.Key {
 				return hint.Next(fmt.Errorf("gateway %s is in the network file with another address or key",
 					gateway.Name), "choose another name, or remove that gateway first")
 			}
@@ -225,12 +232,7 @@ func (a *app) gatewayRemoveCommand() *cobra.Command {
 			return usageError{err}
 		}
 		if err := s.on(args[0], "remove gateway "+args[1], func(client *admin.Admin) (uint64, error) {
-			known := slices.ContainsFunc(client.Ledger.Gateways, func(g netfile.Gateway) bool {
-				return g.Name == args[1]
-			}) ||
-				slices.ContainsFunc(client.Ledger.FormerGateways, func(f netfile.Former) bool {
-					return f.Name == args[1]
-				})
+			known := client.Ledger.Gateway(args[1]) != nil || wasListed(client.Ledger.FormerGateways, args[1])
 			return client.Remove(ctx, registry.Change{RemoveGateway: args[1]}, known)
 		}); err != nil {
 			return err

@@ -47,12 +47,11 @@ func (a *app) serviceAddCommand() *cobra.Command {
 				return 0, adviseUpgrade(err, l.Name+" --contract "+service.Contract+"=VERSION")
 			}
 			return client.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-				for _, old := range r.Services {
-					if old.Name == name &&
-						(old.StallLimit() != service.StallLimit() || !slices.Equal(old.Callers, service.Callers)) {
-						return registry.Change{}, hint.Next(fmt.Errorf("%s exists, with other settings", args[0]),
-							"change it with `ferry admin service set` or `ferry admin caller`")
-					}
+				old := r.Service(name)
+				if old != nil &&
+					(old.StallLimit() != service.StallLimit() || !slices.Equal(old.Callers, service.Callers)) {
+					return registry.Change{}, hint.Next(fmt.Errorf("%s exists, with other settings", args[0]),
+						"change it with `ferry admin service set` or `ferry admin caller`")
 				}
 				return registry.Change{SetService: &service}, nil
 			})
@@ -148,21 +147,12 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.Apply(ctx, func(r *registry.Registry) (change registry.Change, err error) {
 				for _, name := range *services {
-					if name != "*" &&
-						!slices.ContainsFunc(r.Services, func(s registry.Service) bool { return s.Name == name }) {
+					if name != "*" && r.Service(name) == nil {
 						return change, fmt.Errorf("ledger %s has no service %q", args[0], name)
 					}
 				}
-				if at := slices.IndexFunc(r.Tokens, func(t registry.Token) bool {
-					return t.Name == args[1]
-				}); at >= 0 && hash == (identity.TokenHash{}) {
-					hash = identity.TokenHash(r.Tokens[at].Hash)
-					path := s.layout().Token(args[0], args[1])
-					if token, err := identity.LoadToken(path); err == nil && identity.HashToken(token) == hash {
-						s.result.Details["token_file"] = path
-					}
-				} else if hash == (identity.TokenHash{}) {
-					hash, err = s.newToken(s.layout().Token(args[0], args[1]))
+				if hash == (identity.TokenHash{}) {
+					hash, err = s.tokenAt(s.layout().Token(args[0], args[1]), r.Token(args[1]))
 				}
 				return registry.Change{SetToken: &registry.Token{
 					Name: args[1], Hash: registry.Key(hash), Services: *services,
@@ -172,8 +162,16 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 	})
 }
 
-// newToken replaces any file at path: its token is not registered, and may be one that was revoked.
-func (s *session) newToken(path string) (identity.TokenHash, error) {
+// tokenAt keeps the secret of a token that is registered. For any other it replaces the file at path, whose secret
+// may be one that was revoked.
+func (s *session) tokenAt(path string, registered *registry.Token) (identity.TokenHash, error) {
+	if registered != nil {
+		hash := identity.TokenHash(registered.Hash)
+		if token, err := identity.LoadToken(path); err == nil && identity.HashToken(token) == hash {
+			s.result.Details["token_file"] = path
+		}
+		return hash, nil
+	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return identity.TokenHash{}, err
 	}
@@ -189,8 +187,8 @@ func (a *app) tokenRemoveCommand() *cobra.Command {
 			return usageError{err}
 		}
 		return s.on(args[0], "remove token "+args[1], func(client *admin.Admin) (uint64, error) {
-			_, missing := os.Stat(s.layout().Token(args[0], args[1]))
-			return client.Remove(ctx, registry.Change{RemoveToken: args[1]}, missing == nil)
+			known := netfile.Has(s.layout().Token(args[0], args[1]))
+			return client.Remove(ctx, registry.Change{RemoveToken: args[1]}, known)
 		})
 	})
 }

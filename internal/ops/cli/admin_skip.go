@@ -31,11 +31,7 @@ or Rollback is waived: what it would have done, such as a refund, is yours to do
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the nodes to record the order")
 	// It takes no lock, since the change that holds it may be waiting for this very ledger.
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		order, err := parseOrder(network, args, *lane)
 		if err != nil {
 			return err
@@ -54,7 +50,7 @@ or Rollback is waived: what it would have done, such as a refund, is yours to do
 				fmt.Fprintf(w, "next: see with `ferry doctor%s` that it makes blocks again\n", a.pathFlags())
 			})
 		})
-	}
+	})
 	return cmd
 }
 

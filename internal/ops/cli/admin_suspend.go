@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,7 +62,7 @@ The peer may have executed any of them. Only it can say, so no command gives the
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(current.Peers, func(p registry.Peer) bool { return p.Name == args[1] }) {
+		if current.Peer(args[1]) == nil {
 			return fmt.Errorf("ledger %s has no peer %.80q", args[0], args[1])
 		}
 		unsettled, err := client.Unsettled(ctx)

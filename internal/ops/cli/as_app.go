@@ -33,19 +33,15 @@ func (a *app) appCommand(
 		"", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
 	cmd.GroupID = GroupInspect
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		ledger, _, err := findService(network, args[0])
 		if err != nil {
 			return err
 		}
 		token := os.Getenv("FERRY_TOKEN")
 		if token == "" || *tokenFile != "" {
-			if token, err = identity.LoadToken(cmp.Or(*tokenFile,
-				a.layout().Token(ledger.Name, netfile.AppToken))); err != nil {
+			token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken)))
+			if err != nil {
 				return hint.Next(err,
 					"give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`",
 					ledger.Name)
@@ -58,19 +54,16 @@ func (a *app) appCommand(
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		err = reach(ctx, ledger.Gateways, token)
-		for end := time.Now().Add(restartTime); connect.CodeOf(err) == connect.CodeUnavailable &&
-			ctx.Err() == nil && time.Now().Before(end); {
-			time.Sleep(restartTime / 20)
-			err = reach(ctx, ledger.Gateways, token)
-		}
+		restarting, stop := context.WithTimeout(ctx, restartTime)
+		defer stop()
+		_, err = patiently(restarting, func() (any, error) { return nil, reach(ctx, ledger.Gateways, token) })
 		if connect.CodeOf(err) == connect.CodeUnauthenticated {
 			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
 		} else if err != nil {
 			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
 		}
 		return run(ctx, c, args)
-	}
+	})
 	return cmd
 }
 

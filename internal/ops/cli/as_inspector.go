@@ -15,11 +15,7 @@ func (a *app) inspectCommand(
 	cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error,
 ) *cobra.Command {
 	cmd.GroupID = GroupInspect
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		network, stop := a.followRecords(cmd.Context(), network)
 		defer stop()
 		in, err := inspect.Open(network, a.layout())
@@ -28,7 +24,7 @@ func (a *app) inspectCommand(
 			err = run(in, network, args)
 		}
 		return withoutAdminKey(err)
-	}
+	})
 	return cmd
 }
 

@@ -165,7 +165,6 @@ func writeCall(w io.Writer, call inspect.Call) {
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
 	if call.Verdict != "" {
-		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "),
-			call.Result)
+		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", ending(call.Verdict, call.Reason), call.Result)
 	}
 }

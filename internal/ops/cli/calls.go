@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,7 +96,7 @@ func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsReque
 
 func writeEnded(w io.Writer, call inspect.EndedCall) {
 	fmt.Fprintf(w, "%s  %s  index %d  %s", call.Time.Format(timeToMillisecond), call.Pair, call.Index,
-		strings.TrimSuffix(call.Verdict+": "+call.Reason, ": "))
+		ending(call.Verdict, call.Reason))
 	if call.Key != "" {
 		fmt.Fprintf(w, "  key %q", call.Key)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const lockRetry = 50 * time.Millisecond
@@ -29,17 +30,17 @@ func (a *app) lock(ctx context.Context, cmd *cobra.Command) (unlock func(), err 
 		return nil, err
 	}
 	for tries := 0; ; tries++ {
-		if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
 			return func() { _ = dir.Close() }, nil
-		} else if !errors.Is(err, syscall.EWOULDBLOCK) {
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, errors.Join(fmt.Errorf("lock %s: %w", dir.Name(), err), dir.Close())
 		}
 		if tries == 0 && !a.json {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Waiting for another command that changes this network.")
 		}
-		select {
-		case <-time.After(lockRetry):
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, lockRetry) {
 			return nil, errors.Join(hint.Next(fmt.Errorf("another command is changing the network of %s", path),
 				"nothing was changed: run this again when it has ended"), dir.Close())
 		}

@@ -191,11 +191,7 @@ func (a *app) memberExportCommand() *cobra.Command {
 Do not rotate validators between "ferry member add" and this: your route to the newcomer starts
 with the set in the file.`,
 		Args: Arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := a.network()
-			if err != nil {
-				return err
-			}
+		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 			if _, err := os.Stat(args[0]); !errors.Is(err, fs.ErrNotExist) {
 				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", args[0])), "give a new file's name")
 			}
@@ -213,7 +209,7 @@ with the set in the file.`,
 				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"),
 					count(len(share.Relays), "relay"))
 			})
-		},
+		}),
 	}
 }
 
@@ -228,11 +224,7 @@ If NAME is a ledger's node, it is a new validator key for "ferry admin rotate". 
 new relay or gateway, for "ferry admin relay add" or "ferry admin gateway add", or with --node of
 a new node, for "ferry admin node add".`,
 		Args: Arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := a.network()
-			if err != nil {
-				return err
-			}
+		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) (err error) {
 			var key identity.PublicKey
 			use := "the key of a relay or gateway named " + args[0]
 			if node, notNode := process.Find(network, netfile.RoleLedger, args[0]); newNode {
@@ -255,7 +247,7 @@ a new node, for "ferry admin node add".`,
 				fmt.Fprintf(cmd.ErrOrStderr(), "This is %s.\n", use)
 				fmt.Fprintln(w, key)
 			})
-		},
+		}),
 	}
 	cmd.Flags().BoolVar(&newNode, "node", false, "NAME is a new node, which gets a validator key too")
 	return cmd

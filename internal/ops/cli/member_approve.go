@@ -13,7 +13,6 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 func (a *app) memberApproveCommand() *cobra.Command {
@@ -112,19 +111,14 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 			steps = append(steps, fmt.Sprintf("%[1]s, which has rotated, runs `ferry admin peer reseal %[1]s %[2]s`",
 				name, change.Ledger))
 		}
-		_ = s.withAdmin(s.network, s.network.Ledger(change.Ledger),
-			func(client *admin.Admin) error { // This is only advice.
-				own, err := client.Current(ctx)
-				if err == nil && !own.Root.Equal(theirs.Entries[at].Root) {
-					keys := strings.ReplaceAll(strings.Trim(fmt.Sprintf("%x", quorum.Validators(own.Root.Data)), "[]"),
-						" ",
-						",")
-					steps = append(steps,
-						fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s --validators %[3]s`",
-							name, change.Ledger, keys))
-				}
-				return err
-			})
+		_ = s.asAdmin(change.Ledger, func(client *admin.Admin) error { // This is only advice.
+			own, err := client.Current(ctx)
+			if err == nil && !own.Root.Equal(theirs.Entries[at].Root) {
+				steps = append(steps, fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s --validators %[3]s`",
+					name, change.Ledger, joinKeys(admin.ValidatorsOf(own))))
+			}
+			return err
+		})
 	}
 	return strings.Join(steps, "; ")
 }

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -45,17 +43,6 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 		}
 	})
 	return current, func() { cancel(); following.Wait() }
-}
-
-// patiently repeats a request, which must be safe to repeat, while no node is available and ctx lasts. The
-// last change to a ledger's machines may have set them all starting afresh.
-func patiently[Answer any](ctx context.Context, ask func() (Answer, error)) (Answer, error) {
-	for {
-		answer, err := ask()
-		if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !wake.Sleep(ctx, retryEvery) {
-			return answer, err
-		}
-	}
 }
 
 // rollPatience is short, since the address may be mistyped.

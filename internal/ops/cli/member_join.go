@@ -55,7 +55,7 @@ unless you trust that one to name the rest. To edit your terms or services first
 		if len(unfit) > 0 {
 			return hint.Next(errors.Join(unfit...), "leave that member out with --without")
 		}
-		if _, err := os.Stat(a.memberFile(name)); err != nil {
+		if !netfile.Has(a.memberFile(name)) {
 			if err := a.initMember(&flags, name, []string{name}); err != nil {
 				return err
 			}

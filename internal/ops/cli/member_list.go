@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -25,11 +26,7 @@ func (a *app) memberListCommand() *cobra.Command {
 		Use:   "list [LEDGER]",
 		Short: "Show the members that a ledger has approved, with their fingerprints",
 		Args:  Arguments(0, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := a.network()
-			if err != nil {
-				return err
-			}
+		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 			if held := admin.Held(network, a.layout()); len(held) > 0 {
 				args = append(args, held[0].Name)
 			} else if len(args) == 0 {
@@ -64,6 +61,6 @@ func (a *app) memberListCommand() *cobra.Command {
 				fmt.Fprintf(w, "\nThe network, for `ferry member join` and `fetch`: %s %s\n", roll.Address,
 					roll.Fingerprint())
 			})
-		},
+		}),
 	}
 }

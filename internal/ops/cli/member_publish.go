@@ -179,7 +179,7 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 	}
 	l := *s.network.Ledger(record.Name)
 	moved := slices.DeleteFunc(slices.Clone(s.network.With(record).Ledger(l.Name).Nodes), func(n netfile.Node) bool {
-		return nodeAt(&l, n.Name) < 0 || slices.ContainsFunc(l.Nodes, n.Same)
+		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
 	})
 	l.Nodes = slices.Concat(l.Nodes, moved)
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +13,8 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/member"
 )
-
-// retryEvery is how often a command looks again at what it waits for.
-const retryEvery = 500 * time.Millisecond
 
 func (a *app) memberRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -84,28 +78,11 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	if s.network.Ledger(name) == nil {
 		return nil
 	}
-	return s.withAdmin(s.network, s.network.Ledger(name), func(client *admin.Admin) error {
+	return s.asAdmin(name, func(client *admin.Admin) error {
 		open, err := client.Unsettled(ctx)
 		if peers := slices.DeleteFunc(slices.Sorted(maps.Keys(open)), isGone); len(peers) > 0 {
 			return fmt.Errorf("%s has unsettled calls to %s", name, hint.Some(peers))
 		}
 		return err
 	})
-}
-
-// until tries until there is no error. If ctx ends first, it returns the last that ctx did not cause.
-func until(ctx context.Context, try func() error) error {
-	var last error
-	for {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		if !wake.Sleep(ctx, retryEvery) {
-			return errors.New(last.Error()) // The caller has its own next step.
-		}
-	}
 }

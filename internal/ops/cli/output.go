@@ -96,3 +96,6 @@ func count[N int | uint64](n N, noun string) string {
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
 }
+
+// ending writes a verdict with its reason, if it has one.
+func ending(verdict, reason string) string { return strings.TrimSuffix(verdict+": "+reason, ": ") }

@@ -14,6 +14,37 @@ import (
 	"tidewater.example/ferry/internal/ops/process"
 )
 
+func (a *app) ledgerCommand() *cobra.Command {
+	var config process.Config
+	cmd := a.processCommand(netfile.RoleLedger, "Run one node of a ledger", &config)
+	cmd.Flags().StringVar(&config.ConsensusListen,
+		"consensus-listen", "", "listen for the other CometBFT nodes on this `host:port`, not on consensus_address")
+	cmd.Flags().BoolVar(&config.AllowFaults, "allow-faults", false,
+		"let the admin inject a scenario's faults into a CometBFT node; for tests")
+	return cmd
+}
+
+func (a *app) gatewayCommand() *cobra.Command {
+	var config process.Config
+	cmd := a.processCommand(netfile.RoleGateway, "Run one gateway", &config)
+	cmd.Flags().StringVar(&config.CertificateFile,
+		"certificate", "", "also serve the certificate chain in this PEM `file`, for browsers")
+	cmd.Flags().StringVar(&config.CertificateKeyFile,
+		"certificate-key", "", "the PEM `file` with that certificate's key")
+	cmd.Flags().StringSliceVar(&config.Origins, "allow-origin", nil,
+		"let pages from these `origins` call the gateway, such as https://app.example.com")
+	cmd.MarkFlagsRequiredTogether("certificate", "certificate-key")
+	return cmd
+}
+
+func (a *app) relayCommand() *cobra.Command {
+	cmd := a.processCommand(netfile.RoleRelay, "Run one relay", new(process.Config))
+	cmd.Long = `Run one relay. It needs its key and the network file, and writes nothing to disk.
+
+It follows changes to the file and to members' records without a restart.`
+	return cmd
+}
+
 // processCommand returns the command that runs one process of a role. The role's own flags fill in config.
 func (a *app) processCommand(role netfile.Role, short string, config *process.Config) *cobra.Command {
 	var logLevel string

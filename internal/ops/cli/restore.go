@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/process"
 )
 
@@ -21,15 +21,10 @@ func (a *app) restoreCommand() *cobra.Command {
 Stop those nodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a later block.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(2, 2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := a.network()
+		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+			ledger, err := findLedger(network, args[0])
 			if err != nil {
 				return err
-			}
-			ledger := network.Ledger(args[0])
-			if ledger == nil {
-				return hint.Next(fmt.Errorf("the network file has no ledger %q", args[0]),
-					"`ferry validate` lists them")
 			}
 			config := process.Config{Layout: a.layout(), Verifiers: a.verifiers()}
 			done, err := process.Restore(cmd.Context(), config, network, ledger, args[1])
@@ -37,7 +32,7 @@ Stop those nodes first. Nothing changes if a node, a watermark, the archive or a
 				return err
 			}
 			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger.Name, done) })
-		},
+		}),
 	}
 }
 

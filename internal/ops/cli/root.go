@@ -132,6 +132,19 @@ func (a *app) network() (*netfile.Network, error) {
 			a.pathFlags()))
 }
 
+// onNetwork returns the RunE of a command that begins by loading the network file.
+func (a *app) onNetwork(
+	run func(*cobra.Command, *netfile.Network, []string) error,
+) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		network, err := a.network()
+		if err != nil {
+			return err
+		}
+		return run(cmd, network, args)
+	}
+}
+
 // unloaded explains a failure to open the network file.
 func (a *app) unloaded(err error) error {
 	missing := fmt.Errorf("there is no network file at %s", a.layout().File)

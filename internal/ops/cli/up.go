@@ -41,11 +41,7 @@ func (a *app) upCommand() *cobra.Command {
 		Short:   "Run every process whose key is here, until Ctrl-C",
 		GroupID: GroupRun,
 		Args:    Arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			network, err := a.network()
-			if err != nil {
-				return err
-			}
+		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, _ []string) (err error) {
 			processes, err := a.share(network, host)
 			if err != nil {
 				return err
@@ -78,7 +74,7 @@ func (a *app) upCommand() *cobra.Command {
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), "Stopping.")
 			return nil
-		},
+		}),
 	}
 	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
 	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")

@@ -20,23 +20,37 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // verified is the result of `verify`.
 type verified struct {
-	Key     string       `json:"key"`
-	Pair    inspect.Pair `json:"pair"`
-	Index   uint64       `json:"index"`
-	Verdict string       `json:"verdict"`
-	Reason  string       `json:"reason,omitempty"`
-	Result  inspect.Data `json:"result"`
-	Waived  bool         `json:"waived"`
-	Height  uint64       `json:"settled_height"`
-	Time    time.Time    `json:"time"`
+	Key string `json:"key"`
+	provenCall
+	Result inspect.Data `json:"result"`
+	Waived bool         `json:"waived"`
+	Height uint64       `json:"settled_height"`
+	Time   time.Time    `json:"time"`
 	// Parent is set if the proof discloses it.
 	Parent *inspect.Parent `json:"parent,omitempty"`
 	// PayloadChecked says that the call had the payload in --payload.
 	PayloadChecked bool `json:"payload_checked"`
+}
+
+// provenCall is what the proofs of both ledgers say of a call.
+type provenCall struct {
+	Pair    inspect.Pair `json:"pair"`
+	Index   uint64       `json:"index"`
+	Verdict string       `json:"verdict"`
+	Reason  string       `json:"reason,omitempty"`
+}
+
+func provenCallOf(source, destination string, pair route.Pair, index uint64, reason contract.Reason) provenCall {
+	named := inspect.Pair{From: source + "/" + pair.From, To: destination + "/" + pair.To, Lane: pair.Lane}
+	if reason == contract.Executed {
+		return provenCall{named, index, "executed", ""}
+	}
+	return provenCall{named, index, "rolled back", reason.String()}
 }
 
 func (a *app) verifyCommand() *cobra.Command {
@@ -52,13 +66,9 @@ func (a *app) verifyCommand() *cobra.Command {
 		"trust these `keys`, a later set of the ledger's validators, instead of its first")
 	cmd.Flags().StringSlice("frozen-by-validators", nil,
 		"for evidence, the same `keys` for the ledger that froze its peer")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		// An empty value, as from a script's unset variable, must not pass for a check that was made.
 		withPayload := cmd.Flags().Changed("payload")
-		network, err := a.network()
-		if err != nil {
-			return err
-		}
 		encoded, err := os.ReadFile(args[0])
 		if err != nil {
 			return err
@@ -112,19 +122,13 @@ func (a *app) verifyCommand() *cobra.Command {
 			}
 		}
 		result := verified{
-			Key: proven.Key, Index: proven.Index, Verdict: "executed", Result: proven.Result, Waived: proven.Waived,
-			Pair: inspect.Pair{
-				From: source.Name + "/" + proven.Pair.From, To: proven.Peer + "/" + proven.Pair.To,
-				Lane: proven.Pair.Lane,
-			},
+			provenCall: provenCallOf(source.Name, proven.Peer, proven.Pair, proven.Index, proven.Reason),
+			Key:        proven.Key, Result: proven.Result, Waived: proven.Waived,
 			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
 			PayloadChecked: withPayload,
 		}
-		if proven.Reason != contract.Executed {
-			result.Verdict, result.Reason = "rolled back", proven.Reason.String()
-		}
 		return Print(cmd, result, result.write)
-	}
+	})
 	return cmd
 }
 
@@ -162,10 +166,7 @@ func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][
 }
 
 func (v verified) write(w io.Writer) {
-	verdict := v.Verdict
-	if v.Reason != "" {
-		verdict += ": " + v.Reason
-	}
+	verdict := ending(v.Verdict, v.Reason)
 	if v.Waived {
 		verdict += ", handler waived"
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -27,12 +26,8 @@ func tooOld[Proven any](
 	if l.Traits().Attached {
 		return hint.Next(older, "check it with the network file of a member that joined before that rotation")
 	}
-	var keys []string
-	for _, key := range l.Validators {
-		keys = append(keys, key.String())
-	}
 	return hint.Next(older, "if an earlier member's network file has the same keys, and you trust them, give --%s %s",
-		flag, strings.Join(keys, ","))
+		flag, joinKeys(l.Validators))
 }
 
 // firstOf returns a network in which a ledger has its first validators, as far as this machine knows them.

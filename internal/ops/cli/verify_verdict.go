@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/proof"
@@ -18,12 +16,9 @@ import (
 
 // verifiedVerdict is the result of `verify` for a destination's proof.
 type verifiedVerdict struct {
-	Pair    inspect.Pair `json:"pair"`
-	Index   uint64       `json:"index"`
-	Verdict string       `json:"verdict"`
-	Reason  string       `json:"reason,omitempty"`
-	Height  uint64       `json:"decided_height"`
-	Time    time.Time    `json:"time"`
+	provenCall
+	Height uint64    `json:"decided_height"`
+	Time   time.Time `json:"time"`
 	// Payload and Result are in the proof only if the service is a worker's.
 	Payload inspect.Data `json:"payload,omitempty"`
 	Result  inspect.Data `json:"result,omitempty"`
@@ -44,15 +39,8 @@ func (a *app) verifyVerdict(
 		return cmp.Or(tooOld(a.firstOf(network, trusted.Ledger), trusted, "validators", check), notProven(err))
 	}
 	result := verifiedVerdict{
-		Pair: inspect.Pair{
-			From: proven.Peer + "/" + proven.Pair.From, To: trusted.Ledger + "/" + proven.Pair.To,
-			Lane: proven.Pair.Lane,
-		},
-		Index: proven.Index, Verdict: "executed", Height: proven.Height, Time: proven.Time, Payload: proven.Payload,
-		Result: proven.Result,
-	}
-	if proven.Reason != contract.Executed {
-		result.Verdict, result.Reason = "rolled back", proven.Reason.String()
+		provenCall: provenCallOf(proven.Peer, trusted.Ledger, proven.Pair, proven.Index, proven.Reason),
+		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
 	}
 	return Print(cmd, result, result.write)
 }
@@ -60,8 +48,7 @@ func (a *app) verifyVerdict(
 func (v verifiedVerdict) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(),
 		v.Pair, v.Index)
-	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", strings.TrimSuffix(v.Verdict+": "+v.Reason, ": "),
-		v.Time.Format(timeToMillisecond))
+	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", ending(v.Verdict, v.Reason), v.Time.Format(timeToMillisecond))
 	if len(v.Payload)+len(v.Result) > 0 {
 		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
 	}

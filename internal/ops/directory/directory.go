@@ -26,6 +26,7 @@ import (
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -97,7 +98,7 @@ func Exchange(
 }
 
 // believed is the fewest of a ledger's nodes among which one must be honest.
-func believed(nodes int) int { return (nodes-1)/3 + 1 }
+func believed(nodes int) int { return quorum.Faulty(nodes) + 1 }
 
 func (a Answers) enough(nodes int) bool { return nodes >= believed(a.nodes) }
 

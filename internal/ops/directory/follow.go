@@ -148,16 +148,14 @@ func (f *follower) keep() error { return Keep(f.File, f.Network, sorted(f.approv
 // home lists the nodes of the process's own ledger in a network, if it has one.
 func (f *follower) home(network *netfile.Network) []netfile.Node {
 	for _, l := range network.Ledgers {
-		serves := slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return g.Name == f.Name })
-		if !serves && !member.Owns(l.Name, f.Name) {
+		if l.Gateway(f.Name) == nil && !member.Owns(l.Name, f.Name) {
 			continue
 		}
-		nodes := slices.Clone(l.Nodes)
-		if at := slices.IndexFunc(nodes, func(n netfile.Node) bool { return n.Name == f.Name }); at >= 0 &&
-			f.Listen != "" {
-			nodes[at].Address = f.Listen
+		l.Nodes = slices.Clone(l.Nodes)
+		if own := l.Node(f.Name); own != nil && f.Listen != "" {
+			own.Address = f.Listen
 		}
-		return nodes
+		return l.Nodes
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // Logs may share a disk with ledgers, and must not fill it.
@@ -17,9 +19,7 @@ const (
 
 // boundLogs returns when ctx ends.
 func (g *Group) boundLogs(ctx context.Context, report func(string)) {
-	ticker := time.NewTicker(logCheck)
-	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
 		for _, p := range g.Processes() {
 			if info, err := os.Stat(p.Log); err != nil || info.Size() <= maxLogBytes {
 				continue
@@ -28,11 +28,7 @@ func (g *Group) boundLogs(ctx context.Context, report func(string)) {
 				report(fmt.Sprintf("cannot keep the old part of %s: %v", p.Log, err))
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+		wake.Sleep(ctx, logCheck)
 	}
 }
 

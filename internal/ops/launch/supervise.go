@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A process that keeps failing is started ever more slowly, between these bounds.
@@ -50,10 +52,8 @@ func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report 
 		if time.Since(began) > lastRestartWait {
 			wait = firstRestartWait
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, wait) {
 			return
-		case <-time.After(wait):
 		}
 		next, err := g.Start(p.Spec)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // abandonIfStuck runs a node, but does not wait for it to stop while a handler has not returned. Nothing can
@@ -35,10 +36,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		Tell: func(run string) {
 			tell(run)
 			stuck.Store(run)
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
+			wake.Raise(changed)
 		},
 	}
 	ended := make(chan error, 1)

@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -99,10 +100,8 @@ func (c *Client) keepSubmitting(ctx context.Context, raw []byte) error {
 		if first && response.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
 			return c.wrap(errors.New(response.GetDetail()))
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Sleep(ctx, resubmitEvery) {
 			return nil
-		case <-time.After(resubmitEvery):
 		}
 		// A liar may take the batch and drop it.
 		if c.witnesses > 1 {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 //
 // A client cannot tell a spare from a validator. So each spare asks for one more witness, for as long as the sound
 // validators can still provide them all. See journal/verified-reads.md.
-func thresholds(nodes []Node) (witnesses, quorum int) {
+func thresholds(nodes []Node) (witnesses, working int) {
 	// A node that is moving is listed at both its addresses, and is still one witness.
 	names := map[string]bool{}
 	for _, node := range nodes {
@@ -34,11 +36,11 @@ func thresholds(nodes []Node) (witnesses, quorum int) {
 	if nodes[0].Validators > 0 {
 		validators = nodes[0].Validators
 	}
-	faulty, spares := (validators-1)/3, max(0, count-validators)
-	quorum = min(validators-faulty, count-(count-1)/3)
+	faulty, spares := quorum.Faulty(validators), max(0, count-validators)
+	working = min(validators-faulty, count-quorum.Faulty(count))
 	// The network file may not know that the spares have since been seated.
-	witnesses = max(min(faulty+1+spares, quorum), (count-1)/3+1)
-	return witnesses, max(quorum, witnesses)
+	witnesses = max(min(faulty+1+spares, working), quorum.Faulty(count)+1)
+	return witnesses, max(working, witnesses)
 }
 
 // A question is put to the nodes until enough of them answer alike.

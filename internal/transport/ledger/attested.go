@@ -11,17 +11,23 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// attests reports whether a root's validators finalized a block of that height with those statements.
-func (c *Client) attests(trusted route.TrustRoot, untrusted *ledgerv1.Block) bool {
+// attests reports whether a root's validators finalized a block of that height, whose statements have that commitment.
+func (c *Client) attests(trusted route.TrustRoot, untrusted *ledgerv1.Block, commitment route.Hash) bool {
 	attested, err := c.verifiers.Attested(trusted, untrusted.Attestation)
-	return err == nil && attested.Height == untrusted.Height &&
-		attested.Commitment == route.Commit(untrusted.Statements).Root()
+	return err == nil && attested.Height == untrusted.Height && attested.Commitment == commitment
 }
 
 // proves reports whether they also stated its time and events, as those of the block after the previous commitment.
-func (c *Client) proves(trusted route.TrustRoot, previous route.Hash, untrusted *ledgerv1.Block) bool {
-	report := event.Report(previous, untrusted)
-	return bytes.HasSuffix(stateOf(untrusted), report[:]) && c.attests(trusted, untrusted)
+func (c *Client) proves(trusted route.TrustRoot, previous route.Hash, untrusted committed) bool {
+	report := event.Report(previous, untrusted.Block)
+	return bytes.HasSuffix(stateOf(untrusted.Block), report[:]) &&
+		c.attests(trusted, untrusted.Block, untrusted.commitment)
+}
+
+// committed is a node's word on a block, with the root of the statements in it.
+type committed struct {
+	*ledgerv1.FollowResponse
+	commitment route.Hash
 }
 
 // stateOf returns the value of a block's state statement, or nil if it has none that covers its events. Blocks of

@@ -105,8 +105,9 @@ var everySection = []ledgerv1.Section{
 	ledgerv1.Section_SECTION_PROOF,
 }
 
-func (f *follower) next(ctx context.Context) (response *ledgerv1.FollowResponse, err error) {
+func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err error) {
 	c := f.client
+	var response committed
 	live := f.to == 0 && c.pulse.listening.Load()
 	switch {
 	case c.witnesses == 1:
@@ -127,33 +128,34 @@ func (f *follower) next(ctx context.Context) (response *ledgerv1.FollowResponse,
 		f.root = &root
 	}
 	if f.previous = nil; live && stateOf(block) != nil {
-		f.previous = new(route.Commit(block.Statements).Root())
+		f.previous = &response.commitment
 	}
 	if live {
 		c.temper(block)
 		f.strip(block)
 	}
-	return response, nil
+	return response.FollowResponse, nil
 }
 
 // proved takes the block from the node in use, and turns to the others if that node does not prove it.
-func (f *follower) proved(ctx context.Context) (*ledgerv1.FollowResponse, error) {
+func (f *follower) proved(ctx context.Context) (committed, error) {
 	c := f.client
 	if err := f.learnRoot(ctx); err != nil {
-		return nil, err
+		return committed{}, err
 	}
 	from := f.leased(ctx).stay
 	arrived := c.pulse.await(f.from, func() { c.shun(from, from.index+1, "it withholds a block") })
 	response, err := f.fromNodeInUse(ctx, everySection)
 	arrived()
 	if err != nil && !Refusal(err) {
-		return nil, err
+		return committed{}, err
 	}
-	if err == nil && c.proves(*f.root, *f.previous, response.Block) {
-		return response, nil
+	given := committed{response, route.Commit(response.GetBlock().GetStatements()).Root()}
+	if err == nil && c.proves(*f.root, *f.previous, given) {
+		return given, nil
 	}
 	agreed, err := f.agreed(ctx, everySection)
-	if err == nil && c.proves(*f.root, *f.previous, agreed.Block) {
+	if err == nil && c.proves(*f.root, *f.previous, agreed) {
 		c.config.Logger.Warn("a node did not give a block as its validators attested it", "ledger", c.config.Name,
 			"node", c.nodes[from.index].Name, "height", f.from)
 		c.shun(from, from.index+1, "it gave a false block")
@@ -181,34 +183,44 @@ func (f *follower) leased(ctx context.Context) *lease {
 
 // agreed returns the next block as enough nodes give it. Their attestations may differ, so if one is wanted it
 // looks for one that holds.
-func (f *follower) agreed(ctx context.Context, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+func (f *follower) agreed(ctx context.Context, sections []ledgerv1.Section) (committed, error) {
 	answers, err := f.witnessed(ctx, sections)
 	if err != nil {
-		return nil, err
+		return committed{}, err
 	}
 	if !slices.Contains(sections, ledgerv1.Section_SECTION_PROOF) {
-		return answers[0], nil
+		return committed{FollowResponse: answers[0].FollowResponse}, nil
 	}
 	f.client.see(f.from)
 	if err := f.learnRoot(ctx); err != nil {
-		return nil, err
+		return committed{}, err
 	}
-	attested := func(r *ledgerv1.FollowResponse) bool { return f.client.attests(*f.root, r.Block) }
-	return answers[max(0, slices.IndexFunc(answers, attested))], nil
+	commitment := route.Commit(answers[0].Block.Statements).Root()
+	attested := func(r digested) bool { return f.client.attests(*f.root, r.Block, commitment) }
+	return committed{answers[max(0, slices.IndexFunc(answers, attested))].FollowResponse, commitment}, nil
 }
 
-func (f *follower) witnessed(ctx context.Context, sections []ledgerv1.Section) ([]*ledgerv1.FollowResponse, error) {
+// digested is a node's word on a block, with the digest of what other nodes must say alike.
+type digested struct {
+	*ledgerv1.FollowResponse
+	report route.Hash
+}
+
+func (f *follower) witnessed(ctx context.Context, sections []ledgerv1.Section) ([]digested, error) {
 	if f.lease != nil {
 		f.closeTaps(0)
 	}
 	defer f.closeTaps(f.from + 1)
-	return agree(ctx, f.client, question[*ledgerv1.FollowResponse]{
-		ask: func(ctx context.Context, node int) (*ledgerv1.FollowResponse, error) {
-			return f.read(ctx, node, sections)
+	return agree(ctx, f.client, question[digested]{
+		ask: func(ctx context.Context, node int) (digested, error) {
+			response, err := f.read(ctx, node, sections)
+			if err != nil {
+				return digested{}, err
+			}
+			return digested{response, event.Report(route.Hash{}, response.Block)}, nil
 		},
-		alike: func(a, b *ledgerv1.FollowResponse) bool {
-			return slices.EqualFunc(a.Block.Statements, b.Block.Statements, slices.Equal) &&
-				event.Report(route.Hash{}, a.Block) == event.Report(route.Hash{}, b.Block)
+		alike: func(a, b digested) bool {
+			return a.report == b.report && slices.EqualFunc(a.Block.Statements, b.Block.Statements, slices.Equal)
 		},
 		prompt: &f.prompt, patience: f.client.config.Patience,
 	})

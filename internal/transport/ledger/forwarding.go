@@ -5,6 +5,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -28,10 +29,7 @@ func (f *Forwarding) Check(
 	if len(c.nodes) == 1 {
 		return false
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(taken.Add(wait))):
-	}
+	wake.Sleep(ctx, time.Until(taken.Add(wait)))
 	// The nodes are asked one by one, since the first all but always has the batches.
 	lacking := -1
 	for step := 1; step < len(c.nodes); step++ {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // lagTolerance is how long the node in use may lack a block that others have published.
@@ -120,9 +121,6 @@ func (c *Client) listen(ctx context.Context, index int, news chan<- published) {
 			}
 			_ = stream.Close()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(lastRetry):
-		}
+		wake.Sleep(ctx, lastRetry)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -70,10 +71,7 @@ func (c *Client) approach() {
 func (c *Client) measure(index int, distances []time.Duration) time.Duration {
 	var samples []time.Duration
 	for distances[index] == unmeasured && len(samples) < maxSamples {
-		select {
-		case <-c.life.Done():
-		case <-time.After(time.Duration(len(samples)+1) * sampleGap):
-		}
+		wake.Sleep(c.life, time.Duration(len(samples)+1)*sampleGap)
 		ctx, cancel := context.WithTimeout(c.life, 2*patience)
 		sent := time.Now()
 		_, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{})

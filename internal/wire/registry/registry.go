@@ -60,6 +60,15 @@ type Registry struct {
 // Genesis is the registry with which a ledger starts.
 type Genesis = Registry
 
+// Peer returns the named peer, or nil. It points into the registry, which must not change.
+func (r *Registry) Peer(name string) *Peer { return named(r.Peers, name) }
+
+// Service is Peer for a service.
+func (r *Registry) Service(name string) *Service { return named(r.Services, name) }
+
+// Token is Peer for a token.
+func (r *Registry) Token(name string) *Token { return named(r.Tokens, name) }
+
 // Peer is another ledger.
 type Peer struct {
 	Name string `json:"name"`

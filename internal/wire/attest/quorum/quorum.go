@@ -46,6 +46,9 @@ func Validators(root []byte) []ed25519.PublicKey {
 // Threshold is the number of signatures that a set of this size needs.
 func Threshold(validators int) int { return validators*2/3 + 1 }
 
+// Faulty is how many of a set may fail or lie. So among one more than that, some member is sound.
+func Faulty(validators int) int { return (validators - 1) / 3 }
+
 // Header is what validators sign for a finalized block.
 type Header struct {
 	Height     uint64
