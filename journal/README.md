@@ -1,0 +1,98 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry
+describes the code and the figures of its day. The [manual](../README.md#manual) describes the present, and the designs that lost are in
+[`experiments/`](../experiments).
+
+## The protocol
+
+- [who-decides](who-decides.md): why only the destination decides a call.
+- [route-proofs](route-proofs.md): one proof for a route, rather than one for each call.
+- [cacti-bottleneck](cacti-bottleneck.md): what limits other systems, and what Ferry does instead.
+- [thaw](thaw.md): what a thaw forgives.
+- [trust-by-hand](trust-by-hand.md): roots that are set by hand, and what evidence proves.
+- [forgetting](forgetting.md): forgetting keys without running anything twice.
+- [block-space](block-space.md): who may take a block's space.
+- [fan-in](fan-in.md): refusing calls to a peer that falls behind.
+- [workers](workers.md): votes, rounds and a second copy.
+- [privacy](privacy.md): encryption between ledgers.
+- [proposed-keys](proposed-keys.md): when validators accept a new encryption key.
+- [parents-and-verdicts](parents-and-verdicts.md): a call's parent, and the destination's proofs.
+- [versions](versions.md): the rules' version in ledger state.
+- [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
+- [skipping](skipping.md): getting past a handler that never returns.
+- [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
+- [signatures](signatures.md): checking a header's signatures.
+
+## Ledgers
+
+- [cometbft](cometbft.md): the first design on CometBFT.
+- [own-height](own-height.md): attesting a block in its own height.
+- [block-life](block-life.md): what runs before the slot, and what waits until a block is shown.
+- [engine-faults](engine-faults.md): faults in driving CometBFT's state machine.
+- [asking-again](asking-again.md): asking less often for a height that stays open.
+- [fresh-rounds](fresh-rounds.md): voting again after a loss of memory.
+- [later-blocks](later-blocks.md): finding out that the ledger has gone on.
+- [catching-up](catching-up.md): copying from peers, with no snapshot made in advance.
+- [mempool](mempool.md): one mempool for every engine.
+- [large-blocks](large-blocks.md): blocks of 200,000 steps.
+- [overload](overload.md): what happens past the ceiling.
+- [forecasts](forecasts.md): a block that waits for a delivery on its way.
+- [strangers](strangers.md): a simulated ledger that gives Ferry no help.
+- [chain-seam](chain-seam.md): the interface for other ledgers.
+- [cosmos](cosmos.md): a Cosmos SDK chain as a ledger.
+- [builds-that-differ](builds-that-differ.md): two builds that disagreed on one block.
+- [evm](evm.md): what stands in an EVM ledger's way.
+
+## Storage
+
+- [store](store.md): a log with checkpoints, rather than Pebble at each block.
+- [store-cost](store-cost.md): what the store costs a call.
+- [bytes-written](bytes-written.md): writing fewer bytes for a call.
+- [own-keys](own-keys.md): apps' own keys in sorted files.
+- [failing-disks](failing-disks.md): disks that fail, hang or vanish.
+- [history](history.md): the index and the archive.
+- [archive-trust](archive-trust.md): whom a node believes about the archive.
+
+## Relays and links
+
+- [ownership](ownership.md): watching progress, rather than leases.
+- [ranking](ranking.md): how relays are ranked for a route.
+- [sweep-prompts](sweep-prompts.md): how a survivor learns that the fleet is gone.
+- [relays-on-nodes](relays-on-nodes.md): relays beside ledgers of several nodes.
+- [carriage](carriage.md): holding deliveries on their way into the mempools.
+- [width](width.md): what a route's block costs.
+- [previews](previews.md): sending large segments ahead of their attestation.
+- [relay-memory](relay-memory.md): a relay's resident size.
+- [transport](transport.md): why links to a ledger do not use HTTP/2.
+- [wake-ups](wake-ups.md): what a process pays beside its work.
+
+## Gateways
+
+- [gateway-batching](gateway-batching.md): when a gateway submits.
+- [gateway-turns](gateway-turns.md): taking turns in a flood.
+- [gateway-failover](gateway-failover.md): when a gateway leaves a node.
+- [verified-reads](verified-reads.md): reading a ledger that has a liar.
+- [quiet-streams](quiet-streams.md): streams and waits behind a proxy.
+- [interfaces](interfaces.md): what a lone request and a large payload cost.
+
+## Operating
+
+- [operating](operating.md): the network file and the doctor.
+- [membership](membership.md): members' records, with no central party.
+- [hostile-records](hostile-records.md): reading other members' records.
+- [admin-changes](admin-changes.md): an admin's changes, beside a liar.
+- [read-only-keys](read-only-keys.md): where a node writes when its keys are read-only.
+
+## Testing and measuring
+
+- [simulation](simulation.md): what the simulation found.
+- [engine-simulation](engine-simulation.md): running the real engine under a seed.
+- [audit](audit.md): the audit, and each of its runs.
+- [liars](liars.md): a validator that lies, and a checker that doubts a stall.
+- [upgrade-test](upgrade-test.md): upgrading from the real last release.
+- [load-generator](load-generator.md): how the load is offered and judged.
+- [strict-report](strict-report.md): a floor that a slow ledger cannot move.
+- [baseline](baseline.md): the first full run, and where its time went.
+- [separate-machines](separate-machines.md): where relays stand, and what more hosts buy.
+- [first-release-figures](first-release-figures.md): the first release's figures.
