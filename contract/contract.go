@@ -68,7 +68,8 @@ type Context interface {
 	Set(key string, value []byte)
 	Delete(key string)
 	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
-	// not run for it. Backpressure gives an error that wraps ErrNotReady.
+	// not run for it. Backpressure gives an error that wraps ErrNotReady. A Callback or Rollback should
+	// record any error and return nil, or one closed peer holds up all of its pair's later outcomes.
 	Send(Request) (Call, error)
 	// Log adds a copy of data to the block's history, if the handler succeeds.
 	Log(data []byte)

@@ -41,7 +41,7 @@ func lock(_ contract.Context, call contract.Call) error {
 }
 
 func pay(_ contract.Context, outcome contract.Outcome) error {
-	if string(outcome.Result) == "hang-after" {
+	if string(outcome.Result) == "hang-after" && os.Getenv(corrected) == "" {
 		time.Sleep(time.Hour)
 	}
 	return nil
@@ -132,6 +132,21 @@ func TestAHandlerThatOverflowsItsStackIsNamedAndTheLedgerResumes(t *testing.T) {
 	})
 }
 
+// The runbook's cure for a ledger that cannot skip: the corrected Callback returns nil, and so needs no waiver.
+func TestACallbackThatHangsRunsOnACorrectedBuild(t *testing.T) {
+	onEachEngine(t, func(o *clitest.Operator) {
+		o.Expect("call customs/desk port/echo hang-after --key paid --detach", 0, "saved")
+		o.Eventually("doctor", "stuck handler: customs", "Callback of service desk")
+		restartCorrected(o)
+		o.Eventually("trace paid", "executed", "stage settled")
+		trace := o.OK("trace", "paid")
+		if strings.Contains(trace, "waived") {
+			o.Errorf("the callback did not run:\n%s", trace)
+		}
+		o.Expect("call customs/desk port/echo behave", 0, "executed", "index 2")
+	})
+}
+
 func send(o *clitest.Operator, order string) {
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
 	o.Expect("call port/echo customs/desk "+order+" --key culprit --detach", 0, "saved")
@@ -140,6 +155,13 @@ func send(o *clitest.Operator, order string) {
 
 // resume follows the runbook.
 func resume(o *clitest.Operator, order string) {
+	restartCorrected(o)
+	o.Eventually("trace behind", "executed")
+	o.Expect("trace culprit", 0, "will not "+order)
+	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
+}
+
+func restartCorrected(o *clitest.Operator) {
 	// A file that this process wrote could still be open in a child that another test has just forked.
 	build := filepath.Join(o.TempDir(), "corrected")
 	o.Must(exec.CommandContext(o.Context(), "cp", os.Args[0], build).Run())
@@ -151,9 +173,6 @@ func resume(o *clitest.Operator, order string) {
 		specs = append(specs, spec)
 	}
 	o.Must(o.Group.StartAll(o.Context(), specs))
-	o.Eventually("trace behind", "executed")
-	o.Expect("trace culprit", 0, "will not "+order)
-	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
 }
 
 func nodes(o *clitest.Operator) (all []*launch.Process) {
