@@ -69,7 +69,8 @@ type stream struct {
 	outgoing, incoming map[string]ledgerv1.Interest
 	offers             []offer
 	queuedBytes        int
-	probing            bool
+	// asking says that the next request is to have an echo.
+	asking bool
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
 	// asked is the last echo sent, and echoed the last that came back.
@@ -98,7 +99,11 @@ func (s *stream) watchIncoming(peer string, interest ledgerv1.Interest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.incoming[peer] = interest
-	s.queued(0)
+	if interest == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		wake.Raise(s.wake) // the end of a watch has no answer
+	} else {
+		s.queued(0)
+	}
 }
 
 // offer queues an offer, and reports whether there was room.
@@ -126,14 +131,14 @@ func (s *stream) offer(o offer) bool {
 func (s *stream) probe() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.probing = true
 	s.queued(0)
 }
 
-// queued wakes the writer. It also finds a silent stream, with no timer of its
+// queued wakes the writer for a request that wants an answer. It also finds a silent stream, with no timer of its
 // own: a route whose request goes unanswered sends another.
 func (s *stream) queued(bytes int) {
 	now := s.now()
+	s.asking = true
 	if s.giveUpAt == 0 {
 		s.giveUpAt = now + silenceTimeout
 	} else if giveUpAt := s.giveUpAt + silenceStrains*s.strain(now); now > giveUpAt {
@@ -155,7 +160,6 @@ func (s *stream) heard(echo time.Duration) {
 		s.echoed = echo
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
 	} else if s.clock.due(now) {
-		s.probing = true
 		s.queued(0)
 	}
 }
@@ -200,16 +204,15 @@ func (s *stream) write(carry *ledger.Carry) {
 func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	asking := s.probing || len(s.outgoing)+len(s.incoming) > 0 ||
-		slices.ContainsFunc(s.offers, func(o offer) bool { return !o.tacit })
-	if !asking && len(s.offers) == 0 {
+	asking := s.asking || slices.ContainsFunc(s.offers, func(o offer) bool { return !o.tacit })
+	if !asking && len(s.offers)+len(s.incoming) == 0 {
 		return nil
 	}
 	request := &ledgerv1.CarryRequest{
 		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Tacit: !asking,
 	}
 	if asking {
-		s.probing, s.asked = false, s.now()
+		s.asking, s.asked = false, s.now()
 		request.Echo = uint64(s.asked)
 	}
 	count, bytes, last := 0, 0, announcementOffer

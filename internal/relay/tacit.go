@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/hold"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // The answer to a small delivery costs both ends as much as the delivery, and nearly always says "accepted". So a
@@ -14,7 +14,7 @@ const (
 	// acceptedToTrust is how many answers in a row show that.
 	acceptedToTrust = 2
 	// trustFor is how long after an echo a node is taken to be at work. If it is not, the standbys find out first.
-	trustFor = 8 * time.Second
+	trustFor = 20 * time.Second
 )
 
 // mayBeTacit is false while anything awaits an answer, which would tell of an older cursor than the relay assumes.
@@ -25,14 +25,12 @@ func (t *track) mayBeTacit(now time.Duration, parcel decide.Parcel) bool {
 }
 
 // assumeAccepted stands in for the answer to a tacit delivery, which the relay has verified.
-func (t *track) assumeAccepted(now time.Duration, parcel decide.Parcel) {
-	delivery, _ := envelope.Decode(parcel.Bytes)
+func (t *track) assumeAccepted(now time.Duration, head route.Cursor) {
 	t.relay.metrics.tacit.Inc()
-	t.told.cursor, t.told.assumed = parcel.Last, true
+	t.told.cursor, t.told.assumed = head.Segment, true
 	t.told.note(now)
 	t.core.Cursor(now, decide.Cursor{
-		Pending: parcel.Last, Link: delivery.Seal.Head.Link, Carrier: decide.Self, Offered: parcel.Last,
-		Answer: decide.Accepted,
+		Pending: head.Segment, Link: head.Link, Carrier: decide.Self, Offered: head.Segment, Answer: decide.Accepted,
 	})
 }
 

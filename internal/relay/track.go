@@ -121,15 +121,11 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	}
 	done := true
 	for _, parcel := range fx.Deliver {
-		tacit := t.mayBeTacit(now, parcel)
-		if !t.send(now, parcel, tacit) {
+		sent, assumed := t.send(now, parcel)
+		done = done && sent && !assumed
+		if !sent {
 			t.core.Unsent(now, parcel)
-			done = false
 			break
-		}
-		if tacit {
-			t.assumeAccepted(now, parcel)
-			done = false
 		}
 	}
 	switch fx.WatchSource {
@@ -166,50 +162,49 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	return done
 }
 
-func (t *track) send(now time.Duration, parcel decide.Parcel, tacit bool) bool {
-	if err := t.verify(parcel); err != nil {
+// send reports whether the parcel is on its way, and whether the core has been told that it is accepted.
+func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed bool) {
+	head, err := t.verify(parcel)
+	if err != nil {
 		// An unanswered delivery may hold a rotation, which only the destination can read (R14).
 		if parcel.After <= t.core.Status().Pending && !t.told.assumed {
 			t.relay.metrics.unverified.Inc()
 			t.complain(now, "not carrying a delivery that fails verification", err.Error())
 		}
-		return false
+		return false, false
 	}
+	tacit := t.mayBeTacit(now, parcel)
 	if !t.to.offer(offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit}) {
 		t.relay.metrics.unqueued.Inc()
-		return false
-	}
-	if !tacit {
-		t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
+		return false, false
 	}
 	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
-	return true
+	if tacit {
+		t.assumeAccepted(now, head)
+	} else {
+		t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
+	}
+	return true, tacit
 }
 
-// verify checks a delivery's seal. Only the destination can see whether the segments hash to it, and
-// whether they start at its own link, which it must judge in order to freeze a peer that forks (R15).
-func (t *track) verify(parcel decide.Parcel) error {
-	delivery, err := t.decode(parcel.Bytes)
+// verify checks a delivery's seal, and returns its head. Only the destination can see whether the segments hash to
+// that, and whether they start at its own link, which it must judge in order to freeze a peer that forks (R15).
+func (t *track) verify(parcel decide.Parcel) (route.Cursor, error) {
+	delivery, err := envelope.Decode(parcel.Bytes)
 	if err != nil {
-		return err
-	}
-	if delivery.Start.Segment != parcel.After || delivery.Seal.Head.Segment != parcel.Last {
-		return errors.New("delivery is not of the segment that the source announced")
-	}
-	_, err = t.relay.config.Verifiers.Check(t.root, delivery.Proof)
-	return err
-}
-
-// decode refuses an envelope of another route.
-func (t *track) decode(encoded []byte) (*envelope.Envelope, error) {
-	delivery, err := envelope.Decode(encoded)
-	if err != nil {
-		return nil, err
+		return route.Cursor{}, err
 	}
 	receiver := route.Receiver{
 		Network: t.relay.config.Network, Source: t.source.name, Destination: t.destination.name, Cursor: delivery.Start,
 	}
-	return delivery, receiver.Place(&delivery.Heading)
+	if err := receiver.Place(&delivery.Heading); err != nil {
+		return route.Cursor{}, err
+	}
+	if delivery.Start.Segment != parcel.After || delivery.Seal.Head.Segment != parcel.Last {
+		return route.Cursor{}, errors.New("delivery is not of the segment that the source announced")
+	}
+	_, err = t.relay.config.Verifiers.Check(t.root, delivery.Proof)
+	return delivery.Seal.Head, err
 }
 
 func (t *track) fetch(from *stream, after uint64) {

@@ -211,7 +211,12 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		if cursor.Pending > old.Pending {
 			r.role.reclaim(now)
 		}
-	case Nobody, Self:
+	case Nobody:
+		// The answer to a route that dozed names no carrier. It spares the siblings the same question.
+		if r.doze.roused && r.steppingIn && cursor.Pending > old.Pending {
+			r.sawProgress(now)
+		}
+	case Self:
 	}
 }
 

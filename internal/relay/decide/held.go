@@ -20,7 +20,7 @@ func onwardPart(wait time.Duration) time.Duration { return min(wait, max(NodeSpr
 
 // holding is the timetable that applies to a delivery of this size.
 func (r *Route) holding(bytes int) hold.Timetable {
-	if bytes >= dozeBytes {
+	if bytes >= hold.MaxBytes {
 		return hold.Timetable{}
 	}
 	return r.timetable
