@@ -155,6 +155,7 @@ func New(config Config) (*Host, error) {
 			arrived: make(chan struct{}, 1),
 		},
 		streams:   streams{open: map[*stream]struct{}{}},
+		prompter:  prompter{replicated: config.Gossip != nil},
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},
 		announcer: announcer{boxes: map[*outbox]struct{}{}},
 	}

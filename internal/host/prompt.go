@@ -14,6 +14,9 @@ import (
 
 // A prompter asks relays to sweep when none has for a while (R16).
 type prompter struct {
+	// replicated says that the ledger has other nodes, which get most of the surveys.
+	replicated bool
+
 	mu     sync.Mutex
 	relays map[registry.Key]*sweeper
 	// timer starts the next wave. It runs only while a relay is connected.
@@ -21,6 +24,8 @@ type prompter struct {
 	// surveys counts those by connected relays, and prompted the relays asked since the last.
 	surveys  uint64
 	prompted int
+	// patient says that the timer is set for more than sweep.Silence. A relay that leaves ends that.
+	patient bool
 }
 
 // A sweeper is a connected relay.
@@ -49,6 +54,9 @@ func (p *prompter) join(key registry.Key, box *outbox) (leave func()) {
 		}
 		if len(p.relays) == 0 {
 			p.timer.Stop()
+		} else if p.patient {
+			p.patient = false
+			p.timer.Reset(sweep.Silence)
 		}
 	}
 }
@@ -59,8 +67,12 @@ func (p *prompter) surveyed(key registry.Key) {
 	defer p.mu.Unlock()
 	if s := p.relays[key]; s != nil {
 		p.surveys++
-		s.survey, p.prompted = p.surveys, 0
-		p.timer.Reset(sweep.Silence)
+		s.survey, p.prompted, p.patient = p.surveys, 0, p.replicated
+		if p.patient {
+			p.timer.Reset(sweep.ReplicatedSilence)
+		} else {
+			p.timer.Reset(sweep.Silence)
+		}
 	}
 }
 
@@ -71,6 +83,7 @@ func (p *prompter) wave() {
 	if len(p.relays) == 0 {
 		return
 	}
+	p.patient = false
 	order := slices.SortedFunc(maps.Values(p.relays), func(a, b *sweeper) int {
 		return cmp.Or(cmp.Compare(b.survey, a.survey), bytes.Compare(a.key[:], b.key[:]))
 	})

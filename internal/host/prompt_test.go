@@ -46,3 +46,26 @@ func TestPromptsSpreadUntilARelaySweeps_R16(t *testing.T) {
 		after(sweep.Silence, 4)
 	})
 }
+
+func TestOneOfSeveralNodesPromptsLaterUnlessARelayLeaves_R16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, box := prompter{replicated: true}, newOutbox()
+		defer p.join(registry.Key{1}, box)()
+		leave := p.join(registry.Key{2}, newOutbox())
+		promptedAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			synctest.Wait()
+			response, _ := box.next()
+			return response.GetSweep()
+		}
+		p.surveyed(registry.Key{1})
+		if promptedAfter(sweep.ReplicatedSilence-1) || !promptedAfter(1) {
+			t.Error("the first prompt is not at the end of the longer silence")
+		}
+		p.surveyed(registry.Key{1})
+		leave()
+		if !promptedAfter(sweep.Silence) {
+			t.Error("no prompt follows the loss of a relay")
+		}
+	})
+}

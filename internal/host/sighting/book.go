@@ -3,7 +3,7 @@
 // Data from before a rotation can check only what the validators of its time signed, so nodes also leave the last
 // block of each earlier set with their peers.
 //
-// The book is a help and no promise. It is written every few seconds, and may be deleted.
+// The book is a help and no promise. It is written now and then, and may be deleted.
 package sighting
 
 import (
@@ -27,8 +27,9 @@ import (
 
 const (
 	// keptRoots is how many of a peer's trust roots have an entry. Handovers stand for the earlier ones.
-	keptRoots  = 8
-	writeEvery = 5 * time.Second
+	keptRoots = 8
+	// A write costs as much as a small block, and in a wide network there is always something to write.
+	writeEvery = 30 * time.Second
 )
 
 // Config may be left zero, for a book that lives in memory and answers nobody.

@@ -7,6 +7,8 @@ import "time"
 const (
 	// Silence is how long a ledger goes unsurveyed before the first wave. It outlasts any one relay's minPeriod.
 	Silence = minPeriod + 2*fleetInterval
+	// ReplicatedSilence is the same for one of several nodes, which gets only its share of the surveys.
+	ReplicatedSilence = 3 * Silence
 	// WaveInterval is long enough that a fleet which is only slow answers before many are prompted.
 	WaveInterval = 500 * time.Millisecond
 )
