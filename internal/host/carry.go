@@ -117,14 +117,10 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 			return err
 		}
 	}
-	// What follows may ask for the cursor, or continue it.
-	if !request.GetTacit() {
-		c.unparkFor(c.outbox)
-	}
 	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {
 		return err
 	}
-	if err := c.watch(request.GetIncoming(), c.incoming, c.intake.watch); err != nil {
+	if err := c.watch(request.GetIncoming(), c.incoming, c.watchIncoming); err != nil {
 		return err
 	}
 	relay := c.chain.latest.Load().roles.relays[c.stream.key]
@@ -137,11 +133,7 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 			return connect.NewError(connect.CodeInvalidArgument,
 				"Carry takes deliveries; a member sends batches by Submit")
 		}
-		if c.park(raw, from) {
-			continue
-		}
-		c.unparkFor(c.outbox)
-		c.counts.deliveries[c.admitEnvelope(raw, from).Admission].Add(1)
+		c.takeEnvelope(raw, from)
 	}
 	if echo := request.GetEcho(); echo != 0 {
 		c.outbox.setEcho(echo)
@@ -168,6 +160,13 @@ func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set fu
 		set(c.outbox, watch)
 	}
 	return nil
+}
+
+func (h *Host) watchIncoming(box *outbox, watch *ledgerv1.Watch) {
+	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		h.unparkRoute(watch.GetPeer())
+	}
+	h.intake.watch(box, watch)
 }
 
 func (c *carry) unwatch() {

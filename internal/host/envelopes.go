@@ -9,7 +9,7 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Segments leave a node only through encrypt, and a relay's deliveries enter only through admitEnvelope (R18).
+// Segments leave a node only through encrypt, and a relay's deliveries enter only through takeEnvelope (R18).
 // Blocks, and what the ledger's nodes pass to each other, are in the clear.
 
 // senders encrypt to each peer's latest key. A key counts from its admission to the mempool: its proof
@@ -44,16 +44,18 @@ func (h *Host) encrypt(peer string, start route.Hash, bodies [][]byte, proof rou
 	return encrypted
 }
 
-// admitEnvelope opens an envelope and admits its delivery. One that does not open leaves no trace, so
+// takeEnvelope opens an envelope and takes its delivery. One that does not open leaves no trace, so
 // it cannot stand in the way of a sound copy.
-func (h *Host) admitEnvelope(encoded []byte, from origin) *mempool.Candidate {
+func (h *Host) takeEnvelope(encoded []byte, from origin) {
 	sealed, err := envelope.Decode(encoded)
 	if err != nil {
-		return h.refuse(&mempool.Candidate{Admission: mempool.Invalid, Detail: err.Error()}, from)
+		h.refuse(&mempool.Candidate{Admission: mempool.Invalid, Detail: err.Error()}, from)
+		return
 	}
 	delivery, err := sealed.Open(h.ring.Keys()...)
 	if err == nil {
-		return h.admit(delivery, from)
+		h.deliver(parked{sealed.Seal.Source, delivery, from})
+		return
 	}
 	refusal := &mempool.Candidate{
 		Admission: mempool.Invalid, Detail: err.Error(), Peer: sealed.Seal.Source, Offered: sealed.Seal.Head.Segment,
@@ -62,11 +64,12 @@ func (h *Host) admitEnvelope(encoded []byte, from origin) *mempool.Candidate {
 		// An honest relay meets this when a key is replaced. It reads the segments again, as after any gap.
 		refusal.Admission = mempool.Gap
 	}
-	return h.refuse(refusal, from)
+	h.unparkRoute(refusal.Peer) // the answer has its cursor
+	h.refuse(refusal, from)
 }
 
 // refuse answers a relay about an offer that never reached the mempool.
-func (h *Host) refuse(refusal *mempool.Candidate, from origin) *mempool.Candidate {
+func (h *Host) refuse(refusal *mempool.Candidate, from origin) {
+	h.counts.deliveries[refusal.Admission].Add(1)
 	h.intake.with(func(*mempool.Pool) { h.intake.report(refusal, from) })
-	return refusal
 }

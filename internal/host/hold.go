@@ -31,7 +31,7 @@ func (h *Host) holdInterval() time.Duration {
 // intake's lock. Batches never wait, because their gateway has held them already.
 func (h *Host) gossipWithin(c *mempool.Candidate, from origin) time.Duration {
 	switch {
-	case from.parked:
+	case from.released:
 		return h.config.GossipLag() + unparkTime
 	case c.Offered == 0:
 		return 0

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,11 +11,13 @@ import (
 )
 
 // gossiping restarts the ledger as one of several nodes, whose next cut is always a second away.
-func (f *fixture) gossiping() <-chan time.Duration {
+func (f *fixture) gossiping() <-chan time.Duration { return f.gossipingWithCutIn(time.Second) }
+
+func (f *fixture) gossipingWithCutIn(left time.Duration) <-chan time.Duration {
 	holds := make(chan time.Duration, 16)
 	f.Configure = func(config *host.Config) {
-		config.Interval = 2 * time.Second
-		config.Cuts = func(now time.Time) []time.Time { return []time.Time{now.Add(time.Second)} }
+		config.Interval = 2 * left
+		config.Cuts = func(now time.Time) []time.Time { return []time.Time{now.Add(left)} }
 		config.GossipLag = func() time.Duration { return 0 }
 		config.Gossip = func(_ []byte, _ string, within time.Duration) { holds <- within }
 	}
@@ -99,7 +102,8 @@ func TestParkedDeliveriesAreAdmittedInOrderAndRefusedAloud(t *testing.T) {
 	if _, answers := f.news(stream); len(answers) != 3 || answers[2].GetPending() != 5 {
 		t.Fatalf("the answers are %v", answers)
 	}
-	for i, want := range []time.Duration{0, 0, 5, 5, 600} {
+	// The two tacit ones are one delivery, which the last drives out of the parking.
+	for i, want := range []time.Duration{0, 0, 600, 600} {
 		if got := <-holds; got != want*time.Millisecond {
 			t.Errorf("delivery %d may wait for %v, want %d ms", i+1, got, want)
 		}
@@ -111,5 +115,47 @@ func TestParkedDeliveriesAreAdmittedInOrderAndRefusedAloud(t *testing.T) {
 	f.must(err)
 	if got := response.GetCursors(); len(got) != 1 || got[0].GetAdmission() != ledgerv1.Admission_ADMISSION_GAP {
 		t.Errorf("a gap is answered with %v", got)
+	}
+}
+
+func TestR10ParkedDeliveriesShareAHeaderUnlessThatWouldHideARotationOrAFork(t *testing.T) {
+	for name, test := range map[string]struct {
+		tacit    func(*fixture) (older, newer []byte)
+		segments []int
+		frozen   bool
+	}{
+		"calls": {segments: []int{1, 1, 2}, tacit: func(f *fixture) (older, newer []byte) {
+			return f.peer.Call("echo", "c"), f.peer.Call("echo", "d")
+		}},
+		"a rotation": {segments: []int{1, 1, 1, 1}, tacit: func(f *fixture) (older, newer []byte) {
+			return f.peer.Rotate(), f.peer.Call("echo", "d")
+		}},
+		"a fork": {segments: []int{1, 1, 1, 1}, frozen: true, tacit: func(f *fixture) (older, newer []byte) {
+			twin := f.peer.Fork()
+			twin.Call("echo", "another")
+			return f.peer.Call("echo", "c"), twin.Call("echo", "d")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.gossipingWithCutIn(time.Hour)
+			stream := f.watch(f.relay)
+			f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "a"), f.call("echo", "b")}})
+			older, newer := test.tacit(f)
+			tacit := &ledgerv1.CarryRequest{Deliveries: [][]byte{f.envelope(older), f.envelope(newer)}, Tacit: true}
+			f.must(stream.Send(tacit))
+			// A question about the route brings in what is parked.
+			ask := []*ledgerv1.Watch{{Peer: peerName, Interest: ledgerv1.Interest_INTEREST_PROGRESS}}
+			_, cursors := f.exchange(stream, &ledgerv1.CarryRequest{Incoming: ask})
+			var segments []int
+			for _, tx := range f.Host.Pending() {
+				if tx.Delivery != nil {
+					segments = append(segments, tx.Delivery.Segments())
+				}
+			}
+			if !slices.Equal(segments, test.segments) || cursors[len(cursors)-1].GetFrozen() != test.frozen {
+				t.Errorf("the mempool has deliveries of %v segments, and the relay hears %v", segments, cursors)
+			}
+		})
 	}
 }

@@ -12,9 +12,9 @@ import (
 func TestR16ASweepLeavesWhatMayStillBeHeld(t *testing.T) {
 	const ms = time.Millisecond
 	r := &relay{start: time.Now()}
-	// It cuts every 2 s. It last let go 300 ms ago, and next does in 700.
+	// It cuts every 2 s. It last let go 300 ms ago, and next does now.
 	s := new(stream)
-	s.reading.Store(&reading{Timetable: hold.Timetable{Cut: 1100 * ms, Interval: 2000 * ms}})
+	s.reading.Store(&reading{Timetable: hold.Timetable{Cut: 100 * ms, Interval: 2000 * ms}})
 	end := &link{nodes: make([]ledger.Node, 4)}
 	end.stream.Store(s)
 	v := &view{links: map[string]*link{"a": end}}

@@ -22,8 +22,9 @@ const (
 	// The last release before a cut leaves both standbys the time to step in. The one before it does so on busy
 	// machines too, where their waits are longer.
 	lastLead, earlierLead = 100 * time.Millisecond, 400 * time.Millisecond
-	// longest spaces the releases before those two, so it bounds what a node's word can make a relay wait.
-	longest = time.Second
+	// longest spaces the releases before those two, so it bounds what a node's word can make a relay wait. The
+	// longer it is, the more of a route's deliveries travel under one header.
+	longest = 3 * time.Second
 )
 
 // Timetable is a ledger's grid of cuts: any one of them, and the time between two. The zero value holds nothing.

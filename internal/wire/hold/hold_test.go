@@ -15,7 +15,8 @@ func TestReleases(t *testing.T) {
 		{100, 20, 20},
 		{250, 20, 157}, {250, 157, 157}, {250, 158, 158}, {250, 257, 257}, {250, 258, 407},
 		{1000, 20, 607}, {1000, 608, 907}, {1000, 908, 908}, {1000, -20, -20}, {1000, -500, -393},
-		{3000, 20, 607}, {3000, 608, 1607}, {3000, 1608, 2607}, {3000, 2608, 2907},
+		{3000, 20, 2607}, {3000, 2608, 2907},
+		{7000, 20, 607}, {7000, 608, 3607}, {7000, 3608, 6607}, {7000, 6608, 6907},
 	} {
 		timetable := hold.Timetable{Cut: 7 * ms, Interval: test.interval * ms}
 		if got := timetable.Release(test.arrival * ms); got != test.release*ms {
@@ -25,12 +26,12 @@ func TestReleases(t *testing.T) {
 	}
 }
 
-func TestNoTimetableReordersOrHoldsForOverASecond(t *testing.T) {
+func TestNoTimetableReordersOrHoldsForOverThreeSeconds(t *testing.T) {
 	for _, interval := range []time.Duration{-time.Second, ms, 250 * ms, 1450 * ms, time.Hour} {
 		timetable, last := hold.Timetable{Cut: time.Minute, Interval: interval}, time.Duration(0)
 		for arrival := time.Duration(0); arrival < 5*time.Second; arrival += ms {
 			release := timetable.Release(arrival)
-			if release < max(arrival, last) || release > arrival+time.Second {
+			if release < max(arrival, last) || release > arrival+3*time.Second {
 				t.Fatalf("with blocks of %v, what comes at %v leaves at %v, after %v", interval, arrival, release, last)
 			}
 			last = release
