@@ -1,9 +1,14 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, lll, misspell, nilerr, revive, unconvert, unparam, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, lll, misspell, nilerr, revive, unconvert, unparam, wastedassign]
   settings:
     lll: { line-length: 120, tab-width: 4 }
+    # For the packages named decide alone.
+    forbidigo:
+      forbid:
+        - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: "take the time as an argument" }
+        - { pattern: '^fmt\.F?[Pp]rint', msg: "return an effect" }
     # Imports point one way, as docs/architecture.md describes. Each rule lists what a layer may take
     # from this module. Tests, and packages whose names end in "test", may import anything.
     depguard:
@@ -88,6 +93,14 @@ linters:
             - tidewater.example/ferry/internal/storage
             - tidewater.example/ferry/internal/host
             - tidewater.example/ferry/internal/engine
+        decide:
+          list-mode: strict
+          files: ["**/decide/*.go", "!$test"]
+          allow: [cmp$, fmt$, math$, slices$, strings$, time$, tidewater.example/ferry/internal/wire]
+        bft:
+          list-mode: lax
+          files: ["${base-path}/internal/engine/**", "!**/bft/*.go", "!$test"]
+          deny: [{ pkg: "github.com/cometbft/", desc: "the engine meets CometBFT only in package bft" }]
         adapter:
           list-mode: lax
           files: ["${base-path}/internal/adapter/**", "!$test", "!**/*test/*.go"]
@@ -167,6 +180,7 @@ linters:
     generated: strict
     presets: [std-error-handling]
     rules:
+      - { linters: [forbidigo], path-except: /decide/ }
       # An inline table in a test's TOML cannot be broken.
       - { linters: [lll], path: _test\.go, source: '\{ (name|group) = "' }
 formatters:

@@ -83,13 +83,13 @@ var mutants = []mutant{
 	// Catching up.
 	{
 		name: "a node answers before it has caught up", symptom: "stale answer", needs: lostDisk,
-		file:   engine + "standing.go",
+		file:   engine + "decide/standing.go",
 		anchor: "func (s *standing) mayAnswer() bool {",
 		code:   "return s.height > 0",
 	},
 	{
 		name: "a node votes before it has caught up", symptom: "signed twice", needs: lostDisk,
-		file:   engine + "standing.go",
+		file:   engine + "decide/standing.go",
 		anchor: "func (s *standing) maySign(height int64, inFreshRound bool) bool {",
 		code:   "return true",
 	},

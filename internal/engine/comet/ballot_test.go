@@ -11,22 +11,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-func TestAVoterKeepsThePaceWhateverTheProposerDoes(t *testing.T) {
-	block := contentOf(5)
-	p := must(decodeCandidate(bft.ReadProposal, 5, newCouncil(4).propose(block.manifest, nil)))
-	n := &node{cfg: &Config{Interval: time.Hour}, machine: new(bft.Machine)}
-	n.ballot = &ballot{
-		height: 5, proposals: map[int32]*offer{0: {candidate: p, timely: true}},
-		gatherings: map[hash]*gathering{p.id: {content: block}},
-	}
-	for _, early := range []time.Duration{time.Hour, 16 * time.Minute, 14 * time.Minute} {
-		n.ballot.slot = time.Now().Add(early)
-		if n.giveProposal(); n.ballot.proposals[0].given != (early < 15*time.Minute) {
-			t.Errorf("%v before its slot, the proposal was given: %v", early, n.ballot.proposals[0].given)
-		}
-	}
-}
-
 // firstVote has a machine propose a block and leave the round, and returns the first vote that it signs.
 func firstVote(t *testing.T, c council, last *bft.LastSigned) decide.Vote {
 	self := c.Proposer(10, 0)
@@ -42,7 +26,7 @@ func firstVote(t *testing.T, c council, last *bft.LastSigned) decide.Vote {
 			t.Fatal(output)
 		case bft.Wanted:
 			m.Propose(hash{1})
-		case bft.Doubt:
+		case decide.Doubt:
 			m.Answer(true)
 			m.EndRound(10, 0)
 		case decide.Vote:
@@ -59,10 +43,11 @@ func TestOnlyItsOwnTrueVoteSilencesASigner(t *testing.T) {
 		return last
 	}
 	for _, forged := range []bool{true, false} {
-		n := &node{
+		n := &node{ballot: &ballot{height: 10}, shared: shared{
 			keys: &validatorKeys{keys: c.keys}, disk: &disk{lastSigned: emptyDisk()}, chain: &chain{epoch: c.Epoch},
-			ballot: &ballot{height: 10, votes: decide.NewTally(4)},
-		}
+			core: decide.New(decide.Config{Pacer: decide.Pacer{Interval: time.Second}}),
+		}}
+		n.core.Begin(time.Now(), time.Now(), decide.Ballot{Height: 10, Turns: c.Turns})
 		shown := firstVote(t, c, emptyDisk())
 		if forged {
 			shown.Signature[0]++

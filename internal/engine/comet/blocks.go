@@ -10,9 +10,6 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// storeAfter leaves the cores to a block's deliveries and outcomes before the block is written.
-const storeAfter = 25 * time.Millisecond
-
 // onceRules is the first version of the rules under which the second release need not be able to open the store.
 const onceRules = 3
 
@@ -22,7 +19,7 @@ const onceRules = 3
 // Block and Signed are safe for any goroutine, and the rest belongs to the driver.
 type blocks struct {
 	*store.Store
-	// owed is the record for the store's log, or nil, and owedSince when it was decided.
+	// owed is the record for the store's log, or nil, and owedSince when it was decided, or zero.
 	owed      *ledgerv1.Block
 	owedSince time.Time
 	// rules are those in force after the last decided block.
@@ -68,7 +65,7 @@ func (b *blocks) flush() error {
 	if record == nil {
 		return nil
 	}
-	b.owed = nil
+	b.owed, b.owedSince = nil, time.Time{}
 	finished := b.attested.Load()
 	if finished.GetHeight() != record.GetHeight() {
 		return b.Commit(record)

@@ -208,3 +208,13 @@ func (c *chain) mayRunNext() error {
 	defer state.Release()
 	return c.executor.broker.MayRun(state, c.last.GetHeight()+1)
 }
+
+// rules are those in force after the last block.
+func (c *chain) rules() uint32 {
+	if c.last == nil {
+		return c.cfg.Genesis.InForce().Rules
+	}
+	state := c.disk.store.Tip()
+	defer state.Release()
+	return c.executor.broker.View(state).Registry().InForce().Rules
+}

@@ -1,17 +1,15 @@
 package comet
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-// clockSlack is how far this node's clock may be from its peers' before it goes by theirs. It is more than
-// a message takes between continents, since that delay makes a peer's clock look slow.
-const clockSlack = 250 * time.Millisecond
-
-// clock is the ledger's time: this machine's, unless too many peers disagree with it. So wrong clocks on
-// under a third of the nodes change nothing, even on those nodes.
+// clock is the ledger's time, from this machine's clock and its peers'.
 type clock struct {
 	nodes int
 	// started has a monotonic reading, so peers' clocks are remembered through any step of this one.
@@ -60,27 +58,30 @@ func (c *clock) now() time.Time {
 	own := c.own()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	readings, elapsed := []time.Time{own}, time.Since(c.started)
+	readings, elapsed := make([]time.Time, 0, c.nodes), time.Since(c.started)
 	for _, estimates := range c.heard {
 		// The latest is the one that was least delayed.
 		readings = append(readings, slices.MaxFunc(estimates, time.Time.Compare).Add(elapsed))
 	}
-	faulty := (c.nodes - 1) / 3
-	if faulty == 0 || len(readings) <= 2*faulty {
-		return own
-	}
-	slices.SortFunc(readings, time.Time.Compare)
-	if low := readings[faulty]; low.Sub(own) > clockSlack {
-		return low
-	}
-	if high := readings[len(readings)-1-faulty]; own.Sub(high) > clockSlack {
-		return high
-	}
-	return own
+	return decide.LedgerTime(own, readings, c.nodes)
 }
 
 // local returns the moment at which the ledger's clock reads a time, with a monotonic reading.
 func (c *clock) local(at time.Time) time.Time {
 	left := at.Sub(c.now())
 	return time.Now().Add(left)
+}
+
+// cuts tells gateways and relays when the next blocks are planned, by this machine's clock.
+func (c *clock) cuts(pacer decide.Pacer) []time.Time {
+	slot := c.local(pacer.SlotAfter(c.now()))
+	return []time.Time{slot, slot.Add(pacer.Interval), slot.Add(2 * pacer.Interval)}
+}
+
+// Phase is the phase of a network's nth CometBFT ledger, counting from 0: none, a half of the
+// interval, a quarter, three quarters, and so on. A delivery needs some tens of milliseconds from one
+// ledger's cut to the next one's mempool, so two ledgers that cut at nearly the same moment would
+// lose a block on every round trip, for good.
+func Phase(nth int, interval time.Duration) time.Duration {
+	return time.Duration(float64(interval) * float64(bits.Reverse16(uint16(nth))) / (1 << 16))
 }

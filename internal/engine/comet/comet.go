@@ -14,7 +14,8 @@
 //   - Nor does a node that has been shown an attestation of a later block than it has.
 //   - The consensus port keeps no connection but with the ledger's own nodes.
 //
-// Start with driver.go, which has the one loop that owns the node's state. docs/cometbft.md is the operator's view.
+// Package decide has the node's decisions, and package bft has CometBFT. This one joins them to the disk, the network
+// and the host: start with driver.go, which has the one loop. docs/cometbft.md is the operator's view.
 // See journal/own-height.md.
 package comet
 
@@ -34,6 +35,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
@@ -122,6 +124,8 @@ func (c *Config) self() Node {
 func (c *Config) others() []Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n == c.self() })
 }
+
+func (c *Config) pacer() decide.Pacer { return decide.Pacer{Interval: c.Interval, Phase: c.Phase} }
 
 // waitingBytes is more than a mempool holds.
 func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, registry.MaxDeliveryBytes) }

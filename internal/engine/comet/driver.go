@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
-// drive is the node's one loop. After each event it does whatever has become due, judging from the node's
-// state alone. So events may come in any order, and no step depends on having seen an earlier one.
+// drive is the node's one loop. After each event it does whatever has become due.
 func (n *node) drive() (err error) {
 	defer kv.Catch(&err)
 	defer func() {
@@ -21,18 +21,17 @@ func (n *node) drive() (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for err == nil {
-		n.wakeAt = time.Now().Add(reportEvery)
 		if err := n.advance(); err != nil {
 			return err
 		}
-		timer.Reset(time.Until(n.wakeAt))
+		timer.Reset(time.Until(n.core.Deadline()))
 
 		var outputs <-chan any
 		if n.machine != nil {
 			outputs = n.machine.Outputs
 		}
 		var arrived <-chan struct{}
-		if n.ballot != nil && n.ballot.busy.IsZero() {
+		if n.core.Idle() {
 			arrived = n.host.Arrived()
 		}
 		select {
@@ -52,7 +51,7 @@ func (n *node) drive() (err error) {
 }
 
 // post has the driver run a function, unless the context ends first.
-func (n *node) post(ctx context.Context, event func() error) {
+func (s *shared) post(ctx context.Context, event func() error) {
 	unlessEnded := func() error {
 		select {
 		case <-ctx.Done():
@@ -62,39 +61,19 @@ func (n *node) post(ctx context.Context, event func() error) {
 		}
 	}
 	select {
-	case n.events <- unlessEnded:
+	case s.events <- unlessEnded:
 	case <-ctx.Done():
 	}
 }
 
-// due reports whether a moment has come. If it has not, the driver wakes then.
-func (n *node) due(at time.Time) bool {
-	if !time.Now().Before(at) {
-		return true
-	}
-	if at.Before(n.wakeAt) {
-		n.wakeAt = at
-	}
-	return false
-}
-
+// advance takes the chain as far as it can go, and then does what the core decides.
 func (n *node) advance() error {
-	defer n.report()
-	defer n.explain()
-	if n.ballot == nil {
-		if n.standing.canFollow() {
-			n.stopCopying()
+	for moved := n.ballot != nil; moved; {
+		err := n.takeEarly()
+		if err == nil {
+			err = n.chain.publish()
 		}
-		return nil
-	}
-	for moved := true; moved; {
-		if n.earlyIsDue {
-			if err := n.takeEarly(); err != nil {
-				return err
-			}
-		}
-		err := n.chain.publish()
-		if err == nil && len(n.chain.unattested) == 0 && n.ballot.opened.IsZero() {
+		if err == nil && len(n.chain.unattested) == 0 && !n.ballot.opened {
 			err = n.open()
 		}
 		if err == nil {
@@ -104,44 +83,35 @@ func (n *node) advance() error {
 			return err
 		}
 	}
-	n.setAnswering()
-	if err := n.storeIfDue(); err != nil {
-		return err
-	}
-	if n.standing.tooFarBehind() {
-		n.level()
-		return nil
-	}
-	if b := n.ballot; !b.opened.IsZero() && b.decision == nil {
-		if err := n.steer(); err != nil {
+	for _, effect := range n.core.Next(n.facts()) {
+		if err := n.perform(effect); err != nil {
 			return err
 		}
 	}
-	n.repair()
+	n.seating.show()
 	return nil
 }
 
-// storeIfDue writes the last block once it has had its moment to be published. It does not wait if the store is
-// about to be copied over, or must name new validators.
-func (n *node) storeIfDue() error {
-	store := n.disk.store
-	if store.owed == nil {
-		return nil
+func (n *node) facts() decide.Facts {
+	facts := decide.Facts{
+		Now: time.Now(), Height: n.chain.height(), Attested: n.chain.attested(), Unstored: n.disk.store.owedSince,
+		Loaded: n.chain.started, Whole: n.whole,
 	}
-	urgent := n.standing.tooFarBehind() || n.chain.beginsEpoch()
-	if !urgent && !n.due(store.owedSince.Add(min(storeAfter, n.cfg.Interval/4))) {
-		return nil
+	if len(n.chain.unattested) > 0 {
+		facts.Unattested = n.chain.unattested[0].since
 	}
-	return n.disk.flush()
+	if b := n.ballot; b != nil {
+		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()
+		facts.Work = n.core.Idle() && (n.cfg.EmptyBlocks || n.chain.due || n.host.Backlogged())
+	}
+	return facts
 }
 
 // open lets the ballot go ahead, now that the last block is attested.
 func (n *node) open() error {
-	n.ballot.opened = time.Now()
+	n.ballot.opened = true
 	n.metrics.height.Set(float64(n.chain.height()))
-	if n.chain.firstFormat() {
-		n.standing.awaited = len(n.peers)
-	} else if n.standing.awaited = 0; n.chain.last != nil && !n.tidied {
+	if n.chain.last != nil && !n.chain.firstFormat() && !n.tidied {
 		n.tidied = true
 		n.workers.Go(func() {
 			if err := removeFirstFormat(n.cfg); err != nil {
@@ -149,7 +119,7 @@ func (n *node) open() error {
 			}
 		})
 	}
-	n.seat()
+	n.seating.seat()
 	return n.ballot.unrunnable
 }
 
@@ -164,15 +134,14 @@ func (n *node) resume() error {
 		return fmt.Errorf("%s holds another ledger, or this one with other first validators, "+
 			"block_ms, block_steps or block_mib: restore those in the network file", n.cfg.DataDir)
 	}
-	if len(n.peers) == 0 && n.lacksParent() {
+	var stamp time.Time
+	if height > 0 {
+		stamp = time.UnixMilli(n.chain.last.GetTimeUnixMs())
+	}
+	n.newBallot(stamp)
+	if len(n.peers) == 0 && n.ballot.lacksParent() {
 		return fmt.Errorf("%w: %s lacks the votes for block %d, and there is no other node to get them from", ErrBehind,
 			n.cfg.DataDir, height)
-	}
-	if n.chain.firstFormat() {
-		n.standing.awaited = len(n.peers)
-	}
-	if n.pacer.next = (time.Time{}); height > 0 {
-		n.pacer.decided(time.UnixMilli(n.chain.last.GetTimeUnixMs()), n.clock.now())
 	}
 	n.forwarder.bodies.advance(height, nil)
 	for _, waiting := range n.chain.unattested {
@@ -181,36 +150,11 @@ func (n *node) resume() error {
 		}
 		waiting.sign(n.keys)
 	}
-	n.newBallot()
-	n.seat()
+	n.seating.seat()
 	votes, err := n.disk.log.Votes(height + 1)
 	for _, vote := range votes {
 		n.takeVote(vote)
 	}
 	n.backfill()
 	return err
-}
-
-// setAnswering opens or closes the ledger interface, as the node's standing allows.
-func (n *node) setAnswering() {
-	n.reviewProof()
-	level := n.chain.started && n.standing.mayAnswer() && !n.isOvertaken()
-	n.forwarder.setOpen(level)
-	n.showValidators()
-	if n.answering == (level && n.whole) {
-		return
-	}
-	n.answering = !n.answering
-	n.host.SetServing(n.answering)
-	if n.cfg.Answering != nil {
-		n.cfg.Answering(n.answering)
-	}
-	if n.answering {
-		n.metrics.answering.Set(1)
-		n.cfg.Logger.Info("caught up, and answering", "height", n.chain.attested())
-	} else {
-		n.metrics.answering.Set(0)
-		n.cfg.Logger.Warn("behind or cut off, and not answering", "height", n.chain.attested(),
-			"validators_reached", n.standing.reached)
-	}
 }

@@ -8,7 +8,7 @@ import (
 
 // Hurry makes a report say that its node has passed a far round of the next block.
 func (p *Packet) Hurry() {
-	var r report
+	var r decide.Report
 	must(0, json.Unmarshal(p.message().body, &r))
 	r.Passed = decide.Step{Height: r.Height + 1, Round: 1 << 20, Kind: decide.Passed}.Number()
 	p.setBody(must(json.Marshal(r)))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
@@ -46,10 +48,10 @@ func (p *Packet) Kind() string {
 	case len(p.Raw) == 0:
 		return "ping"
 	case p.Lane == 1:
-		names := []string{"forward", "received", "missed", "again", "fetch", "body", "forward", "clock", "lag"}
-		return names[p.Raw[0]-1]
+		return strings.Fields("forward received missed again fetch body forward clock lag ping")[p.Raw[0]-1]
 	case p.Raw[0] != voteMessage:
-		return []string{"report", "draft", "proposal", "", "decision", "signature", "attestation", "ask"}[p.Raw[0]-1]
+		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo")
+		return names[p.Raw[0]-1]
 	case p.vote().Type == cmtproto.PrevoteType:
 		return "prevote"
 	}
@@ -77,14 +79,14 @@ func (p *Packet) Claim() (place, value string) {
 		return fmt.Sprintf("%s %d/%d of %x", p.Kind(), vote.Height, vote.Round, vote.ValidatorAddress),
 			string(vote.BlockID.Hash)
 	case "signature":
-		return fmt.Sprintf("signature %d of node %d", p.Height(), p.From), string(p.message().body)
+		return fmt.Sprintf("signature %d by %d", p.Height(), p.message().body[0]), string(p.message().body)
 	}
 	return "", ""
 }
 
 // Boast makes a report claim blocks far beyond the ledger's, and none of the earlier ones.
 func (p *Packet) Boast() {
-	var r report
+	var r decide.Report
 	must(0, json.Unmarshal(p.message().body, &r))
 	r.Height, r.Oldest = 1<<40, 1<<40
 	p.setBody(must(json.Marshal(r)))

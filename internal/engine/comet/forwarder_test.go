@@ -46,7 +46,7 @@ func newPair(t *testing.T) *pair {
 	return p
 }
 
-func (p *pair) start(self int) *node {
+func (p *pair) start(self int) *shared {
 	state, broker, quiet := memoryState{kv.Memory{}}, newExecutor(p.cfg).broker, slog.New(slog.DiscardHandler)
 	if err := broker.Genesis(state, p.cfg.Genesis); err != nil {
 		p.t.Fatal(err)
@@ -78,7 +78,7 @@ func (p *pair) start(self int) *node {
 		h.Close()
 		_ = f.recent.close()
 	})
-	return &node{cfg: p.cfg, host: h, forwarder: f, pacer: &pacer{interval: time.Second}}
+	return &shared{cfg: p.cfg, host: h, forwarder: f}
 }
 
 func await(t *testing.T, what string, condition func() bool) {
@@ -164,7 +164,7 @@ func TestOnlyWhatAQuorumHasReceivedHasSpread(t *testing.T) {
 }
 
 func TestAForeignGenesisGetsNoVote(t *testing.T) {
-	n := &node{cfg: bankConfig(identity.NewKey())}
+	n := &ballot{shared: &shared{cfg: bankConfig(identity.NewKey())}}
 	own, other := n.cfg.Genesis.Encode(), bankConfig(identity.NewKey()).Genesis.Encode()
 	for name, txs := range map[string][][]byte{"its own": {own}, "another": {other}, "none": nil, "two": {own, own}} {
 		if err := n.objection(contentOf(1, txs...), nil); (err == nil) != (name == "its own") {

@@ -131,6 +131,10 @@ type candidate struct {
 
 func (c *candidate) encode() []byte { return append(c.Encode(), c.encoded...) }
 
+func (c *candidate) offer(age time.Duration) decide.Offer {
+	return decide.Offer{Round: c.Round, Manifest: c.id, Block: c.ID, Age: age, NewKey: !c.choices.Key.IsZero()}
+}
+
 // decodeCandidate takes bft.ReadProposal or bft.ReadDecision.
 func decodeCandidate(
 	read func(*codec.Reader, int64) (*bft.Block, error), height int64, encoded []byte,

@@ -14,70 +14,49 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
-	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// node is the running process.
-type node struct {
-	ctx     context.Context
-	cfg     *Config
-	metrics *metrics
-	disk    *disk
-	host    *host.Host
-	catchup *catchup.Node
-	clock   *clock
-	// injector is nil unless the node allows faults.
-	injector  *fault.Injector
+// shared is what a node's driver and its ballots both use. None of it is replaced once the node has started.
+type shared struct {
+	cfg       *Config
+	metrics   *metrics
+	disk      *disk
+	host      *host.Host
+	clock     *clock
 	forwarder *forwarder
-	// events are run by the driver. workers are the goroutines that it has started, apart from a ballot's.
-	events  chan func() error
+	// injector is nil unless the node allows faults.
+	injector *fault.Injector
+	// events are run by the driver, and the rest belongs to it.
+	events chan func() error
+	core   *decide.Node
+	chain  *chain
+	keys   *validatorKeys
+}
+
+// node is the running process. It tells the core what happens, and does what that decides.
+type node struct {
+	shared
+	ctx     context.Context
+	catchup *catchup.Node
+	// workers are the goroutines that the driver has started, apart from a ballot's.
 	workers sync.WaitGroup
 
-	// The rest belongs to the driver.
-	wakeAt   time.Time
-	chain    *chain
-	pacer    *pacer
-	standing *standing
-	// ballot is nil while the node copies its peers' state.
-	ballot *ballot
-
-	// signer is nil unless the node has a key of the epoch seatedIn.
-	keys     *validatorKeys
-	signer   *bft.Signer
-	seatedIn *bft.Epoch
-	// machine runs while the node is signing. It was last at that position, and may want a block or a verdict.
-	signing bool
-	machine *bft.Machine
-	at      bft.Entered
-	wanted  *bft.Wanted
-	doubt   *doubt
-	misses  map[address]misses
-
+	seating seating
+	// ballot is nil while the node copies its peers' state, and machine unless the node is signing.
+	ballot     *ballot
+	machine    *bft.Machine
 	peers      []*peer
 	earlyIsDue bool
-	reported   report
-	reportedAt time.Time
-	askedFor   lack
-	askedAt    time.Time
-	askGap     time.Duration
-
-	// shown is what the host was last told of the validators. doubleSigners are keys of the present set.
-	shown         *ledgerv1.Validators
-	doubleSigners []string
-
-	// proof is of a later block than the store has, or nil. reason is why the node does not answer.
-	proof                 *hindsight.Proof
-	reason                string
-	provenAt, reasonSince time.Time
 
 	// whole says that the history has no gap.
-	whole, answering, tidied  bool
+	whole, tidied             bool
 	stopCopying, stopBackfill func()
 }
 
@@ -85,16 +64,12 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	n := &node{
-		ctx: ctx, cfg: cfg, metrics: newMetrics(cfg.Metrics),
-		clock:  newClock(len(cfg.Nodes)),
-		events: make(chan func() error, 256), pacer: &pacer{interval: cfg.Interval, phase: cfg.Phase},
-		keys: newValidatorKeys(cfg.ValidatorKeys), misses: map[address]misses{},
-	}
+	n := &node{ctx: ctx, shared: shared{
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
+		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
+	}}
+	n.seating.shared = &n.shared
 	n.clock.setSkew(cfg.skew)
-	for _, other := range cfg.others() {
-		n.peers = append(n.peers, &peer{name: other.Name})
-	}
 	if err := n.keys.refresh(); err != nil {
 		return fmt.Errorf("read the validator keys: %w", err)
 	}
@@ -102,8 +77,13 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.disk.close()) }()
-	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
-	n.standing = newStanding(n.disk.marked(), max(2, int64(time.Second/cfg.Interval)))
+	config := decide.Config{
+		Pacer: cfg.pacer(), Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
+	}
+	for _, other := range cfg.others() {
+		n.peers, config.Peers = append(n.peers, &peer{name: other.Name}), append(config.Peers, other.Name)
+	}
+	n.core = decide.New(config)
 
 	if err := n.openHost(); err != nil {
 		return err
@@ -124,7 +104,6 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
-	n.lookAround()
 	group.Go(n.serveClients)
 	group.Go(n.servePeers)
 	group.Go(n.drive)
@@ -158,7 +137,7 @@ func (n *node) openHost() (err error) {
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
 		Validators: cfg.heldValidators,
-		Cuts:       func(time.Time) []time.Time { return n.pacer.cuts(n.clock) },
+		Cuts:       func(time.Time) []time.Time { return n.clock.cuts(cfg.pacer()) },
 		Reads:      reads,
 		GossipLag:  n.forwarder.lag,
 		Sightings:  cfg.Sightings,

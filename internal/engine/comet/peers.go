@@ -3,10 +3,10 @@ package comet
 import (
 	"context"
 	"encoding/json"
-	"reflect"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -32,8 +32,6 @@ const (
 	maxMessageBytes = 512 << 10
 	// maxEarlyBytes bounds one peer's messages for heights that this node has not reached.
 	maxEarlyBytes = 2 << 20
-	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks.
-	reportEvery = 2 * time.Second
 )
 
 type message struct {
@@ -48,9 +46,7 @@ type message struct {
 type peer struct {
 	name string
 	// link is nil while it is not connected.
-	link *mesh.Link
-	// decided is the last height that it has said is decided.
-	decided    int64
+	link       *mesh.Link
 	early      []message
 	earlyBytes int
 }
@@ -75,8 +71,9 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		return nil
 	})
 	defer n.post(ctx, func() error {
-		p.link, p.decided = nil, 0
-		n.standing.lose(p.name)
+		p.link = nil
+		n.metrics.peers.Dec()
+		n.core.Lose(link.Peer)
 		n.clock.forget(link.Peer)
 		return nil
 	})
@@ -95,12 +92,13 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 // heard it has also been shown every vote of its own that this node holds.
 func (n *node) meet(p *peer, link *mesh.Link) {
 	p.link = link
+	n.metrics.peers.Inc()
 	if n.ballot != nil {
 		n.answer(p, n.chain.height())
 		n.answer(p, n.ballot.height)
 	}
-	if n.proof != nil {
-		p.send(attestationMessage, n.standing.proven, n.proof.Attestation)
+	if proof := n.core.Proof(); proof.Height > 0 {
+		p.send(attestationMessage, proof.Height, proof.Attestation)
 	}
 	for _, other := range n.peers {
 		for _, m := range other.early {
@@ -109,17 +107,16 @@ func (n *node) meet(p *peer, link *mesh.Link) {
 			}
 		}
 	}
-	n.reportedAt = time.Time{}
+	n.core.Meet(link.Peer)
 }
 
 func (n *node) receive(m message) error {
 	p := n.peers[m.peer]
 	switch m.kind {
 	case reportMessage:
-		var heard report
+		var heard decide.Report
 		if valid := json.Unmarshal(m.body, &heard) == nil; valid {
-			p.decided = max(p.decided, heard.Height)
-			n.standing.hear(p.name, heard)
+			n.core.Hear(m.peer, heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 		}
 	case askMessage:
@@ -127,12 +124,12 @@ func (n *node) receive(m message) error {
 			n.answer(p, m.height)
 		}
 	case attestationMessage:
-		if m.height > max(n.chain.height(), n.standing.proven) {
+		if m.height > max(n.chain.height(), n.core.Proof().Height) {
 			n.takeProof("node "+p.name, m.body)
 		}
 		return n.take(m)
 	case signatureMessage:
-		p.decided = max(p.decided, m.height)
+		n.core.HearSigned(m.peer, m.height)
 		fallthrough
 	default:
 		return n.take(m)
@@ -153,16 +150,16 @@ func (n *node) take(m message) error {
 	case m.kind == attestationMessage && waiting != nil:
 		return waiting.takeAttestation(m.body)
 	case m.kind == decisionMessage:
-		return n.takeDecision(m)
+		return b.takeDecision(m)
 	case m.height < b.height || b.decision != nil:
 	case m.kind == voteMessage:
 		if vote, invalid := bft.DecodeVote(m.body); invalid == nil {
 			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
-		n.takeProposal(m)
+		b.takeProposal(m)
 	case m.kind == draftMessage:
-		n.takeDraft(m)
+		b.takeDraft(m)
 	}
 	return nil
 }
@@ -177,8 +174,11 @@ func (p *peer) hold(m message) {
 	}
 }
 
-// takeEarly goes through the held messages again, after the height has changed.
+// takeEarly goes through the held messages again, if the height has changed.
 func (n *node) takeEarly() error {
+	if !n.earlyIsDue {
+		return nil
+	}
 	n.earlyIsDue = false
 	for _, p := range n.peers {
 		early := p.early
@@ -190,30 +190,4 @@ func (n *node) takeEarly() error {
 		}
 	}
 	return nil
-}
-
-// report tells the peers how this node stands, if that has changed or they have not heard for a while.
-// It is silent while it searches for later blocks, so that no peer takes its word before hearing what it finds.
-func (n *node) report() {
-	if n.standing.isSearching() {
-		return
-	}
-	now := n.reported
-	now.Witness, now.Signing, now.Keys = n.standing.witness(), n.signing, nil
-	now.Proofs = n.keys.prove(n.cfg.Key)
-	now.OneShort, now.Passed = n.standing.oneShort(), n.passed().Number()
-	if height := n.standing.height; height != now.Height || n.reportedAt.IsZero() {
-		now.Height, now.Oldest = height, n.disk.recent.oldest(height)
-	}
-	for _, key := range n.standing.own {
-		now.Keys = append(now.Keys, []byte(key))
-	}
-	if reflect.DeepEqual(now, n.reported) && !n.due(n.reportedAt.Add(max(reportEvery, 3*n.cfg.Interval/2))) {
-		return
-	}
-	n.reported, n.reportedAt = now, time.Now()
-	now.Signed, now.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
-	now.Decided = max(n.chain.height(), n.standing.marked)
-	encoded, _ := json.Marshal(now) // every field has a type that marshals
-	n.broadcast(reportMessage, now.Height, encoded)
 }

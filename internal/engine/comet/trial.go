@@ -7,23 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
-// judgeEvery is how often a trial that has lasted is looked at.
-const judgeEvery = 20 * time.Millisecond
-
 var errAbandoned = errors.New("another block took its place")
 
-// trial is the run of a content ahead of any decision. A validator prevotes only for a block whose handlers it has run
-// to their end, or that a quorum has backed. So the handlers of a decided block return, and one that hangs leaves its
-// height open for a block with the admin's order to skip it (R23).
-//
-// A proposer cuts its block before anybody has run it, so only a trial shows that a quick service has turned slow. If
-// the handlers overrun, the node prevotes for nothing. The next round's proposer has seen the same, and limits them.
+// trial is the run of a content ahead of any decision. decide.Trial says what rests on it.
 type trial struct {
 	host.Attempt
 	// latest is the last content that it was given. While that is partial, the next may follow through more.
@@ -43,12 +35,6 @@ type trial struct {
 	before atomic.Pointer[trial]
 }
 
-// doubt is the machine's question whether to prevote for a block.
-type doubt struct {
-	bft.Doubt
-	since time.Time
-}
-
 func (t *trial) manifest() *manifest { return t.latest.Load().manifest }
 
 func (t *trial) abandon() {
@@ -57,7 +43,7 @@ func (t *trial) abandon() {
 }
 
 // try starts the height's first trial or goes on with it, until it has had a whole content. Any goroutine may call it.
-func (n *node) try(b *ballot, c *content) {
+func (b *ballot) try(c *content) {
 	b.trying.Lock()
 	defer b.trying.Unlock()
 	switch t := b.trial.Load(); {
@@ -65,12 +51,12 @@ func (n *node) try(b *ballot, c *content) {
 		t.latest.Store(c)
 		t.more <- c
 	case t == nil || t.manifest().partial && !c.partial:
-		n.tryAfter(b, t, c)
+		b.tryAfter(t, c)
 	}
 }
 
 // tryAfter starts a trial in place of another, if that is still the ballot's.
-func (n *node) tryAfter(b *ballot, before *trial, c *content) {
+func (b *ballot) tryAfter(before *trial, c *content) {
 	t := &trial{
 		Attempt: host.Attempt{Refusable: true}, more: make(chan *content, maxParts), quit: wake.NewSignal(),
 		ended: make(chan struct{}),
@@ -80,7 +66,7 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 	if b.unrunnable != nil || !b.trial.CompareAndSwap(before, t) {
 		return
 	}
-	wakeDriver := func() { b.jobs.Go(func() { n.post(b.ctx, func() error { return nil }) }) }
+	wakeDriver := func() { b.jobs.Go(func() { b.post(b.ctx, func() error { return nil }) }) }
 	b.jobs.Go(func() {
 		defer close(t.ended)
 		if before != nil {
@@ -96,9 +82,9 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 			return
 		}
 		t.began.Store(new(time.Now()))
-		n.host.Attempting(&t.Attempt)
-		defer n.host.Attempting(nil)
-		e := n.chain.executor
+		b.host.Attempting(&t.Attempt)
+		defer b.host.Attempting(nil)
+		e := b.chain.executor
 		e.afterRun = func(bool) {
 			if t.abandoned.Load() {
 				panic(kv.Failure{Err: errAbandoned})
@@ -109,7 +95,7 @@ func (n *node) tryAfter(b *ballot, before *trial, c *content) {
 			wakeDriver()
 		})
 		var err error
-		t.block, err = t.run(b.ctx, &execution{executor: e, draft: n.disk.store.Begin(), last: b.last}, c)
+		t.block, err = t.run(b.ctx, &execution{executor: e, draft: b.disk.store.Begin(), last: b.last}, c)
 		if errors.Is(err, host.ErrOrdered) || errors.Is(err, errAbandoned) {
 			t.failed.Store(true)
 		}
@@ -150,73 +136,30 @@ func (t *trial) conclude(decided hash) {
 	}
 }
 
-// judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer. After each validator has
-// had a turn none fails, so that the height ends.
-func (n *node) judgeTrial(tolerated time.Duration) {
-	b := n.ballot
-	t := b.trial.Load()
-	if t == nil || t.failed.Load() || t.passed.Load() || int(n.round()) >= len(n.chain.epoch.Turns) {
-		return
+// watchTrial returns how the trial stands, and keeps that trial for the effects that follow.
+func (b *ballot) watchTrial() (seen decide.Trial) {
+	b.watched = b.trial.Load()
+	if b.watched == nil {
+		return seen
 	}
-	began := t.began.Load()
-	if began == nil || !n.due(began.Add(tolerated)) {
-		return
+	seen.Passed = b.watched.passed.Load() // read first, since a trial that is stopped fails and then passes
+	seen.Failed, seen.Manifest = b.watched.failed.Load(), b.watched.manifest().id
+	if began := b.watched.began.Load(); began != nil {
+		seen.Began = *began
 	}
-	services := n.host.Overrun(uint64(b.height), t.manifest().limits, tolerated, time.Since(*began))
-	if len(services) == 0 {
-		n.due(time.Now().Add(judgeEvery))
-		return
-	}
-	t.failed.Store(true)
-	n.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits", "height", b.height,
-		"services", services)
-	b.skipped[n.chain.epoch.Proposer(b.height, n.round())] = true
+	return seen
 }
 
-// settleDoubt answers the machine, once it is known whether this node may prevote for the block.
-func (n *node) settleDoubt() {
-	b, d := n.ballot, n.doubt
-	if d == nil || d.Height != b.height {
+func (b *ballot) judgeTrial(tolerated time.Duration) {
+	t := b.watched
+	if t.failed.Load() || t.passed.Load() {
 		return
 	}
-	accepted, known := n.verdict(d)
-	if !known {
-		return
+	services := b.host.Overrun(uint64(b.height), t.manifest().limits, tolerated, time.Since(*t.began.Load()))
+	if len(services) > 0 {
+		t.failed.Store(true)
+		b.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits",
+			"height", b.height, "services", services)
+		b.core.Overran()
 	}
-	held := time.Since(d.since)
-	n.metrics.held.Observe(held.Seconds())
-	b.longestHold, n.doubt = max(b.longestHold, held), nil
-	n.machine.SetOutlook(n.outlook())
-	n.machine.Answer(accepted)
-}
-
-func (n *node) verdict(d *doubt) (accepted, known bool) {
-	b := n.ballot
-	t := b.trial.Load()
-	onTrial := t != nil && t.manifest().id == d.Manifest
-	if b.votes.Backed(d.Block) {
-		if onTrial {
-			t.Needed.Store(true)
-		}
-		return true, true
-	}
-	if onTrial {
-		passed := t.passed.Load() // read first, since a trial that is stopped fails and then passes
-		failed := t.failed.Load()
-		return passed && !failed, passed || failed
-	}
-	c := n.disk.recent.content(d.Height, d.Manifest)
-	// A machine that is replaying its log may ask about the very block that the last process hung in, long ago.
-	if c == nil || !b.joined && !n.pacer.timely(c.stamp, n.clock.now(), d.Round) {
-		return false, true
-	}
-	n.tryAfter(b, t, c)
-	n.due(time.Now().Add(judgeEvery))
-	return false, false
-}
-
-// trialFailed reports whether the block on trial will get no vote.
-func (b *ballot) trialFailed() bool {
-	t := b.trial.Load()
-	return t != nil && t.failed.Load()
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/engine/comet/bft"
@@ -26,8 +25,6 @@ type validatorKeys struct {
 	read map[string]bool
 	// proofs is what prove last gave.
 	proofs [][]byte
-	// warnedAt is when a file that cannot be read was last logged.
-	warnedAt time.Time
 }
 
 func newValidatorKeys(dir string) *validatorKeys {
@@ -79,45 +76,19 @@ func (k *validatorKeys) find(public ed25519.PublicKey) ed25519.PrivateKey {
 
 func (k *validatorKeys) addresses() []address { return slices.Sorted(maps.Keys(k.keys)) }
 
-// seat looks for new keys, and finds the one with which this node signs the next block.
-func (n *node) seat() {
-	if err := n.keys.refresh(); err != nil && time.Since(n.keys.warnedAt) > time.Second {
-		n.keys.warnedAt = time.Now()
-		n.cfg.Logger.Warn("cannot read every validator key", "error", err)
-	}
-	e := n.chain.epoch
-	n.standing.advance(n.chain.attested(), e.Turns, n.keys.addresses())
-	at := slices.IndexFunc(e.Turns, func(a address) bool { return n.keys.keys[a] != nil })
-	if n.seatedIn == e && (at >= 0) == (n.signer != nil) {
-		return
-	}
-	if n.seatedIn != nil && !n.seatedIn.Root.Equal(e.Root) {
-		n.doubleSigners = nil
-	}
-	n.seatedIn, n.signer = e, nil
-	if at >= 0 {
-		n.signer = bft.NewSigner(n.disk.lastSigned, e, n.keys.keys[e.Turns[at]])
-	}
-	n.cfg.Logger.Info("validator set", "from_height", n.chain.height()+1, "validators", len(e.Turns), "member", at >= 0)
-	if at < 0 && len(n.cfg.Nodes) <= len(e.Turns) {
-		n.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its " +
-			"present key in " + n.keys.dir)
-	}
-}
-
 // checkRotations refuses batches that would hand the ledger to validators who could not make its next block, since
 // nothing could then undo that. It goes by what peers have shown, so it decides cuts and votes, and is no part of
 // execution. What the broker will refuse, it lets through.
-func (n *node) checkRotations(batches ...*txn.Tx) error {
+func (b *ballot) checkRotations(batches ...*txn.Tx) error {
 	for _, tx := range batches {
 		for _, body := range tx.AdminChanges() {
 			change, _, _ := registry.DecodeChange(body)
 			root := change.Rotate
-			if root == nil || root.Kind != attest.Kind || n.cfg.Verifiers.CheckRoot(*root) != nil {
+			if root == nil || root.Kind != attest.Kind || b.cfg.Verifiers.CheckRoot(*root) != nil {
 				continue
 			}
 			set := quorum.Validators(root.Data)
-			if held, needed := n.signers(set), quorum.Threshold(len(set)); held < needed {
+			if held, needed := b.signers(set), quorum.Threshold(len(set)); held < needed {
 				return fmt.Errorf("running nodes hold %d of a rotation's %d keys, and a block needs %d", held, len(set),
 					needed)
 			}
@@ -127,19 +98,19 @@ func (n *node) checkRotations(batches ...*txn.Tx) error {
 }
 
 // signers counts the validators of a set as which this node and the connected ones could sign. Each signs as one.
-func (n *node) signers(set []ed25519.PublicKey) int {
+func (b *ballot) signers(set []ed25519.PublicKey) int {
 	seated := map[int]bool{}
 	seat := func(holds func(ed25519.PublicKey) bool) {
 		if at := slices.IndexFunc(set, holds); at >= 0 {
 			seated[at] = true
 		}
 	}
-	seat(func(key ed25519.PublicKey) bool { return n.keys.find(key) != nil })
+	seat(func(key ed25519.PublicKey) bool { return b.keys.find(key) != nil })
 	// Under earlier rules a peer's program may give no proofs.
-	takesWord := n.ballot.rules < registry.PossessionRules
-	for _, other := range n.cfg.others() {
-		p := n.standing.peers[other.Name]
-		if p == nil || !p.connected {
+	takesWord := b.rules < registry.PossessionRules
+	for i, other := range b.cfg.others() {
+		p, connected := b.core.Heard(i)
+		if !connected {
 			continue
 		}
 		seat(func(key ed25519.PublicKey) bool {
@@ -148,13 +119,4 @@ func (n *node) signers(set []ed25519.PublicKey) int {
 		})
 	}
 	return len(seated)
-}
-
-func (n *node) rules() uint32 {
-	if n.chain.last == nil {
-		return n.cfg.Genesis.InForce().Rules
-	}
-	state := n.disk.store.Tip()
-	defer state.Release()
-	return n.chain.executor.broker.View(state).Registry().InForce().Rules
 }

@@ -79,8 +79,9 @@ func (a application) ProcessProposal(
 	m, now := a.machine, &a.machine.state.RoundState
 	m.announce() // now, and not after this validator's trial
 	block := blockID(types.BlockID{Hash: request.Hash, PartSetHeader: now.ProposalBlockParts.Header()})
+	asked := decide.Offer{Round: now.Round, Manifest: decide.Hash(request.Txs[0]), Block: block}
 	status := abci.ResponseProcessProposal_REJECT
-	if ask(m, Doubt{Entered{now.Height, now.Round}, decide.Hash(request.Txs[0]), block}, m.verdict) {
+	if ask(m, decide.Doubt{Height: now.Height, Offer: asked}, m.verdict) {
 		status = abci.ResponseProcessProposal_ACCEPT
 	}
 	m.setTimeouts()

@@ -63,7 +63,7 @@ type Machine struct {
 	announced *types.Proposal
 }
 
-// These are a machine's outputs, beside each decide.Vote that it signs and the error that ends it.
+// These are a machine's outputs, beside a decide.Doubt, each decide.Vote that it signs, and the error that ends it.
 type (
 	// Entered is a round that it has come to.
 	Entered struct {
@@ -72,13 +72,6 @@ type (
 	}
 	// Wanted asks for a call of Propose.
 	Wanted struct{ Height int64 }
-	// Doubt asks for a call of Answer. The machine does nothing until then, so no round times out on a block
-	// that is still running.
-	Doubt struct {
-		Entered
-		Manifest decide.Hash
-		Block    decide.BlockID
-	}
 	// Proposed is this validator's own proposal.
 	Proposed struct{ *Block }
 	// Decided ends a height.
@@ -197,7 +190,8 @@ func (m *Machine) Begin(height int64) {
 // Propose answers a Wanted, once.
 func (m *Machine) Propose(manifest decide.Hash) { m.proposal <- manifest }
 
-// Answer says whether to prevote for the block of a Doubt, once.
+// Answer says whether to prevote for the block of a Doubt, once. The machine does nothing until then, so no round
+// times out on a block that is still running.
 func (m *Machine) Answer(accepted bool) { m.verdict <- accepted }
 
 // GiveVote passes on a vote that the driver has checked and bounded. CometBFT lets each peer open only two

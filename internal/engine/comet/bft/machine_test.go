@@ -129,7 +129,7 @@ func voteAt(t *testing.T, m *Machine, at decide.Step) decide.Vote {
 		switch output := (<-m.Outputs).(type) {
 		case error:
 			t.Fatal(output)
-		case Doubt:
+		case decide.Doubt:
 			m.Answer(true)
 		case decide.Vote:
 			if output.Step == at {

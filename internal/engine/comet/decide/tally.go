@@ -75,24 +75,9 @@ func (t *Tally) All() []Vote {
 	return slices.SortedStableFunc(slices.Values(t.votes), byStep)
 }
 
-// Backed reports whether over two thirds prevoted for a block in one round.
-func (t *Tally) Backed(block BlockID) bool { return t.backed[block] }
-
 // Overruled reports whether a prevote's validator cast another in its place, which helped to back a block.
 func (t *Tally) Overruled(vote Vote) bool {
 	return vote.Kind == Prevote && slices.ContainsFunc(t.InPlaceOf(vote), func(other Vote) bool {
 		return other.Block != vote.Block && t.prevotes[choice{vote.Round, other.Block}] >= t.needed
 	})
 }
-
-// Highest is the last round in which a validator has voted.
-func (t *Tally) Highest(validator Address) (round int32, voted bool) {
-	round, voted = t.highest[validator]
-	return round, voted
-}
-
-// Top is the last round in which anyone has.
-func (t *Tally) Top() int32 { return t.top }
-
-// Len counts the votes.
-func (t *Tally) Len() int { return len(t.votes) }

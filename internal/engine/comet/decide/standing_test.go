@@ -1,20 +1,23 @@
-package comet
+package decide
 
 import (
+	"slices"
 	"testing"
-
-	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-var fourValidators = []address{"a", "b", "c", "d"}
+var fourValidators = []Address{"a", "b", "c", "d"}
 
-func from(peer string, height int64, witness bool) report {
-	return report{Height: height, Witness: witness, Keys: [][]byte{[]byte(peer)}}
+var peerNames = []string{"b", "c", "d", "e", "f", "g", "x", "y", "spare"}
+
+func (s *standing) hear(name string, r Report) { s.Hear(slices.Index(peerNames, name), r) }
+
+func from(peer string, height int64, witness bool) Report {
+	return Report{Height: height, Witness: witness, Keys: [][]byte{[]byte(peer)}}
 }
 
 // Node a has blocks up to a height, and has heard these reports.
 func TestStanding(t *testing.T) {
-	type reports map[string]report
+	type reports map[string]Report
 	for _, c := range []struct {
 		name             string
 		attested, height int64
@@ -63,8 +66,8 @@ func TestStanding(t *testing.T) {
 			reports{"b": from("b", 9, true), "x": from("x", 9, true), "y": from("y", 9, true)}, 0,
 		},
 	} {
-		s := newStanding(c.attested, 2)
-		s.advance(c.height, fourValidators, []address{"a"})
+		s := newStanding(len(peerNames), c.attested, 2)
+		s.advance(c.height, fourValidators, []Address{"a"})
 		for peer, r := range c.heard {
 			s.hear(peer, r)
 		}
@@ -81,8 +84,8 @@ func TestStanding(t *testing.T) {
 
 // Nodes b and c have signed block 10 and lack its attestation. Node d, which is not heard, may have shown it.
 func TestAStartingNodeDoesNotAnswerFromBeforeABlockThatItsWitnessesSigned(t *testing.T) {
-	s := newStanding(0, 2)
-	s.advance(9, fourValidators, []address{"a"})
+	s := newStanding(len(peerNames), 0, 2)
+	s.advance(9, fourValidators, []Address{"a"})
 	for _, peer := range []string{"b", "c"} {
 		r := from(peer, 9, true)
 		r.Decided = 10
@@ -91,7 +94,7 @@ func TestAStartingNodeDoesNotAnswerFromBeforeABlockThatItsWitnessesSigned(t *tes
 	if s.mayAnswer() || !s.maySign(10, true) {
 		t.Errorf("at block 9 it answers: %v; it helps: %v", s.mayAnswer(), s.maySign(10, true))
 	}
-	s.advance(10, fourValidators, []address{"a"})
+	s.advance(10, fourValidators, []Address{"a"})
 	if !s.mayAnswer() {
 		t.Error("it does not answer at block 10")
 	}
@@ -99,11 +102,11 @@ func TestAStartingNodeDoesNotAnswerFromBeforeABlockThatItsWitnessesSigned(t *tes
 
 // Block 7 is decided, and cannot be attested without this node. Node d lies that it is far ahead.
 func TestOneBoastDoesNotKeepANodeFromADecidedBlock(t *testing.T) {
-	s := newStanding(7, 2)
-	s.advance(6, fourValidators, []address{"a"})
+	s := newStanding(len(peerNames), 7, 2)
+	s.advance(6, fourValidators, []Address{"a"})
 	boast, witness, short := from("d", 1000, true), from("b", 6, true), from("c", 6, false)
 	boast.Oldest, witness.Decided, short.Decided = 1000, 7, 7
-	for peer, r := range map[string]report{"b": witness, "c": short, "d": boast} {
+	for peer, r := range map[string]Report{"b": witness, "c": short, "d": boast} {
 		s.hear(peer, r)
 	}
 	if s.tooFarBehind() || !s.canFollow() {
@@ -112,8 +115,8 @@ func TestOneBoastDoesNotKeepANodeFromADecidedBlock(t *testing.T) {
 }
 
 func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
-	s := newStanding(0, 2)
-	advance := func(height int64) { s.advance(height, fourValidators, []address{"a"}) }
+	s := newStanding(len(peerNames), 0, 2)
+	advance := func(height int64) { s.advance(height, fourValidators, []Address{"a"}) }
 	expect := func(when string, want bool) {
 		t.Helper()
 		if s.mayAnswer() != want {
@@ -135,10 +138,10 @@ func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 	expect("nearly level", false)
 	advance(19)
 	expect("level", true)
-	s.lose("b")
-	s.lose("c")
+	s.Lose(slices.Index(peerNames, "b"))
+	s.Lose(slices.Index(peerNames, "c"))
 	expect("the ledger has no quorum anywhere", true)
-	s.lose("d")
+	s.Lose(slices.Index(peerNames, "d"))
 	expect("the others may go on without it", false)
 	s.hear("d", from("d", 30, true))
 	expect("the first peer that it meets again is ahead", false)
@@ -146,9 +149,9 @@ func TestLaggingOrCutOffNodeDoesNotAnswer(t *testing.T) {
 
 // Under rules version 1 a block was shown as soon as one node had it.
 func TestFirstBlockAfterTheUpgradeWaitsForEveryNode(t *testing.T) {
-	s := newStanding(9, 2)
+	s := newStanding(len(peerNames), 9, 2)
 	s.awaited = 4
-	s.advance(9, fourValidators, []address{"a"})
+	s.advance(9, fourValidators, []Address{"a"})
 	for _, peer := range []string{"b", "c", "d"} {
 		s.hear(peer, from(peer, 9, false))
 	}
@@ -159,16 +162,16 @@ func TestFirstBlockAfterTheUpgradeWaitsForEveryNode(t *testing.T) {
 	if s.maySign(10, true) {
 		t.Error("it went on without the spare's last block")
 	}
-	s.advance(10, fourValidators, []address{"a"})
+	s.advance(10, fourValidators, []Address{"a"})
 	if !s.maySign(11, false) {
 		t.Error("it does not sign, though it has every node's blocks")
 	}
 }
 
 func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
-	s := newStanding(0, 2)
-	s.advance(9, fourValidators, []address{"a"})
-	far := func(peer string, oldest int64) report {
+	s := newStanding(len(peerNames), 0, 2)
+	s.advance(9, fourValidators, []Address{"a"})
+	far := func(peer string, oldest int64) Report {
 		r := from(peer, 40, true)
 		r.Oldest = oldest
 		return r
@@ -177,8 +180,8 @@ func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
 	if !s.tooFarBehind() {
 		t.Error("a node that has just started does not believe its only peer")
 	}
-	s = newStanding(0, 2)
-	s.advance(9, fourValidators, []address{"a"})
+	s = newStanding(len(peerNames), 0, 2)
+	s.advance(9, fourValidators, []Address{"a"})
 	for _, peer := range []string{"b", "c", "d"} {
 		s.hear(peer, from(peer, 9, true))
 	}
@@ -196,8 +199,8 @@ func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
 func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
 	for _, witnesses := range []bool{true, false} {
 		for _, marked := range []int64{10, 11} {
-			s := newStanding(marked, 2)
-			s.advance(9, fourValidators, []address{"a"})
+			s := newStanding(len(peerNames), marked, 2)
+			s.advance(9, fourValidators, []Address{"a"})
 			for _, peer := range []string{"b", "c", "d"} {
 				s.hear(peer, from(peer, 9, witnesses))
 			}
@@ -211,20 +214,20 @@ func TestANodeThatLostItsLastSignedBlockVotesOnlyWithWitnesses(t *testing.T) {
 
 // Node a has block 9. Its witnesses last signed at these steps, and b may be lying.
 func TestAFreshRoundIsTwoPastAQuorum(t *testing.T) {
-	at := func(height int64, round int32) decide.Step {
-		return decide.Step{Height: height, Round: round, Kind: decide.Prevote}
+	at := func(height int64, round int32) Step {
+		return Step{Height: height, Round: round, Kind: Prevote}
 	}
 	for _, c := range []struct {
-		signed []decide.Step
+		signed []Step
 		fresh  int32
 	}{
-		{[]decide.Step{at(9, 7), at(9, 7)}, 2},
-		{[]decide.Step{at(10, 0), at(10, 0)}, 2},
-		{[]decide.Step{at(10, 3), at(10, 1)}, 5},
-		{[]decide.Step{at(10, 900), at(10, 1), at(10, 2)}, 4},
+		{[]Step{at(9, 7), at(9, 7)}, 2},
+		{[]Step{at(10, 0), at(10, 0)}, 2},
+		{[]Step{at(10, 3), at(10, 1)}, 5},
+		{[]Step{at(10, 900), at(10, 1), at(10, 2)}, 4},
 	} {
-		s := newStanding(0, 2)
-		s.advance(9, fourValidators, []address{"a"})
+		s := newStanding(len(peerNames), 0, 2)
+		s.advance(9, fourValidators, []Address{"a"})
 		for i, signed := range c.signed {
 			r := from(string(fourValidators[i+1]), 9, true)
 			r.Signed = signed.Number()
@@ -237,14 +240,14 @@ func TestAFreshRoundIsTwoPastAQuorum(t *testing.T) {
 }
 
 func TestOnlyOneOfFourMayBeABlockShortAndCountAsAWitness(t *testing.T) {
-	short := func(peer string) report { return report{Height: 9, OneShort: true, Keys: [][]byte{[]byte(peer)}} }
+	short := func(peer string) Report { return Report{Height: 9, OneShort: true, Keys: [][]byte{[]byte(peer)}} }
 	for _, c := range []struct {
 		marked int64
-		c      report
+		c      Report
 		want   bool
 	}{{9, from("c", 9, true), true}, {9, short("c"), false}, {10, from("c", 9, true), false}} {
-		s := newStanding(c.marked, 2)
-		s.advance(9, fourValidators, []address{"a"})
+		s := newStanding(len(peerNames), c.marked, 2)
+		s.advance(9, fourValidators, []Address{"a"})
 		s.hear("b", short("b"))
 		if s.hear("c", c.c); s.maySign(10, true) != c.want {
 			t.Errorf("%+v", c)

@@ -1,44 +1,24 @@
-package comet
+package decide
 
-import (
-	"slices"
+import "slices"
 
-	"tidewater.example/ferry/internal/engine/comet/decide"
-)
+// noTurn is that of a peer which stands for no other validator.
+const noTurn = -1
 
-// report is what a node tells its peers when it connects, and whenever it changes.
-type report struct {
-	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
-	Height int64 `json:"height"`
-	Oldest int64 `json:"oldest"`
-	// Decided is the last block that it has run. Another node may have shown that one already.
-	Decided int64 `json:"decided"`
-	// Witness is false while the node knows that it may lack blocks that were shown to someone.
-	Witness bool `json:"witness"`
-	// OneShort says that the only such block is the next, which it has signed.
-	OneShort bool `json:"one_short"`
-	// Signing says that it takes part in deciding the next block.
-	Signing bool `json:"signing"`
-	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
-	Keys   [][]byte `json:"keys"`
-	Proofs [][]byte `json:"proofs"`
-	// Signed is the number of the last step that it has signed or passed, and Passed of the last that it has passed.
-	Signed uint64 `json:"signed"`
-	Passed uint64 `json:"passed"`
-	// ClockUs is its machine's clock.
-	ClockUs int64 `json:"clock_us"`
-}
-
-// heard is what one peer has reported since this process started.
-type heard struct {
-	report
-	connected bool
-	first     int64
+// peer is what one other node has reported since this process started.
+type peer struct {
+	Report
+	// It is linked while its link is up, and connected once it has reported on that. heard says that it ever has.
+	linked, connected, heard bool
+	// first is the height in its first report, and decided the last that it has said is decided, on this link.
+	first, decided int64
 	// testimony is its first report as a witness, or else its first as one block short, or nil.
-	testimony *report
+	testimony *Report
+	// turn is that of the other validator that it stands for. It stands for one at most.
+	turn int
 }
 
-// standing decides from peers' reports whether this node may sign and answer. It has no clock or lock.
+// standing decides from peers' reports whether this node may sign and answer.
 //
 // A node cannot tell an intact disk from an old copy, so every start is treated as a loss of memory.
 // Whatever it signed before was signed at a height h whose parent a quorum had precommitted, and
@@ -65,11 +45,12 @@ type standing struct {
 	// proven is the height of a block that is attested and that this node lacks, or zero.
 	proven int64
 
-	peers map[string]*heard
-	own   []address
-	// height is the last attested block, and validators sign the next.
-	height     int64
-	validators map[address]bool
+	peers []*peer
+	own   []Address
+	// height is the last attested block, and turns are the validators of the next.
+	height int64
+	turns  Turns
+	turnOf map[Address]int
 
 	// cleared is set once it has caught up. It may have signed heights up to doubtful before it started.
 	cleared  bool
@@ -83,42 +64,68 @@ type standing struct {
 	reached, signers int
 }
 
-func newStanding(marked, maxLag int64) *standing {
-	return &standing{marked: marked, maxLag: maxLag, peers: map[string]*heard{}}
+func newStanding(peers int, marked, maxLag int64) standing {
+	s := standing{marked: marked, maxLag: maxLag}
+	for range peers {
+		s.peers = append(s.peers, &peer{turn: noTurn})
+	}
+	return s
 }
 
 // advance records a block, the validators of the next one and this node's keys.
-func (s *standing) advance(height int64, validators, own []address) {
-	s.height, s.own, s.validators = height, own, map[address]bool{}
-	for _, validator := range validators {
-		s.validators[validator] = true
+func (s *standing) advance(height int64, turns Turns, own []Address) {
+	s.height = height
+	if !slices.Equal(turns, s.turns) || !slices.Equal(own, s.own) {
+		s.turns, s.own, s.turnOf = turns, own, map[Address]int{}
+		for turn, validator := range turns {
+			s.turnOf[validator] = turn
+		}
+		for _, p := range s.peers {
+			s.seat(p)
+		}
 	}
 	s.judge()
 }
 
-func (s *standing) hear(peer string, r report) {
-	p := s.peers[peer]
-	if p == nil {
-		p = &heard{first: r.Height}
-		s.peers[peer] = p
+func (s *standing) seat(p *peer) {
+	p.turn = noTurn
+	for _, key := range p.Keys {
+		if turn, inSet := s.turnOf[Address(key)]; inSet && !s.holds(Address(key)) {
+			p.turn = turn
+			return
+		}
+	}
+}
+
+// Hear takes a peer's report.
+func (s *standing) Hear(from int, r Report) {
+	p := s.peers[from]
+	if !p.heard {
+		p.first = r.Height
 	}
 	if r.OneShort && p.testimony == nil || r.Witness && (p.testimony == nil || !p.testimony.Witness) {
 		p.testimony = &r
 	}
-	p.connected, p.report = true, r
+	p.Report, p.connected, p.heard, p.decided = r, true, true, max(p.decided, r.Height)
+	s.seat(p)
 	s.judge()
 }
 
-func (s *standing) lose(peer string) {
-	if p := s.peers[peer]; p != nil {
-		p.connected = false
-		s.judge()
-	}
+// Heard returns the last report of a peer, if it is connected.
+func (s *standing) Heard(from int) (_ Report, connected bool) {
+	return s.peers[from].Report, s.peers[from].connected
+}
+
+// Lose says that a peer's link has ended.
+func (s *standing) Lose(from int) {
+	p := s.peers[from]
+	p.linked, p.connected, p.decided = false, false, 0
+	s.judge()
 }
 
 func (s *standing) judge() {
-	size, self := len(s.validators), s.self()
-	s.reached = self + s.count(func(p *heard) bool { return p.connected })
+	size, self := len(s.turns), s.selves()
+	s.reached = self + s.count(isConnected)
 	s.signers = s.count(isSigning)
 	// A block that it signed and lost may be one that no running peer saw decided. It helps witnesses to decide
 	// that height again: one of them is locked on the block, and the watermark bars it from signing any other.
@@ -127,13 +134,13 @@ func (s *standing) judge() {
 	}
 	level := 0
 	for _, p := range s.peers {
-		if p.first <= s.height {
+		if p.heard && p.first <= s.height {
 			level++
 		}
 	}
 	everyone := !s.forgetful() && level >= s.awaited &&
-		self+s.count(func(p *heard) bool { return p.first <= s.height }) == size
-	witnessed := s.quorumTestifies(func(r *report) bool { return r.Height <= s.height })
+		self+s.count(func(p *peer) bool { return p.first <= s.height }) == size
+	witnessed := s.quorumTestifies(func(r *Report) bool { return r.Height <= s.height })
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
 		lag = 1
@@ -142,36 +149,40 @@ func (s *standing) judge() {
 	if !s.cleared && vouchedFor && s.proven <= s.height {
 		s.cleared, s.doubtful = true, s.height+2
 	}
-	s.current = s.current || s.quorumTestifies(func(r *report) bool { return r.Decided <= s.height })
+	s.current = s.current || s.quorumTestifies(func(r *Report) bool { return r.Decided <= s.height })
 	s.informed = s.informed || everyone
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
-	ahead := s.count(func(p *heard) bool { return p.connected && p.Height > s.height+lag })
+	ahead := s.count(func(p *peer) bool { return p.connected && p.Height > s.height+lag })
 	s.lagging = overAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
 }
 
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
-func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.validators)) }
+func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.turns)) }
 
 // isSearching reports whether the node still waits for the sources outside the ledger.
 func (s *standing) isSearching() bool { return s.searching && !s.cleared && !s.isRunning() }
 
 func overAThird(part, whole int) bool { return 3*part > whole }
 
-func isSigning(p *heard) bool { return p.connected && p.Signing }
+func mayFail(validators int) int { return (validators - 1) / 3 }
+
+func isConnected(p *peer) bool { return p.connected }
+
+func isSigning(p *peer) bool { return p.connected && p.Signing }
 
 // quorumTestifies reports whether witnesses that make a quorum with this node all pass a test.
 //
 // A peer that is one block short bounds this node's past as well as one that has that block unattested. Such
 // peers count while no more validators have lost a block than may fail.
-func (s *standing) quorumTestifies(test func(*report) bool) bool {
-	size := len(s.validators)
-	passes := func(p *heard) bool { return p.testimony != nil && test(p.testimony) }
-	witnesses := s.count(func(p *heard) bool { return passes(p) && p.testimony.Witness })
+func (s *standing) quorumTestifies(test func(*Report) bool) bool {
+	size := len(s.turns)
+	passes := func(p *peer) bool { return p.testimony != nil && test(p.testimony) }
+	witnesses := s.count(func(p *peer) bool { return passes(p) && p.testimony.Witness })
 	if !s.forgetful() {
-		witnesses = min(s.count(passes), witnesses+(size-1)/3)
+		witnesses = min(s.count(passes), witnesses+mayFail(size))
 	}
-	return 3*(s.self()+witnesses) > 2*size
+	return 3*(s.selves()+witnesses) > 2*size
 }
 
 // isFresh reports whether this node cannot have signed in a round before it started: a quorum had not reached the
@@ -180,13 +191,13 @@ func (s *standing) isFresh(height int64, round int32) bool {
 	if round < 2 {
 		return false
 	}
-	before := decide.Step{Height: height, Round: round - 1, Kind: decide.Proposal}.Number()
-	return s.quorumTestifies(func(r *report) bool { return r.Signed < before })
+	before := Step{height, round - 1, Proposal}.Number()
+	return s.quorumTestifies(func(r *Report) bool { return r.Signed < before })
 }
 
 // lacksSigners reports whether the other validators are too few to decide a block.
 func (s *standing) lacksSigners() bool {
-	size := len(s.validators)
+	size := len(s.turns)
 	allAreKnown := !s.early || s.reached == size
 	return allAreKnown && 3*s.signers <= 2*size
 }
@@ -204,35 +215,37 @@ func (s *standing) oneShort() bool {
 	return s.height+1 == s.marked && s.awaited == 0 && s.proven <= s.marked
 }
 
-func (s *standing) self() int {
-	if slices.ContainsFunc(s.own, func(a address) bool { return s.validators[a] }) {
-		return 1
+func (s *standing) holds(validator Address) bool { return slices.Contains(s.own, validator) }
+
+// selves is 1 if this node is a validator.
+func (s *standing) selves() int {
+	for _, key := range s.own {
+		if _, inSet := s.turnOf[key]; inSet {
+			return 1
+		}
 	}
 	return 0
 }
 
-// seatOf returns the other validator that a peer stands for. It stands for one at most.
-func (s *standing) seatOf(p *heard) (_ address, holds bool) {
-	for _, key := range p.Keys {
-		if s.validators[address(key)] && !slices.Contains(s.own, address(key)) {
-			return address(key), true
-		}
-	}
-	return "", false
-}
-
-// others returns the other validators whose peers pass the test.
-func (s *standing) others(test func(*heard) bool) map[address]bool {
-	passed := map[address]bool{}
+// others marks, by their turns, the other validators whose peers pass the test.
+func (s *standing) others(test func(*peer) bool) []bool {
+	passed := make([]bool, len(s.turns))
 	for _, p := range s.peers {
-		if validator, holds := s.seatOf(p); holds && test(p) {
-			passed[validator] = true
+		if p.turn != noTurn && test(p) {
+			passed[p.turn] = true
 		}
 	}
 	return passed
 }
 
-func (s *standing) count(test func(*heard) bool) int { return len(s.others(test)) }
+func (s *standing) count(test func(*peer) bool) (count int) {
+	for _, passed := range s.others(test) {
+		if passed {
+			count++
+		}
+	}
+	return count
+}
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 //
@@ -246,13 +259,13 @@ func (s *standing) maySign(height int64, inFreshRound bool) bool {
 // mayAnswer is false while other validators are known to be ahead, or could be without this node's knowledge.
 // Nothing is published before block 1, which holds the registry.
 func (s *standing) mayAnswer() bool {
-	size := len(s.validators)
+	size := len(s.turns)
 	caughtUp := s.cleared && s.current && !s.forgetful() && !s.lagging
 	return caughtUp && 3*(size-s.reached) <= 2*size && s.height > 0
 }
 
 // isPast reports whether a peer has gone on, and can no longer give the next block whole.
-func (s *standing) isPast(p *heard) bool {
+func (s *standing) isPast(p *peer) bool {
 	return p.connected && p.Height > s.height && p.Oldest > s.height+1
 }
 
@@ -260,8 +273,11 @@ func (s *standing) isPast(p *heard) bool {
 // its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
 // validators, or of the nodes, whose keys may all have changed since this node's last block.
 func (s *standing) tooFarBehind() bool {
-	past, offered := 0, false
+	nodes, past, offered := 1, 0, false
 	for _, p := range s.peers {
+		if p.heard {
+			nodes++
+		}
 		if s.isPast(p) {
 			past++
 		} else if p.connected && max(p.Height, p.Decided) > s.height {
@@ -271,14 +287,14 @@ func (s *standing) tooFarBehind() bool {
 	if past == 0 {
 		return false
 	}
-	size := len(s.validators)
-	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, len(s.peers)+1))
+	size := len(s.turns)
+	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, nodes))
 	idle := !offered && (!s.cleared || s.lagging)
 	return trulyLeft || idle
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.
 func (s *standing) canFollow() bool {
-	near := s.self() + s.count(func(p *heard) bool { return p.connected && !s.isPast(p) })
-	return 3*near > 2*len(s.validators) && !s.tooFarBehind()
+	near := s.selves() + s.count(func(p *peer) bool { return p.connected && !s.isPast(p) })
+	return 3*near > 2*len(s.turns) && !s.tooFarBehind()
 }

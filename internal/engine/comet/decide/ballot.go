@@ -1,0 +1,151 @@
+package decide
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Ballot describes the height after the last decided block.
+type Ballot struct {
+	Height int64
+	Root   route.TrustRoot
+	Turns  Turns
+	// LastStamp is the time of the last block, or zero if there is none.
+	LastStamp time.Time
+	// BeginsEpoch says that these validators have decided no block yet.
+	BeginsEpoch bool
+	// Skipping says that under the ledger's rules every peer follows this node out of a round that it passes.
+	Skipping bool
+	// Parts says that the block may be sent in parts.
+	Parts bool
+}
+
+// ballot is all that a node knows about that height.
+type ballot struct {
+	Ballot
+	// The ballot is opened once the last block is attested, and is busy from the first sign that a block is needed.
+	slot, opened, busy time.Time
+
+	votes  *Tally
+	offers map[int32]*offer
+	// gathered has the manifests whose transactions are all here, each with why it must get no vote, if so.
+	gathered map[Hash]error
+	// drafted says that a proposer has sent its whole manifest ahead.
+	drafted bool
+	// nextLook is when this node, as a proposer, looks for another part.
+	nextLook time.Time
+	// repeated says that the last votes of a machine that has stopped were cast again.
+	repeated bool
+	// skipped has the proposers that were not waited for.
+	skipped map[Address]bool
+	// leaving is when it was first seen that the validators are leaving that round.
+	leaving      time.Time
+	leavingRound int32
+	// heardDecided is when a peer first said that there is a decision.
+	heardDecided time.Time
+	// longestHold is the longest that a prevote has waited for a trial.
+	longestHold time.Duration
+}
+
+// Offer is a round's proposal.
+type Offer struct {
+	Round    int32
+	Manifest Hash
+	Block    BlockID
+	// Age is how far its stamp was behind the ledger's clock when it arrived.
+	Age time.Duration
+	// NewKey says that it names an encryption key which the node is not yet known to back.
+	NewKey bool
+}
+
+type offer struct {
+	Offer
+	gathering, refused bool
+	// givenTo is the machine that has had it.
+	givenTo *machine
+}
+
+// Begin starts a ballot, at a moment at which the ledger's clock reads ledgerNow.
+func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
+	b := &ballot{
+		Ballot: next, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
+		gathered: map[Hash]error{}, skipped: map[Address]bool{},
+	}
+	if !next.LastStamp.IsZero() {
+		n.nextSlot = n.cfg.plan(n.nextSlot, next.LastStamp, ledgerNow)
+		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
+	}
+	n.ballot, n.skipping = b, next.Skipping
+}
+
+// Seat gives the last attested block, the node's validator keys, and the one with which it signs the ballot, if any.
+// If that block is from rules 1, every peer must report before the node goes on.
+func (n *Node) Seat(attested int64, own []Address, self Address, firstFormat bool) {
+	n.self, n.awaited = self, 0
+	if firstFormat {
+		n.awaited = len(n.peers)
+	}
+	n.advance(attested, n.ballot.Turns, own)
+	n.wakeBy(n.facts.Now)
+}
+
+// Idle reports whether there is a ballot, and no sign yet that it needs a block.
+func (n *Node) Idle() bool { return n.ballot != nil && n.ballot.busy.IsZero() }
+
+// Votes are those of the ballot.
+func (n *Node) Votes() *Tally { return n.ballot.votes }
+
+// Cast takes one of this node's own votes.
+func (n *Node) Cast(vote Vote) {
+	if vote.Height == n.ballot.Height {
+		n.ballot.votes.Add(vote)
+		n.wakeBy(n.facts.Now)
+	}
+}
+
+// WantsOffer reports whether a round has no proposal yet, and is not far off.
+func (n *Node) WantsOffer(round int32) bool {
+	return n.ballot.offers[round] == nil && int(round) <= int(n.round())+2*len(n.ballot.Turns)
+}
+
+// TakeOffer takes a proposal that its round's proposer has signed.
+func (n *Node) TakeOffer(offered Offer) { n.ballot.offers[offered.Round] = &offer{Offer: offered} }
+
+// Proposed takes the machine's own proposal.
+func (n *Node) Proposed(own Offer) {
+	n.ballot.offers[own.Round] = &offer{Offer: own, givenTo: n.machine}
+}
+
+// KeyBacked answers a CheckKey.
+func (n *Node) KeyBacked(round int32) {
+	n.ballot.offers[round].NewKey = false
+	n.wakeBy(n.facts.Now)
+}
+
+// TakeDraft reports whether to start on a manifest that a peer has sent unsigned. Only the round's proposer may send
+// any, and none after a whole one.
+func (n *Node) TakeDraft(from int, whole bool) bool {
+	b, turn := n.ballot, n.peers[from].turn
+	if b.drafted || turn == noTurn || n.turns[turn] != n.proposer(n.round()) {
+		return false
+	}
+	b.drafted = whole
+	return true
+}
+
+// Gathered says that a manifest's transactions are all here, and on their way to the disk. The objection is why
+// this node must not vote for them, if so.
+func (n *Node) Gathered(manifest Hash, objection error) { n.ballot.gathered[manifest] = objection }
+
+func (n *Node) proposer(round int32) Address { return n.ballot.Turns.Proposer(n.ballot.Height, round) }
+
+// expected is when a busy ballot's block should be cut.
+func (b *ballot) expected() time.Time { return later(b.slot, b.busy) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

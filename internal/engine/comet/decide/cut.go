@@ -1,0 +1,60 @@
+package decide
+
+import "time"
+
+// The next proposer does not leave all of a block's work for its slot. It fixes the block's time and seed early, and
+// sends the start of its manifest in parts, which every node runs at once. The manifest says where its parts end, so a
+// node that saw none of this runs the block alike. Nothing is voted on or shown any earlier. See journal/block-life.md.
+const (
+	// A part costs every node a wake-up with cold caches, and less work than this is mostly done by the time that
+	// the proposal has followed its manifest.
+	leastPartWork = 5 * time.Millisecond
+	// A part is sent as late as lets it end by the slot: the time to reach the others, and to run it on a
+	// machine that is partSlowdown times as slow as for the last block.
+	partTravel   = 4 * time.Millisecond
+	partSlowdown = 4
+)
+
+// cutAhead looks at the mempool each time that the wait for the slot has halved, and sends a part if what has
+// arrived could not wait for the next look.
+func (n *Node) cutAhead() {
+	b, left := n.ballot, n.ballot.slot.Sub(n.facts.Now)
+	mayCut := b.Parts && n.proposer(n.round()) == n.self && !n.facts.Trial.Failed && left >= partTravel
+	if !mayCut || !n.due(b.slot.Add(-n.cfg.Interval/2)) || !n.due(b.nextLook) {
+		return
+	}
+	b.nextLook = n.facts.Now.Add(left / 2)
+	n.wakeBy(b.nextLook)
+	n.do(CutPart{Stamp: n.nextSlot, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
+}
+
+// KeepsParts reports whether a Cut goes on from the parts that were sent, whose stamp is so old.
+func (n *Node) KeepsParts(age time.Duration) bool {
+	return age <= min(n.cfg.Interval/4, clockSlack) && !n.facts.Trial.Failed
+}
+
+// Wants says that the machine awaits a block to propose.
+func (n *Node) Wants(height int64) { n.machine.wants = height }
+
+// HasCut answers a Cut.
+func (n *Node) HasCut(manifest Hash) {
+	n.machine.cut = manifest
+	n.wakeBy(n.facts.Now)
+}
+
+// propose cuts a block at its slot if the machine wants one. The manifest goes to the peers at once, so
+// that they collect, sync and execute it while this node does.
+func (n *Node) propose() {
+	b, m := n.ballot, n.machine
+	if m.wants != b.Height || !n.due(b.slot) {
+		return
+	}
+	if m.cut == (Hash{}) {
+		// The others may have failed the last round's trial just before this node would have.
+		n.judgeTrial(n.cfg.Patience() / 4)
+		n.do(Cut{})
+	} else if _, here := b.gathered[m.cut]; here {
+		n.do(Propose{m.cut})
+		m.wants, m.cut = 0, Hash{}
+	}
+}

@@ -1,0 +1,62 @@
+package decide
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// clockSlack is how far this node's clock may be from its peers' before it goes by theirs. It is more than
+	// a message takes between continents, since that delay makes a peer's clock look slow.
+	clockSlack = 250 * time.Millisecond
+	// maxStampLead is how far a stamp may be ahead of a validator's clock.
+	maxStampLead = 4 * clockSlack
+)
+
+// LedgerTime is this machine's, unless too many peers disagree with it. So wrong clocks on under a third of the nodes
+// change nothing, even on those nodes.
+func LedgerTime(own time.Time, peers []time.Time, nodes int) time.Time {
+	readings, faulty := append(peers, own), mayFail(nodes)
+	if faulty == 0 || len(readings) <= 2*faulty {
+		return own
+	}
+	slices.SortFunc(readings, time.Time.Compare)
+	if low := readings[faulty]; low.Sub(own) > clockSlack {
+		return low
+	}
+	if high := readings[len(readings)-1-faulty]; own.Sub(high) > clockSlack {
+		return high
+	}
+	return own
+}
+
+// Pacer plans blocks on a grid of the Unix clock, so that their interval is the configured one. Every
+// validator keeps the plan when it votes as well as when it proposes, so no minority can force the pace.
+type Pacer struct{ Interval, Phase time.Duration }
+
+// plan gives the slot after a block that had this slot and stamp. Each block uses up a slot, whatever its proposer
+// claims. A slot that has passed is taken at once, which is also how a node that is catching up never waits.
+func (p Pacer) plan(slot, stamp, now time.Time) time.Time {
+	next := p.SlotAfter(later(slot, stamp))
+	if setBack := next.Sub(now) > 2*p.Interval+maxStampLead; setBack {
+		return p.SlotAfter(now)
+	}
+	return next
+}
+
+// SlotAfter is the first slot after a time of the ledger's clock.
+func (p Pacer) SlotAfter(t time.Time) time.Time {
+	return t.Add(p.Interval - (time.Duration(t.UnixNano())-p.Phase)%p.Interval)
+}
+
+// Patience is how long after its slot a block is waited for, when its proposer seems well.
+func (p Pacer) Patience() time.Duration {
+	return min(max(p.Interval, 400*time.Millisecond), 3*time.Second)
+}
+
+// timely reports whether a block's stamp was near enough to the time at which its proposal arrived. A call's
+// deadline counts from the stamp. Later rounds allow more, so that slow machines still come to agree.
+func (p Pacer) timely(age time.Duration, round int32) bool {
+	more := time.Duration(round) * p.Patience() / 2
+	return age >= -maxStampLead-more && age <= maxStampLead+p.Patience()+more
+}

@@ -1,0 +1,81 @@
+package decide
+
+import (
+	"slices"
+	"time"
+)
+
+// longestAskGap bounds the wait between two requests for the same thing, which doubles each time.
+const longestAskGap = 2 * time.Second
+
+// lack is something of a height that a node waits for from its peers.
+type lack struct {
+	height int64
+	of     string
+}
+
+// request is the last that a node has sent. It is not sent again within the gap.
+type request struct {
+	lack
+	at  time.Time
+	gap time.Duration
+}
+
+// HearSigned says that a peer has signed the result of a block.
+func (n *Node) HearSigned(from int, height int64) {
+	n.peers[from].decided = max(n.peers[from].decided, height)
+}
+
+// repair asks the peers for what is overdue. Each message is sent once, straight from its author, so this is
+// what makes up for a lost link, a restart, and a validator that tells its peers different things.
+func (n *Node) repair() {
+	b, f, patience := n.ballot, &n.facts, n.cfg.Patience()
+	var lacking lack
+	var overdue time.Time
+	switch {
+	case f.Attested < f.Height:
+		lacking = lack{f.Attested + 1, "attestation"}
+		if f.Loaded {
+			overdue = f.Unattested.Add(patience / 4)
+		}
+	case f.Decided:
+		return
+	case slices.ContainsFunc(n.peers, func(p *peer) bool { return p.decided >= b.Height }):
+		lacking = lack{b.Height, "decision"}
+		if b.heardDecided.IsZero() {
+			b.heardDecided = f.Now
+		}
+		// The machine is usually a moment from deciding by itself.
+		if n.machine != nil && len(b.offers) > 0 {
+			overdue = b.heardDecided.Add(patience / 4)
+		}
+	case f.LacksParent:
+		lacking = lack{b.Height - 1, "decision"}
+	case !b.busy.IsZero():
+		lacking, overdue = lack{b.Height, "votes"}, b.expected().Add(patience/2)
+	default:
+		return
+	}
+	// An answer holds every vote of the height, so asking at one pace would bury nodes that are merely slow.
+	gap := patience / 4
+	if lacking == n.asked.lack {
+		overdue, gap = later(overdue, n.asked.at.Add(n.asked.gap)), min(2*n.asked.gap, longestAskGap)
+	}
+	if !n.due(overdue) {
+		return
+	}
+	n.asked = request{lacking, f.Now, gap}
+	n.wakeBy(f.Now.Add(gap))
+	n.do(Ask{lacking.height})
+	if f.Attested < f.Height {
+		return
+	}
+	// A peer's word that the block is decided may be false, so the node gets ready to decide it all the same.
+	if lacking.height == b.Height && f.LacksParent {
+		n.do(Ask{b.Height - 1})
+	}
+	n.do(Reseat{}) // the ledger may be waiting for a key that has just been put in place
+	if n.Joined() {
+		n.do(GiveVotes{})
+	}
+}

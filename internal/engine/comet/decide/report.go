@@ -1,0 +1,131 @@
+package decide
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+const (
+	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks.
+	reportEvery = 2 * time.Second
+	// explainAfter is how long a node makes no progress before it logs why it does not answer.
+	explainAfter = 2 * time.Second
+)
+
+// Report is what a node tells its peers when it connects, and whenever it changes. The caller fills in Oldest, Proofs,
+// Signed and ClockUs.
+type Report struct {
+	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
+	Height int64 `json:"height"`
+	Oldest int64 `json:"oldest"`
+	// Decided is the last block that it has run. Another node may have shown that one already.
+	Decided int64 `json:"decided"`
+	// Witness is false while the node knows that it may lack blocks that were shown to someone.
+	Witness bool `json:"witness"`
+	// OneShort says that the only such block is the next, which it has signed.
+	OneShort bool `json:"one_short"`
+	// Signing says that it takes part in deciding the next block.
+	Signing bool `json:"signing"`
+	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
+	Keys   [][]byte `json:"keys"`
+	Proofs [][]byte `json:"proofs"`
+	// Signed is the number of the last step that it has signed or passed, and Passed of the last that it has passed.
+	Signed uint64 `json:"signed"`
+	Passed uint64 `json:"passed"`
+	// ClockUs is its machine's clock.
+	ClockUs int64 `json:"clock_us"`
+}
+
+// told is what a node last told its peers and its operator, and when.
+type told struct {
+	news                    news
+	reason                  string
+	reportedAt, reasonSince time.Time
+}
+
+// news is all that makes a report go out at once if it changes.
+type news struct {
+	height                     int64
+	witness, oneShort, signing bool
+	keys                       int
+	passed                     Step
+}
+
+// Meet says that a peer has connected. It is owed a report.
+func (n *Node) Meet(peer int) { n.peers[peer].linked, n.told.reportedAt = true, time.Time{} }
+
+// report tells the peers how this node stands, if that has changed or they have not heard for a while.
+// It is silent while it searches for later blocks, so that no peer takes its word before hearing what it finds.
+func (n *Node) report() {
+	now := news{n.height, n.witness(), n.oneShort(), n.signing, len(n.own), n.passed}
+	if n.isSearching() || now == n.told.news && !n.due(n.told.reportedAt.Add(max(reportEvery, 3*n.cfg.Interval/2))) {
+		return
+	}
+	n.told.news, n.told.reportedAt = now, n.facts.Now
+	r := Report{
+		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
+		Signing: n.signing, Passed: n.passed.Number(),
+	}
+	for _, key := range n.own {
+		r.Keys = append(r.Keys, []byte(key))
+	}
+	n.do(r)
+}
+
+// explain tells the operator why the node does not answer. Once a reason has lasted it is logged, and its proof is
+// shown to the peers, who may be out of its source's reach.
+func (n *Node) explain() {
+	t, reason := &n.told, n.obstacle()
+	if reason != t.reason {
+		t.reason, t.reasonSince = reason, n.facts.Now
+		n.do(Explain{Reason: reason})
+	}
+	if reason == "" || t.reasonSince.IsZero() || !n.due(t.reasonSince.Add(explainAfter)) {
+		return
+	}
+	t.reasonSince = time.Time{}
+	n.do(Explain{Reason: reason, Lasted: true})
+	if n.proven > 0 {
+		n.do(n.proof)
+	}
+}
+
+func (n *Node) obstacle() string {
+	const remedy = "; it waits to copy the blocks from over a third of the nodes, and if fewer have them, " +
+		"`ferry restore` brings the ledger back from one node's data"
+	if n.answering {
+		return ""
+	}
+	stored, absent := n.facts.Height, n.names(func(p *peer) bool { return !p.linked })
+	switch {
+	case n.proven > 0:
+		return n.proof.Explain(uint64(stored)) + remedy
+	case n.marked > stored:
+		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.marked,
+			stored) + remedy
+	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
+		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
+			strings.Join(absent, ", ")
+	}
+	return fmt.Sprint("it is catching up, and has block ", stored)
+}
+
+// Health counts the validators and those that sign, and names the nodes that do not. It allocates nothing while
+// all sign.
+func (n *Node) Health() (validators, signing int, idle []string) {
+	idle = n.names(func(p *peer) bool { return !isSigning(p) })
+	if n.signing {
+		return len(n.turns), n.signers + 1, idle
+	}
+	return len(n.turns), n.signers, append([]string{n.cfg.Name}, idle...)
+}
+
+func (n *Node) names(test func(*peer) bool) (names []string) {
+	for i, p := range n.peers {
+		if test(p) {
+			names = append(names, n.cfg.Peers[i])
+		}
+	}
+	return names
+}

@@ -1,0 +1,124 @@
+package comet
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/host/keyring"
+)
+
+// perform does one of the core's effects.
+func (n *node) perform(effect any) error {
+	b := n.ballot
+	switch e := effect.(type) {
+	case decide.Search:
+		n.search()
+	case decide.Admit:
+		n.forwarder.setOpen(e.On)
+	case decide.Serve:
+		n.serve(e)
+	case decide.Store:
+		return n.disk.flush()
+	case decide.Copy:
+		n.level()
+	case decide.StopCopying:
+		n.stopCopying()
+	case decide.Reseat:
+		n.seating.seat()
+	case decide.Explain:
+		n.explain(e)
+	case decide.Ask:
+		n.broadcast(askMessage, e.Height, nil)
+	case decide.Proof:
+		n.broadcast(attestationMessage, e.Height, e.Attestation)
+	case decide.Report:
+		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
+		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
+		encoded, _ := json.Marshal(e) // every field has a type that marshals
+		n.broadcast(reportMessage, e.Height, encoded)
+
+	case *decide.Outlook:
+		return n.runMachine(e)
+	case decide.Halt:
+		n.stopMachine()
+	case decide.Repeat:
+		for _, vote := range n.seating.signer.LastVotes(b.height) {
+			n.cast(vote)
+		}
+	case decide.Pass:
+		return n.disk.lastSigned.Pass(e.UpTo)
+	case decide.GiveVotes:
+		n.giveVotes(n.core.Votes().All())
+	case decide.GiveProposal:
+		n.machine.GiveProposal(b.proposals[e.Round].Block)
+	case decide.Begin:
+		n.machine.Begin(b.height)
+	case decide.EndRound:
+		n.machine.EndRound(b.height, e.Round)
+	case decide.Propose:
+		n.machine.Propose(e.Manifest)
+	case decide.Verdict:
+		n.metrics.held.Observe(e.Held.Seconds())
+		n.machine.Answer(e.Accepted)
+
+	case decide.CutPart:
+		n.sendDraft(b.cutPart(e))
+	case decide.Cut:
+		whole := b.cut()
+		n.sendDraft(whole)
+		n.core.HasCut(whole.id)
+	case decide.Gather:
+		b.gather(b.proposals[e.Round].manifest, b.proposals[e.Round].source, nil)
+	case decide.CheckKey:
+		key, proposer := b.proposals[e.Round].choices.Key, n.chain.epoch.Proposer(b.height, e.Round)
+		if n.host.BacksKey(keyring.Offer{Key: key, Proposer: string(proposer), Late: e.Late}) {
+			n.core.KeyBacked(e.Round)
+		}
+	case decide.Refuse:
+		n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", e.Reason)
+	case decide.Try:
+		b.tryAfter(b.watched, n.disk.recent.content(b.height, e.Manifest))
+	case decide.Judge:
+		b.judgeTrial(e.Tolerated)
+	case decide.Need:
+		b.watched.Needed.Store(true)
+	default:
+		panic(fmt.Sprintf("comet: an effect of type %T", effect))
+	}
+	return nil
+}
+
+// sendDraft starts this node and its peers on what it has cut, unless that is nil.
+func (n *node) sendDraft(c *content) {
+	if c != nil {
+		n.broadcast(draftMessage, c.height, c.encoded)
+		n.ballot.gather(c.manifest, -1, c.bodies)
+	}
+}
+
+func (s *shared) serve(e decide.Serve) {
+	s.host.SetServing(e.On)
+	if s.cfg.Answering != nil {
+		s.cfg.Answering(e.On)
+	}
+	if e.On {
+		s.metrics.answering.Set(1)
+		s.cfg.Logger.Info("caught up, and answering", "height", s.chain.attested())
+	} else {
+		s.metrics.answering.Set(0)
+		s.cfg.Logger.Warn("behind or cut off, and not answering", "height", s.chain.attested(),
+			"validators_reached", e.Reached)
+	}
+}
+
+func (s *shared) explain(e decide.Explain) {
+	if e.Lasted {
+		s.cfg.Logger.Warn("not answering", "reason", e.Reason)
+		return
+	}
+	s.host.SetReason(e.Reason)
+	if s.cfg.Waiting != nil {
+		s.cfg.Waiting(e.Reason)
+	}
+}
