@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -157,7 +159,11 @@ func (f Forger) DropLimits(p *Packet) bool {
 func LoseUnsyncedLog(path, lastSignedPath string) error {
 	last := must(watermark.Open(vfs.Default, lastSignedPath, true))
 	defer last.Close()
-	written := must(os.ReadFile(path))
+	written, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) { // it has run no machine on this disk
+		return nil
+	}
+	must(0, err)
 	reader := bytes.NewReader(written)
 	for decoder := consensus.NewWALDecoder(reader); ; {
 		start := len(written) - reader.Len()

@@ -66,10 +66,13 @@ type Node struct {
 func New(cfg Config) *Node {
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	maxLag := max(2, int64(time.Second/cfg.Interval))
-	return &Node{
+	n := &Node{
 		cfg: cfg, standing: newStanding(len(cfg.Peers), cfg.Marked, maxLag), passed: cfg.Passed,
 		misses: map[Address]misses{},
 	}
+	// The waits hold from the first Seat, at which a lone validator has heard from everyone.
+	n.searching, n.early = true, true
+	return n
 }
 
 // Next returns what is to be done now. The list is valid until the next call.

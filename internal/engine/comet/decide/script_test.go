@@ -57,6 +57,7 @@ var origin = time.Unix(1_800_000_000, 0)
 
 type script struct {
 	node  *Node
+	turns Turns
 	facts Facts
 	// outlook is the last one that was printed.
 	outlook string
@@ -113,10 +114,16 @@ func (s *script) tell(w words) {
 	switch w[0] {
 	case "tick":
 	case "start":
-		*s = script{facts: Facts{Now: f.Now, Loaded: true, Whole: true}}
-		s.node = New(Config{Pacer: Pacer{Interval: time.Second}, Peers: peerNames[:3], Marked: w.named("marked")})
+		*s = script{turns: fourValidators, facts: Facts{Now: f.Now, Loaded: true, Whole: true}}
+		if w.has("alone") {
+			s.turns = s.turns[:1]
+		}
+		s.node = New(Config{
+			Pacer: Pacer{Interval: time.Second}, Peers: peerNames[:len(s.turns)-1], Marked: w.named("marked"),
+		})
 	case "settled": // a node that started long ago, and whose peers have the block before a ballot
 		s.tell(words{"start"})
+		s.tell(words{"searched"})
 		s.tell(words{"ballot", "1"})
 		s.tell(words{"hear", "bcd", "0"})
 		s.node.searchedAt = origin.Add(-time.Hour)
@@ -125,7 +132,7 @@ func (s *script) tell(w words) {
 		s.node.Next(s.facts)
 	case "ballot": // a proposes in round 0 of every fourth height
 		f.Height, f.Attested, f.Decided, f.Work, f.Trial = w.number(1)-1, w.number(1)-1, false, false, Trial{}
-		next := Ballot{Height: w.number(1), Turns: fourValidators, Skipping: true, Parts: w.has("parts")}
+		next := Ballot{Height: w.number(1), Turns: s.turns, Skipping: true, Parts: w.has("parts")}
 		if next.Height > 1 {
 			next.LastStamp = f.Now
 		}
