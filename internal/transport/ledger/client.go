@@ -131,8 +131,8 @@ func Dial(config Config) (*Client, error) {
 	}
 	config.Logger, config.Patience = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Patience, patience)
 	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
-	// Each client has an order of its own, so the clients of a failed node spread over all the others.
-	for _, at := range rand.Perm(len(config.Nodes)) {
+	c.witnesses, c.quorum = thresholds(config.Nodes)
+	for _, at := range drawOrder(len(config.Nodes), max(entryNodes, c.witnesses)) {
 		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping,
@@ -143,7 +143,6 @@ func Dial(config Config) (*Client, error) {
 		c.nodes = append(c.nodes,
 			node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
 	}
-	c.witnesses, c.quorum = thresholds(config.Nodes)
 	c.prompt.Store(new(rand.Perm(c.witnesses)))
 	c.shunned.Store(new([]int))
 	c.verifiers, c.pulse.beats = attest.NewVerifiers(), make([]beat, len(c.nodes))
@@ -154,6 +153,19 @@ func Dial(config Config) (*Client, error) {
 		c.watcher.Go(c.approach)
 	}
 	return c, nil
+}
+
+// entryNodes is how many of a ledger's nodes its clients start with, unless it takes more to include a sound one.
+// A node that has clients writes to every other a few times a block, so a large set does better with few such nodes.
+// See journal/large-sets.md.
+const entryNodes = 4
+
+// drawOrder puts the first few nodes before the rest. Each client has an order of its own, so the clients of a failed
+// node spread over the others.
+func drawOrder(nodes, few int) []int {
+	order := rand.Perm(nodes)
+	first := slices.DeleteFunc(slices.Clone(order), func(at int) bool { return at >= few })
+	return append(first, slices.DeleteFunc(order, func(at int) bool { return at < few })...)
 }
 
 // Close fails the client's calls and streams, and frees its connections.
