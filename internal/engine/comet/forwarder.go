@@ -35,6 +35,8 @@ const (
 	// clockMessage has the sender's clock, in microseconds. lagMessage answers with how much later it came.
 	clockMessage
 	lagMessage
+	// unwatchedMessage says that the sender needs no pings on this lane.
+	unwatchedMessage
 )
 
 const (
@@ -134,6 +136,7 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		defer f.mu.Unlock()
 		delete(f.feeds, link.Peer)
 	}()
+	link.Send([]byte{unwatchedMessage}, nil)
 	if f.open.Load() {
 		f.ask(from)
 	}
@@ -160,6 +163,8 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 				f.take(from, arrived.txs)
 				arrived = run{}
 			}
+		case unwatchedMessage:
+			link.StopPinging()
 		case clockMessage:
 			lag := max(time.Now().UnixMicro()-r.Int(), 0)
 			link.Send(codec.AppendUints([]byte{lagMessage}, uint64(lag)), nil)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// An idle link sends an empty message after pingAfter, and one that hears nothing for maxSilence ends.
+	// An idle link sends an empty message after pingAfter, and a watched one that hears nothing for maxSilence ends.
 	pingAfter   = 1500 * time.Millisecond
 	maxSilence  = 4 * time.Second
 	bufferBytes = 16 << 10
@@ -30,6 +30,9 @@ type Link struct {
 	lane   Lane
 	tamper Tamper
 	reader *bufio.Reader
+	// watched says that this end gives up on silence, and pingless that the other does not.
+	watched  bool
+	pingless atomic.Bool
 	// heard is when bytes last arrived, in Unix nanoseconds.
 	heard atomic.Int64
 
@@ -43,9 +46,9 @@ type Link struct {
 
 type outgoing struct{ head, body []byte }
 
-func newLink(conn *tls.Conn, peer int, lane Lane, tamper Tamper) *Link {
+func newLink(conn *tls.Conn, peer int, lane Lane, watched bool, tamper Tamper) *Link {
 	l := &Link{Peer: peer, conn: conn, lane: lane, wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	l.tamper = tamper
+	l.watched, l.tamper = watched, tamper
 	l.reader = bufio.NewReaderSize(patientReader{l}, 512)
 	l.writer.Go(l.write)
 	return l
@@ -86,6 +89,9 @@ func (l *Link) Receive() ([]byte, error) {
 // Heard returns when bytes last arrived, even if they were part of a message.
 func (l *Link) Heard() time.Time { return time.Unix(0, l.heard.Load()) }
 
+// StopPinging is for a link whose other end has said that it does not watch it. Nodes of the second release watch all.
+func (l *Link) StopPinging() { l.pingless.Store(true) }
+
 // Drop ends the link.
 func (l *Link) Drop() { _ = l.conn.NetConn().Close() }
 
@@ -99,8 +105,10 @@ func (l *Link) close() {
 type patientReader struct{ link *Link }
 
 func (r patientReader) Read(into []byte) (int, error) {
-	if err := r.link.conn.SetReadDeadline(time.Now().Add(maxSilence)); err != nil {
-		return 0, err
+	if r.link.watched {
+		if err := r.link.conn.SetReadDeadline(time.Now().Add(maxSilence)); err != nil {
+			return 0, err
+		}
 	}
 	n, err := r.link.conn.Read(into)
 	r.link.heard.Store(time.Now().UnixNano())
@@ -116,6 +124,9 @@ func (l *Link) write() {
 		select {
 		case <-l.wake:
 		case <-idle.C:
+			if l.pingless.Load() {
+				continue
+			}
 			l.Send(nil, nil)
 		case <-l.closed:
 			return

@@ -3,6 +3,8 @@
 // Each pair of nodes has one TLS connection for each lane, so a vote never waits behind a transaction.
 // The node with the lower key dials. A link that is silent or too far behind is closed and dialled again,
 // so whoever uses a link sends all that matters afresh when it opens.
+//
+// Only the first lane is watched for silence, and the others end with it. TCP finds one that fails alone.
 package mesh
 
 import (
@@ -15,6 +17,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -69,6 +72,16 @@ type place struct {
 	mu      sync.Mutex
 	newest  net.Conn
 	serving sync.Mutex
+}
+
+// replace ends the newest connection. The next may be nil.
+func (p *place) replace(next net.Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.newest != nil {
+		_ = p.newest.Close()
+	}
+	p.newest = next
 }
 
 // Run keeps the links open until ctx ends, and returns after every Serve has.
@@ -137,7 +150,8 @@ func (m *mesh) keepDialling(ctx context.Context, client *tls.Config, peer, lane 
 }
 
 func (m *mesh) dial(ctx context.Context, client *tls.Config, peer, lane int) error {
-	raw, err := (&net.Dialer{Timeout: maxSilence}).DialContext(ctx, "tcp", m.Peers[peer].Address)
+	dialer := net.Dialer{Timeout: maxSilence, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
+	raw, err := dialer.DialContext(ctx, "tcp", m.Peers[peer].Address)
 	if err != nil {
 		return err
 	}
@@ -192,18 +206,20 @@ func (m *mesh) greet(conn *tls.Conn, lane int) (int, error) {
 
 func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer, lane int) {
 	place := &m.places[peer][lane]
-	place.mu.Lock()
-	if place.newest != nil {
-		_ = place.newest.Close()
-	}
-	place.newest = conn.NetConn()
-	place.mu.Unlock()
+	place.replace(conn.NetConn())
 
 	place.serving.Lock()
 	defer place.serving.Unlock()
-	link := newLink(conn, peer, m.Lanes[lane], tamperOf(ctx, lane))
+	link := newLink(conn, peer, m.Lanes[lane], lane == 0, tamperOf(ctx, lane))
 	defer link.close()
-	if err := m.Lanes[lane].Serve(ctx, link); lane == 0 && ctx.Err() == nil {
-		m.Logger.Info("lost a node", "peer", m.Peers[peer].Name, "error", err)
+	err := m.Lanes[lane].Serve(ctx, link)
+	if lane > 0 || ctx.Err() != nil {
+		return
+	}
+	m.Logger.Info("lost a node", "peer", m.Peers[peer].Name, "error", err)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		for other := 1; other < len(m.Lanes); other++ {
+			m.places[peer][other].replace(nil)
+		}
 	}
 }

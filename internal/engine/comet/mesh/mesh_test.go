@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -60,7 +61,7 @@ func start(t *testing.T) *node {
 		if err := mesh.Run(t.Context(), mesh.Config{
 			Key: own, Peers: []mesh.Peer{{Key: identity.Public(peer)}}, Listener: listener,
 			Logger: slog.New(slog.DiscardHandler),
-			Lanes:  []mesh.Lane{{MaxMessageBytes: 100, MaxQueuedBytes: 64 << 20, Serve: serve}},
+			Lanes:  slices.Repeat([]mesh.Lane{{MaxMessageBytes: 100, MaxQueuedBytes: 64 << 20, Serve: serve}}, 2),
 		}); err != nil {
 			t.Error(err)
 		}
@@ -81,7 +82,7 @@ func TestOnlyTheLedgersNodesConnect(t *testing.T) {
 	n := start(t)
 	for name, conn := range map[string]*tls.Conn{
 		"a stranger": n.dial(t, identity.NewKey(), 0, 0), "no key": n.dial(t, nil, 0, 0),
-		"other settings": n.dial(t, n.peer, 0, 1), "no such lane": n.dial(t, n.peer, 1, 0),
+		"other settings": n.dial(t, n.peer, 0, 1), "no such lane": n.dial(t, n.peer, 2, 0),
 	} {
 		if _, _ = io.Copy(io.Discard, conn); len(n.links) > 0 {
 			t.Fatalf("%s got a link", name)
@@ -103,6 +104,23 @@ func TestASilentPeerIsDroppedWhileThereIsDataForIt(t *testing.T) {
 	(<-n.links).Send(nil, make([]byte, 32<<20))
 	if err := <-n.ended; !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the link ended with %v", err)
+	}
+}
+
+func TestALaterLaneNeedsNoPingsAndEndsWithTheFirst(t *testing.T) {
+	n := start(t)
+	conn := n.dial(t, n.peer, 1, 0)
+	link := <-n.links
+	link.StopPinging()
+	link.Send(nil, []byte("hi"))
+	n.dial(t, n.peer, 0, 0)
+	first, later := <-n.ended, <-n.ended
+	if !errors.Is(first, os.ErrDeadlineExceeded) || !errors.Is(later, net.ErrClosed) {
+		t.Errorf("the links ended with %v, and then %v", first, later)
+	}
+	const greetingBytes = 33
+	if got, _ := io.ReadAll(conn); string(got[greetingBytes:]) != "\x02hi" {
+		t.Errorf("the later lane carried %q", got[greetingBytes:])
 	}
 }
 
