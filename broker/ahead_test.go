@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -40,7 +41,7 @@ func TestWorkBeforeTheEndChangesNoResult(t *testing.T) {
 
 // R9, R10
 func TestSegmentsFollowTheTermsAtTheEndOfTheirBlock(t *testing.T) {
-	large := strings.Repeat("x", registry.MinSegmentBytes/3)
+	large := strings.Repeat("x", limit.LeastSegmentBytes/3)
 	for name, c := range map[string]struct {
 		raise            func(*registry.Terms)
 		segments, sealed int
@@ -51,7 +52,7 @@ func TestSegmentsFollowTheTermsAtTheEndOfTheirBlock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			terms := brokertest.Terms()
-			terms.PayloadBytes, terms.SegmentBytes = uint64(len(large)), registry.MinSegmentBytes
+			terms.PayloadBytes, terms.SegmentBytes = uint64(len(large)), limit.LeastSegmentBytes
 			terms.IntakeMessages = 3
 			f := newFixture(t, terms)
 			source, destination := f.b.View().Registry().Peers[0], f.a.View().Registry().Peers[0]

@@ -6,7 +6,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 func TestR17ReceiptsHoldCodesAndNoSentences(t *testing.T) {
@@ -29,12 +29,12 @@ func TestR17ReceiptsHoldCodesAndNoSentences(t *testing.T) {
 			return nil, nil
 		},
 		"result_too_large: 262145 > 262144": func(contract.Context, contract.Call) ([]byte, error) {
-			return make([]byte, txn.MaxPayloadBytes+1), nil
+			return make([]byte, limit.PayloadBytes+1), nil
 		},
 		"too_many_sends":    sending(broker.MaxSends+1, contract.Request{To: back}),
 		"invalid_request":   sending(1, contract.Request{To: back, Timeout: -1}),
 		"unknown_peer":      sending(1, contract.Request{To: contract.Address{Ledger: "nowhere", Service: "app"}}),
-		"payload_too_large": sending(1, contract.Request{To: back, Payload: make([]byte, txn.MaxPayloadBytes+1)}),
+		"payload_too_large": sending(1, contract.Request{To: back, Payload: make([]byte, limit.PayloadBytes+1)}),
 	} {
 		t.Run(want, func(t *testing.T) {
 			services := map[string]contract.Contract{"app": {Execute: execute}}

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -67,7 +68,7 @@ func record(b *testing.B, blocks, calls, hot int) recorded {
 		var txs [][]byte
 		for i, peer := range peers {
 			batches := own.Pending(peer)
-			for ops := range slices.Chunk(incoming[i], txn.MaxBatchOps) {
+			for ops := range slices.Chunk(incoming[i], limit.BatchOps) {
 				batches = append(batches, peer.Sign("gateway", ops...))
 			}
 			peer.Step(batches...)

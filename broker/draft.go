@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -18,7 +19,7 @@ type outgoing struct {
 
 // size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body.
 func (o *outgoing) size() uint64 {
-	const fixed = route.MaxMessageOverhead - 2*route.MaxNameBytes
+	const fixed = route.MaxMessageOverhead - 2*limit.NameBytes
 	return uint64(fixed + len(o.message.Pair.From) + len(o.message.Pair.To) + len(o.message.Body))
 }
 

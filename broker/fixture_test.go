@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -67,7 +68,7 @@ func newFixture(t *testing.T, terms registry.Terms) *fixture {
 			case verb == "panic":
 				panic("boom")
 			case verb == "huge":
-				return make([]byte, txn.MaxPayloadBytes+1), nil
+				return make([]byte, limit.PayloadBytes+1), nil
 			case verb == "large":
 				return make([]byte, 1000), nil
 			case verb == "stall" && f.stalling:

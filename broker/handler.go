@@ -11,17 +11,17 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Limits on one run of a handler.
 const (
-	MaxSends = 64
+	MaxSends = limit.HandlerSends
 	// MaxWrittenBytes bounds its keys, values and logs together.
-	MaxWrittenBytes = 4 << 20
+	MaxWrittenBytes = limit.HandlerBytes
 	// maxErrorBytes fits any peer's terms.
-	maxErrorBytes = registry.MinPayloadBytes
+	maxErrorBytes = limit.LeastPayloadBytes
 )
 
 // handlerContext implements contract.Context. It holds a run's effects back until the run has
@@ -217,7 +217,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
 		Timeout: request.Timeout, Body: bytes.Clone(request.Payload),
 	}
-	if len(op.Body) > txn.MaxPayloadBytes {
+	if len(op.Body) > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
 	}
 	if op.Validate() != nil {

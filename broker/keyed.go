@@ -7,7 +7,7 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -24,7 +24,7 @@ type keyID struct {
 }
 
 func idOf(service, key string) (id keyID) {
-	var scratch [len(keyDomain) + 1 + route.MaxNameBytes + txn.MaxKeyBytes]byte
+	var scratch [len(keyDomain) + 1 + limit.NameBytes + limit.KeyBytes]byte
 	hash := sha256.Sum256(append(codec.AppendBytes(append(scratch[:0], keyDomain...), service), key...))
 	id.bytes[0] = tagOwnKey
 	copy(id.bytes[1:], hash[:])

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -46,7 +47,7 @@ func TestR7AForgottenKeyNeverRunsAgainAndIsNeverCalledUnsaved(t *testing.T) {
 	f.codes(f.a.Do(sent, barred), event.Known, event.Barred)
 	f.pass(time.Minute)
 	// A longer window brings nothing back.
-	f.admin(f.a, registry.Change{SetKeyWindowS: registry.MaxKeyWindowS})
+	f.admin(f.a, registry.Change{SetKeyWindowS: limit.KeyWindowS})
 	for _, op := range []txn.Op{sent, barred, unsent} {
 		f.codes(f.a.Do(op, withKind(txn.Withdraw, op), withKind(txn.Cancel, op)), event.Forgotten, event.Forgotten,
 			event.Forgotten)
@@ -80,7 +81,7 @@ func TestR7ADatedKeyIsKeptWhileItsCallIsOpenAndIfItSettledLate(t *testing.T) {
 
 func TestR7ADateAheadIsRefusedAndCannotRaiseTheHorizon(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	early, far := f.dated(txn.MaxKeyLead, "ok"), f.dated(90*time.Minute, "ok")
+	early, far := f.dated(limit.KeyLead, "ok"), f.dated(90*time.Minute, "ok")
 	f.codes(f.a.Do(early, far, withKind(txn.Withdraw, far)), event.Saved, event.Postdated, event.Done)
 	f.roundTrip()
 	f.pass(3 * time.Hour)

@@ -6,6 +6,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -47,7 +48,7 @@ func TestLedgerTakesOnlyLaterRecordsUnderTheApprovedKey(t *testing.T) {
 	elsewhere := recordOf("b", "b", 4, member.Active)
 	elsewhere.Network = "another"
 	elsewhere.Sign(brokertest.Key("b"))
-	crowd := make([]string, member.MaxRelays+1)
+	crowd := make([]string, limit.MemberRelays+1)
 	for i := range crowd {
 		crowd[i] = "b." + string(rune('a'+i))
 	}

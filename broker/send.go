@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -99,7 +100,7 @@ func (b *Block) known(k *keyed) event.Result {
 	return event.Result{Code: event.Known, Place: b.pairOf(k).place(k.index), SavedHeight: k.savedHeight}
 }
 
-func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+txn.MaxKeyLead.Milliseconds() }
+func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+limit.KeyLead.Milliseconds() }
 
 // reserve gives a call its index and slots, or refuses it (R8).
 func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Result) {

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -90,7 +91,7 @@ func TestShippedExpiryByAnotherClock(t *testing.T) {
 // R10: whatever the source takes, the destination takes too, and one byte more is refused before it has an index.
 func TestShippedOneByteOverALimit(t *testing.T) {
 	terms := brokertest.Terms()
-	terms.SegmentBytes, terms.DeliveryBytes = registry.MinSegmentBytes, registry.MinSegmentBytes+route.MaxProofBytes
+	terms.SegmentBytes, terms.DeliveryBytes = limit.LeastSegmentBytes, limit.LeastSegmentBytes+limit.ProofBytes
 	terms.PayloadBytes = terms.SegmentBytes - route.MaxMessageOverhead
 	f := newFixture(t, terms)
 	largest := int(terms.PayloadBytes)
@@ -132,7 +133,7 @@ func TestShippedTwoCarriersSharingANonce(t *testing.T) {
 // R13: neither time, nor blocks, nor the peer's other traffic prunes a segment.
 func TestShippedPayloadsPrunedBeforeDelivery(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	f.a.Do(withTimeout(txn.MaxTimeout, f.calls(0, "precious"))...)
+	f.a.Do(withTimeout(limit.Timeout, f.calls(0, "precious"))...)
 	for range 100 {
 		back := f.calls(0, "ok")
 		back[0].Peer.Ledger = "a"

@@ -3,6 +3,7 @@ package broker
 import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -87,7 +88,7 @@ func (s *state) routesWith(peer string) *peerRoutes {
 	if registered == nil {
 		return nil
 	}
-	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+route.MaxNameBytes), peer)), s.decoded.routeSlab.take()
+	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+limit.NameBytes), peer)), s.decoded.routeSlab.take()
 	*r = peerRoutes{
 		id: id, peer: registered,
 		ready: turns{queue: queue{tag: tagReady, owner: id}}, held: turns{queue: queue{tag: tagHeld, owner: id}},

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -24,7 +25,7 @@ func (f *fixture) jobs(lane uint8, count int, timeout time.Duration) []txn.Op {
 // yeses accepts every call that b offers on a lane after an index.
 func (f *fixture) yeses(shift txn.Shift, lane uint8, after uint64) (votes []txn.Op) {
 	status, calls, err := f.b.View().Inbox(&ferryv1.Pair{From: "a/app", To: "b/worker", Lane: uint32(lane)}, after,
-		txn.MaxBatchOps)
+		limit.BatchOps)
 	f.equal(err, nil)
 	for _, call := range calls {
 		votes = append(votes, txn.Op{

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -163,7 +164,7 @@ func (m *member) makeBlock(height uint64, ops []txn.Op, members map[string]*memb
 	delete(m.arriving, height)
 	for len(ops) > 0 {
 		m.sequence++
-		n := min(len(ops), txn.MaxBatchOps)
+		n := min(len(ops), limit.BatchOps)
 		batch := txn.Batch{Session: txn.Session{Signer: identity.Public(m.key)}, Sequence: m.sequence, Ops: ops[:n]}
 		txs, ops = append(txs, batch.Sign(target, m.key)), ops[n:]
 	}

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/network/tomlfile"
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // Limits of a scenario. They keep a slip of the finger from filling a machine before it is reported.
@@ -162,7 +162,7 @@ func (c *checker) network() {
 		within(c, path+"block_steps", group.BlockSteps, 1, 10_000_000)
 		within(c, path+"block_mib", group.BlockMiB, 1, 1024)
 		within(c, path+"gateways", group.Gateways, 1, mostGateways)
-		within(c, path+"key_window_s", group.KeyWindowS, registry.MinKeyWindowS, registry.MaxKeyWindowS)
+		within(c, path+"key_window_s", group.KeyWindowS, limit.LeastKeyWindowS, limit.KeyWindowS)
 		group.Engine, group.Validators = cmp.Or(group.Engine, EngineSim), cmp.Or(group.Validators, 4)
 		group.BlockSteps, group.BlockMiB = cmp.Or(group.BlockSteps, 20_000), cmp.Or(group.BlockMiB, 32)
 		group.Gateways = cmp.Or(group.Gateways, c.defaultGateways())

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -109,7 +110,7 @@ func (l *ledger) service(name, contract string) registry.Service {
 func (w *world) drawTerms(l *ledger) registry.Terms {
 	terms := registry.DefaultTerms(l.blockSteps, l.blockBytes, l.interval)
 	if w.chance(0.7) {
-		terms.PayloadBytes, terms.PairCalls = registry.MinPayloadBytes, oneOf[uint64](w, 1, 2, 5, 20)
+		terms.PayloadBytes, terms.PairCalls = limit.LeastPayloadBytes, oneOf[uint64](w, 1, 2, 5, 20)
 		terms.PairBytes = terms.PayloadBytes * oneOf[uint64](w, 1, 3, 40)
 		terms.RouteCalls, terms.RouteBytes = terms.PairCalls*oneOf[uint64](w, 2, 3, 8),
 			terms.PairBytes*oneOf[uint64](w, 2, 3, 8)

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -92,7 +93,7 @@ func (h *Host) proveKey(p *Publication) ([]byte, error) {
 	heights := p.roles.registry.Rotations
 	before, _ := slices.BinarySearch(heights, p.key.Height)
 	var rotations [][]byte
-	for _, height := range heights[max(0, before-route.MaxAnnouncedRotations):before] {
+	for _, height := range heights[max(0, before-limit.AnnouncedRotations):before] {
 		rotation, err := h.proveClaim(p, height, route.RotationTopic)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -18,9 +19,9 @@ const (
 	// 0.2%, and the destination can share a block between routes that finely.
 	readBytes = 4 << 20
 	// With its proof, a piece fits a Cosmos SDK chain's transaction, whatever the terms allow.
-	pieceBytes = registry.MaxSegmentBytes
+	pieceBytes = limit.SegmentBytes
 	// readSegments bounds the work of a read, when segments are tiny.
-	readSegments = route.MaxDeliverySegments
+	readSegments = limit.DeliverySegments
 )
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
@@ -68,7 +69,7 @@ func (h *Host) rebuild(
 		end    broker.Segment
 	)
 	// The terms promise that one segment always fits, so the first is taken without counting.
-	room := min(pieceBytes, int(peer.Send.DeliveryBytes)-route.MaxProofBytes)
+	room := min(pieceBytes, int(peer.Send.DeliveryBytes)-limit.ProofBytes)
 	for number := after + 1; number <= last; number++ {
 		segment, kept := p.Segment(peer.Name, number)
 		if room -= len(segment.Body) + binary.MaxVarintLen32; !kept || (room < 0 && len(bodies) > 0) {

@@ -9,6 +9,7 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -22,7 +23,7 @@ func (s memberService) Exchange(
 	if s.streams.paused.Load() {
 		return nil, s.unavailable()
 	}
-	if err := checkCount("offers", len(request.GetOffers()), member.MaxOffers); err != nil {
+	if err := checkCount("offers", len(request.GetOffers()), limit.RecordOffers); err != nil {
 		return nil, err
 	}
 	if err := checkCount("held records", len(request.GetHeld()), maxReadItems); err != nil {

@@ -16,6 +16,7 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -66,7 +67,7 @@ func (o *orders) add(order skip.Order) error {
 	o.adding.Lock()
 	defer o.adding.Unlock()
 	kept := o.inForce(order.Height, func(old skip.Order) bool { return old.Call != order.Call })
-	kept = append(kept[max(0, len(kept)+1-skip.MaxOrders):], order)
+	kept = append(kept[max(0, len(kept)+1-limit.BlockOrders):], order)
 	dir := filepath.Dir(o.path)
 	err := renameio.WriteFile(o.path, skip.Encode(kept...), 0o600, renameio.WithTempDir(dir))
 	if err := errors.Join(err, identity.SyncDir(dir)); err != nil {
@@ -130,7 +131,7 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 	return &memberv1.SkipResponse{}, nil
 }
 
-// maxOrderBytes holds the longest names and key, and lets skip.MaxOrders fit any engine's proposal.
+// maxOrderBytes holds the longest names and key, and lets limit.BlockOrders fit any engine's proposal.
 const maxOrderBytes = 1024
 
 // stuckRun names the run that has not returned, if there is one, and the order that would skip it, if any would.

@@ -17,9 +17,9 @@ import (
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // results are the receipts in a segment for the peer.
@@ -146,7 +146,7 @@ func TestAContractForAnyLedgerRunsOutOfGas(t *testing.T) {
 		for i := 0; string(call.Payload) == "spin" && i < 1_000_000; i++ {
 			ctx.Get("key")
 		}
-		ctx.Set("largest", make([]byte, txn.MaxPayloadBytes))
+		ctx.Set("largest", make([]byte, limit.PayloadBytes))
 		return []byte("done"), nil
 	}})
 	f.block(f.submit(f.peer.Call("desk", "spin")), f.submit(f.peer.Call("desk", "store")))

@@ -8,7 +8,7 @@ import (
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -55,7 +55,7 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 		return false
 	}
 	began, o := time.Now(), c.blockFor(planned)
-	c.fill(o, c.BlockSteps/2, min(c.BlockBytes/2, c.BlockBytes-registry.MaxDeliveryBytes))
+	c.fill(o, c.BlockSteps/2, min(c.BlockBytes/2, c.BlockBytes-limit.DeliveryBytes))
 	// Queued work takes three quarters of its claim on the block, so what arrives last still has turns (R9).
 	o.execution.Work(c.BlockSteps*3/8, c.BlockBytes/2)
 	o.worked += time.Since(began)

@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -142,14 +142,14 @@ func TestWorkAheadKeepsEachHalfOfTheBlock(t *testing.T) {
 // R9: the terms may allow a delivery of over half a block, which calls that came first must not keep out for ever.
 func TestWorkAheadLeavesRoomForTheLargestDelivery(t *testing.T) {
 	f := newFixture(t)
-	f.BlockBytes = registry.MaxDeliveryBytes
+	f.BlockBytes = limit.DeliveryBytes
 	bank := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "bank"}, brokertest.Spec{Name: "port"})[0]
 	f.Genesis.Peers[0].Root = bank.View().Registry().Root
 	c, slot := f.busy()
 	large := func(prefix string, n int) []txn.Op {
 		calls := sends(prefix, n)
 		for i := range calls {
-			calls[i].Body = make([]byte, txn.MaxPayloadBytes)
+			calls[i].Body = make([]byte, limit.PayloadBytes)
 		}
 		return calls
 	}

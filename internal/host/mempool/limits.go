@@ -3,7 +3,7 @@ package mempool
 import (
 	"cmp"
 
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -44,12 +44,12 @@ func (c Config) share(blocks, parts int) load {
 
 // MaxBatchOps bounds a batch so that it fits the part of a block that queued work cannot claim, and
 // so that one which does not fit leaves little of a block unused.
-func (c Config) MaxBatchOps() int { return min(txn.MaxBatchOps, max(1, c.BlockSteps/8)) }
+func (c Config) MaxBatchOps() int { return min(limit.BatchOps, max(1, c.BlockSteps/8)) }
 
 // MaxBatchBytes is the half of a block that deliveries cannot claim, or what the largest payload needs.
 func (c Config) MaxBatchBytes() int {
-	return min(cmp.Or(c.BatchBytes, c.BlockBytes), c.BlockBytes, registry.MaxDeliveryBytes,
-		max(c.BlockBytes/2, txn.MaxPayloadBytes+1024))
+	return min(cmp.Or(c.BatchBytes, c.BlockBytes), c.BlockBytes, limit.DeliveryBytes,
+		max(c.BlockBytes/2, limit.PayloadBytes+1024))
 }
 
 func (p *Pool) signerFull(s *signer) bool { return !s.below(p.config.share(queueBlocks, 1)) }

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -86,7 +87,7 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 	}
 	must(t, book.keep(sound, list(0, 10, 20, 30)))
 	must(t, book.keep(sound, list(0, 10)))
-	must(t, book.keep(liar, list(route.MaxAttestationBytes, 99)))
+	must(t, book.keep(liar, list(limit.AttestationBytes, 99)))
 	expect(1, "[10]")
 	expect(20, "[20]")
 	expect(21, "[30]")

@@ -19,7 +19,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 const (
@@ -150,7 +150,7 @@ func (b *Book) handoversFrom(peer string, height uint64) (untrusted [][]byte) {
 	for _, list := range lists {
 		handovers := readList(filepath.Join(b.listsOf(peer), list.Name())).GetHandovers()
 		at := slices.IndexFunc(handovers, func(h *sightingv1.Handover) bool { return h.GetHeight() >= height })
-		if at >= 0 && len(handovers[at].GetAttestation()) <= route.MaxAttestationBytes {
+		if at >= 0 && len(handovers[at].GetAttestation()) <= limit.AttestationBytes {
 			untrusted = append(untrusted, handovers[at].GetAttestation())
 		}
 	}

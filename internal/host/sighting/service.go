@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // mostAttestations bounds an answer: one for each kept root, and a handover from each of several nodes.
@@ -69,6 +69,6 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, next uin
 func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
 	return rpc.NewMuxClient(rpc.ClientConfig{
 		Address: node.Address, Server: node.Key, Key: key,
-		MaxMessageBytes: mostAttestations * (route.MaxAttestationBytes + 8),
+		MaxMessageBytes: mostAttestations * (limit.AttestationBytes + 8),
 	})
 }

@@ -13,7 +13,7 @@ import (
 // These bound the work of reading a record's description.
 const (
 	// maxTerms counts keys and values. A gateway is seven in over 100 bytes, so a sound record reaches
-	// member.MaxBytes first.
+	// limit.RecordBytes first.
 	maxTerms = 8192
 	// maxKeyNames keeps the work linear, since the decoder compares each key with the others of its table. A sound
 	// record has some fifty, and one for each contract.

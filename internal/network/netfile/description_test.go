@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -62,7 +63,7 @@ func TestR20ADescriptionHasFewDifferentKeys(t *testing.T) {
 func TestR20TheLargestSoundRecordIsRead(t *testing.T) {
 	_, network := generateMember(t, "b")
 	part := network.Part("b")
-	for l := &part.Ledgers[0]; len(part.Describe("b").Encode()) < member.MaxBytes-200; {
+	for l := &part.Ledgers[0]; len(part.Describe("b").Encode()) < limit.RecordBytes-200; {
 		number := len(l.Gateways) + 1
 		l.Gateways = append(l.Gateways, netfile.Gateway{
 			Name: fmt.Sprint("b.", number), Address: fmt.Sprint("h:", number), Key: identity.Public(identity.NewKey()),

@@ -4,7 +4,7 @@ import (
 	"encoding/base64"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // Ferry's own engines. A ledger that has a TrustRoot may name any other, which an adapter then serves.
@@ -73,8 +73,8 @@ func (c *checker) engine(at string, l *Ledger) {
 	case traits.Attached:
 		c.add(at+"engine", CheckName(l.Engine))
 		c.add(at+"trust_root.kind", CheckName(l.TrustRoot.Kind))
-		if size := len(l.TrustRoot.Data); size == 0 || size > route.MaxRootBytes {
-			c.addf(at+"trust_root.data", "has %d bytes: want 1 to %d", size, route.MaxRootBytes)
+		if size := len(l.TrustRoot.Data); size == 0 || size > limit.RootBytes {
+			c.addf(at+"trust_root.data", "has %d bytes: want 1 to %d", size, limit.RootBytes)
 		}
 		if len(l.Validators)+len(l.Rotations) > 0 {
 			c.addf(at+"validators", "must be left out, with any rotations: the trust_root takes their place")

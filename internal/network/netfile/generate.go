@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // AppToken names the token that Generate makes for each ledger, scoped to all its services.
@@ -107,8 +108,8 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	l.Seed = cmp.Or(l.Seed, rand.Int64N(1<<53))
 	l.GenesisUnixMS = cmp.Or(l.GenesisUnixMS, time.Now().UnixMilli())
 	l.Admin = s.key(s.layout.AdminKey(l.Name))
-	if plan.ValidatorCount < 0 || plan.ValidatorCount > maxValidators || plan.GatewayCount < 0 {
-		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", maxValidators)
+	if plan.ValidatorCount < 0 || plan.ValidatorCount > limit.Validators || plan.GatewayCount < 0 {
+		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", limit.Validators)
 	}
 	traits, nodes := l.Traits(), cmp.Or(plan.ValidatorCount, 4)
 	var validators []ed25519.PrivateKey

@@ -10,6 +10,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -95,8 +96,8 @@ func (n *Network) Describe(name string) *member.Record {
 
 // CheckPart returns an error unless a record can hold the member's part.
 func (n *Network) CheckPart(name string) error {
-	if len(n.Relays) > member.MaxRelays {
-		return fmt.Errorf("%s has %d relays, and a member may have %d", name, len(n.Relays), member.MaxRelays)
+	if len(n.Relays) > limit.MemberRelays {
+		return fmt.Errorf("%s has %d relays, and a member may have %d", name, len(n.Relays), limit.MemberRelays)
 	}
 	var mistakes []error
 	for _, p := range n.Processes() {

@@ -11,27 +11,23 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
-	maxValidators = 256
-	maxEdition    = 1 << 30
-	maxReported   = 20
-	hourMS        = 3_600_000
+	maxEdition  = 1 << 30
+	maxReported = 20
+	hourMS      = 3_600_000
 )
 
-var (
-	// A name is also a file's name and a command's argument, so it cannot start with a dot or a dash.
-	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-)
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // CheckName returns an error unless name can name a network, ledger, process, service or token.
 func CheckName(name string) error {
-	if len(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("%.80q is not a name: want 1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a "+
-			"letter or digit", name)
+	if !route.ValidName(name) {
+		return fmt.Errorf("%.80q is not a name: want %s", name, route.NameRule)
 	}
 	return nil
 }
@@ -116,7 +112,7 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	c.within(at+"block_steps", int64(l.BlockSteps), 2, 10_000_000)
 	c.within(at+"block_mib", int64(l.BlockMiB), 1, 1024)
 	if l.KeyWindowS != 0 {
-		c.within(at+"key_window_s", l.KeyWindowS, registry.MinKeyWindowS, registry.MaxKeyWindowS)
+		c.within(at+"key_window_s", l.KeyWindowS, limit.LeastKeyWindowS, limit.KeyWindowS)
 	}
 	c.within(at+"genesis_unix_ms", l.GenesisUnixMS, 0, 1<<43)
 	return len(c.mistakes) == before
@@ -136,8 +132,8 @@ func (c *checker) validators(at string, l *Ledger) {
 		return
 	}
 	count := func(field string, keys []identity.PublicKey) {
-		if len(keys) == 0 || len(keys) > maxValidators {
-			c.addf(field, "has %d keys: want 1 to %d", len(keys), maxValidators)
+		if len(keys) == 0 || len(keys) > limit.Validators {
+			c.addf(field, "has %d keys: want 1 to %d", len(keys), limit.Validators)
 		}
 	}
 	count(at+"validators", l.Validators)

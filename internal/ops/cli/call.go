@@ -18,7 +18,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 func (a *app) callCommand() *cobra.Command {
@@ -93,15 +93,15 @@ func (a *app) checkCall(from, to string, call client.Call) error {
 		return usageError{fmt.Errorf("%q is not a service: want LEDGER/SERVICE", to)}
 	case destination == source.Name:
 		return usageError{errors.New("a call goes to a service on another ledger")}
-	case call.Timeout < time.Millisecond || call.Timeout > txn.MaxTimeout:
-		return usageError{fmt.Errorf("--timeout must be from 1ms to %v", txn.MaxTimeout)}
+	case call.Timeout < time.Millisecond || call.Timeout > limit.Timeout:
+		return usageError{fmt.Errorf("--timeout must be from 1ms to %v", limit.Timeout)}
 	}
 	return cmp.Or(checkKey(cmp.Or(call.Key, "random")), checkKey(cmp.Or(call.After, "none")))
 }
 
 func checkKey(key string) error {
-	if key == "" || len(key) > txn.MaxKeyBytes || !utf8.ValidString(key) {
-		return usageError{fmt.Errorf("%.40q is not a key: want 1 to %d bytes of UTF-8", key, txn.MaxKeyBytes)}
+	if key == "" || len(key) > limit.KeyBytes || !utf8.ValidString(key) {
+		return usageError{fmt.Errorf("%.40q is not a key: want 1 to %d bytes of UTF-8", key, limit.KeyBytes)}
 	}
 	return nil
 }
@@ -127,7 +127,7 @@ func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error)
 	read := make(chan error, 1)
 	go func() {
 		var err error
-		payload, err = io.ReadAll(io.LimitReader(input, txn.MaxPayloadBytes+1))
+		payload, err = io.ReadAll(io.LimitReader(input, limit.PayloadBytes+1))
 		read <- err
 	}()
 	select {
@@ -138,8 +138,8 @@ func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error)
 			return nil, err
 		}
 	}
-	if len(payload) > txn.MaxPayloadBytes {
-		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", txn.MaxPayloadBytes),
+	if len(payload) > limit.PayloadBytes {
+		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", limit.PayloadBytes),
 			"send the document's hash in its place")
 	}
 	return payload, nil

@@ -7,6 +7,7 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -61,7 +62,7 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 		}
 		if ours := f.current.Record(theirs.Name); theirs.Follows(ours) == nil && theirs.Verify() == nil {
 			f.heard[theirs.Name], learned = theirs, true
-		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < member.MaxOffers {
+		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < limit.RecordOffers {
 			offer.Offers = append(offer.Offers, ours.Encode())
 		}
 	}

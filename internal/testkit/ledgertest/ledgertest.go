@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -160,7 +161,7 @@ func (w *World) members() registry.Genesis {
 
 func (w *World) peer(name string, root route.TrustRoot) registry.Peer {
 	// The smallest segments and deliveries that terms allow make a backlog of many pieces cheap.
-	terms := registry.DefaultTerms(w.BlockSteps, 2*(registry.MinSegmentBytes+route.MaxProofBytes), time.Millisecond)
+	terms := registry.DefaultTerms(w.BlockSteps, 2*(limit.LeastSegmentBytes+limit.ProofBytes), time.Millisecond)
 	return registry.Peer{Name: name, Root: root, Send: terms, Accept: terms}
 }
 

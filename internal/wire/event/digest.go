@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -40,7 +41,7 @@ func rewrite(section []byte, bare func(out []byte, in *codec.Reader) []byte) []b
 // bareResults keeps a detail only if it is a Send handler's error.
 func bareResults(out []byte, in *codec.Reader) []byte {
 	out = txn.ReadSession(in).Append(out)
-	sequence, count := in.Uint(), in.UpTo(txn.MaxBatchOps)
+	sequence, count := in.Uint(), in.UpTo(limit.BatchOps)
 	out = codec.AppendUints(out, sequence, count)
 	var result Result
 	for range count {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -88,7 +89,7 @@ func (b *BatchResult) AppendTo(section []byte) []byte {
 func Results(section []byte) iter.Seq2[BatchResult, error] {
 	return records(section, func(r *codec.Reader) BatchResult {
 		batch := BatchResult{
-			Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(txn.MaxBatchOps)),
+			Session: txn.ReadSession(r), Sequence: r.Uint(), Results: make([]Result, r.UpTo(limit.BatchOps)),
 		}
 		for i := range batch.Results {
 			batch.Results[i].read(r)

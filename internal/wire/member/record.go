@@ -17,18 +17,13 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
 	// Tag is a record's first byte, which tells it from other transactions.
 	Tag = 5
-	// MaxRelays bounds one member's share of the roster, and of every ledger's connections.
-	MaxRelays = 16
-	// MaxBytes bounds an encoded record. It has room for about 200 nodes.
-	MaxBytes = 64 << 10
-	// MaxOffers bounds the records in one request, and so the signatures that a stranger can have a node check.
-	MaxOffers = 64
 
 	domain = "ferry/member/v1"
 )
@@ -102,8 +97,8 @@ func (r *Record) ID() uint64 {
 
 // Decode checks all but the signature. The record shares raw's memory.
 func Decode(raw []byte) (*Record, error) {
-	if len(raw) > MaxBytes {
-		return nil, fmt.Errorf("a member's record of %d bytes is over the limit of %d", len(raw), MaxBytes)
+	if len(raw) > limit.RecordBytes {
+		return nil, fmt.Errorf("a member's record of %d bytes is over the limit of %d", len(raw), limit.RecordBytes)
 	}
 	in := codec.NewReader(raw)
 	in.Expect(string(rune(Tag)))
@@ -111,7 +106,7 @@ func Decode(raw []byte) (*Record, error) {
 		Network: in.Text(), Name: in.Text(), Number: in.Uint(), Key: in.Hash(),
 		Standing: Standing(in.UpTo(uint64(Retired))),
 	}
-	for range in.UpTo(MaxRelays) {
+	for range in.UpTo(limit.MemberRelays) {
 		relay := Relay{in.Text(), in.Hash()}
 		if !route.ValidName(relay.Name) || !Owns(r.Name, relay.Name) || relay.Key == [32]byte{} {
 			in.Fail()

@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// How long a ledger remembers a dated key after its call has ended, in seconds (R7).
-const (
-	DefaultKeyWindowS = 3600
-	// MinKeyWindowS leaves a key the time to reach its block.
-	MinKeyWindowS = 10
-	MaxKeyWindowS = 366 * 24 * 3600
-)
+// DefaultKeyWindowS is how long a ledger remembers a dated key after its call has ended, in seconds (R7).
+const DefaultKeyWindowS = 3600
 
 // KeyWindow is how long a dated key is remembered after its call has ended.
 func (r *Registry) KeyWindow() time.Duration {
@@ -20,8 +17,8 @@ func (r *Registry) KeyWindow() time.Duration {
 }
 
 func (r *Registry) validateKeyWindow() error {
-	if r.KeyWindowS != 0 && (r.KeyWindowS < MinKeyWindowS || r.KeyWindowS > MaxKeyWindowS) {
-		return fmt.Errorf("the key window is %d s, and must be between %d s and 366 days", r.KeyWindowS, MinKeyWindowS)
+	if r.KeyWindowS != 0 && (r.KeyWindowS < limit.LeastKeyWindowS || r.KeyWindowS > limit.KeyWindowS) {
+		return fmt.Errorf("the key window is %d s, and must be between %d s and 366 days", r.KeyWindowS, limit.LeastKeyWindowS)
 	}
 	return nil
 }

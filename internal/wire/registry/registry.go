@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // DefaultStallLimit is how long a call may be not ready, unless its service says otherwise (R5).
@@ -144,7 +144,7 @@ func (t Token) name() string   { return t.Name }
 func (p Peer) validate() error { return errors.Join(p.Send.Validate(), p.Accept.Validate()) }
 
 func (s Service) validate() error {
-	if s.StallLimitMs < 0 || s.StallLimitMs > txn.MaxTimeout.Milliseconds() {
+	if s.StallLimitMs < 0 || s.StallLimitMs > limit.Timeout.Milliseconds() {
 		return errors.New("the stall limit must be between 0 and 7 days")
 	}
 	for _, caller := range s.Callers {

@@ -4,21 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// The most that terms may allow, and the least room that a segment needs.
-const (
-	MaxSegmentBytes  = 512 << 10
-	MaxDeliveryBytes = 4 << 20
-	// MinSegmentBytes leaves room for a rotation.
-	MinSegmentBytes = 2 * route.MaxRootBytes
-	// MinPayloadBytes leaves room for the text that explains a rollback.
-	MinPayloadBytes = 256
-
-	maxWindow = 1 << 40
-)
+const maxWindow = 1 << 40
 
 // Terms is what one ledger accepts from another.
 type Terms struct {
@@ -40,10 +30,10 @@ type Terms struct {
 // transactions may be as large as a block.
 func DefaultTerms(blockSteps, blockBytes int, interval time.Duration) Terms {
 	intervalMs := uint64(max(interval.Milliseconds(), 1))
-	delivery := uint64(min(MaxDeliveryBytes, max(blockBytes/2, MinSegmentBytes+route.MaxProofBytes)))
-	segment := min(MaxSegmentBytes, delivery-route.MaxProofBytes)
+	delivery := uint64(min(limit.DeliveryBytes, max(blockBytes/2, limit.LeastSegmentBytes+limit.ProofBytes)))
+	segment := min(limit.SegmentBytes, delivery-limit.ProofBytes)
 	return Terms{
-		PayloadBytes: min(txn.MaxPayloadBytes, segment-route.MaxMessageOverhead), SegmentBytes: segment,
+		PayloadBytes: min(limit.PayloadBytes, segment-route.MaxMessageOverhead), SegmentBytes: segment,
 		DeliveryBytes: delivery,
 		PairCalls:     1 << 18, PairBytes: 128 << 20, RouteCalls: 1 << 20, RouteBytes: 512 << 20,
 		IntakeMessages: max(1, uint64(blockSteps)*1000/intervalMs),
@@ -58,12 +48,12 @@ type term struct {
 
 func (t Terms) list() []term {
 	return []term{
-		{"segment_bytes", t.SegmentBytes, MinSegmentBytes, MaxSegmentBytes},
+		{"segment_bytes", t.SegmentBytes, limit.LeastSegmentBytes, limit.SegmentBytes},
 		{
-			"payload_bytes", t.PayloadBytes, MinPayloadBytes,
-			min(txn.MaxPayloadBytes, t.SegmentBytes-route.MaxMessageOverhead),
+			"payload_bytes", t.PayloadBytes, limit.LeastPayloadBytes,
+			min(limit.PayloadBytes, t.SegmentBytes-route.MaxMessageOverhead),
 		},
-		{"delivery_bytes", t.DeliveryBytes, t.SegmentBytes + route.MaxProofBytes, MaxDeliveryBytes},
+		{"delivery_bytes", t.DeliveryBytes, t.SegmentBytes + limit.ProofBytes, limit.DeliveryBytes},
 		{"pair_calls", t.PairCalls, 1, maxWindow},
 		{"pair_bytes", t.PairBytes, t.PayloadBytes, maxWindow},
 		// A service may hold half a route, and that must fit a full pair.

@@ -11,12 +11,8 @@ import (
 	"tidewater.example/ferry/internal/wire/merkle"
 )
 
-const (
-	// DeliveryTag is a delivery's first byte, which tells it from other transactions and later formats.
-	DeliveryTag = 1
-	// MaxDeliverySegments bounds the segments of one delivery.
-	MaxDeliverySegments = 4096
-)
+// DeliveryTag is a delivery's first byte, which tells it from other transactions and later formats.
+const DeliveryTag = 1
 
 // EncodeDelivery encodes consecutive segments' bodies, the link before the first, and the proof of
 // the last one's seal.

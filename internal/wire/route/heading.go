@@ -1,6 +1,9 @@
 package route
 
-import "tidewater.example/ferry/internal/wire/codec"
+import (
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
+)
 
 // Heading is the part of a delivery that relays can read: where its segments start and end, and the
 // proof of the last one's seal.
@@ -22,7 +25,7 @@ func AppendHeading(out []byte, start Hash, proof Proof, segments int) []byte {
 // ReadHeading decodes what AppendHeading wrote. At least a byte must follow for each segment.
 func ReadHeading(r *codec.Reader) Heading {
 	h := Heading{Start: Cursor{Link: r.Hash()}, Proof: ReadProof(r)}
-	count := r.UpTo(uint64(min(MaxDeliverySegments, r.Len())))
+	count := r.UpTo(uint64(min(limit.DeliverySegments, r.Len())))
 	var err error
 	if h.Seal, err = DecodeSeal(h.Proof.Statement); err != nil || count == 0 || count > h.Seal.Head.Segment {
 		r.Fail()

@@ -6,14 +6,11 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
-const (
-	// AnnouncementTag is an announcement's first byte, which tells it from other transactions.
-	AnnouncementTag = 3
-	// MaxAnnouncedRotations bounds the signatures that one announcement makes a ledger check.
-	MaxAnnouncedRotations = 8
-)
+// AnnouncementTag is an announcement's first byte, which tells it from other transactions.
+const AnnouncementTag = 3
 
 // PublicKey is the X25519 key to which deliveries for a ledger are encrypted. Zero is none.
 type PublicKey [32]byte
@@ -79,7 +76,7 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 	if r.Byte() != AnnouncementTag {
 		r.Fail()
 	}
-	a := &Announcement{rotations: make([][]byte, r.UpTo(MaxAnnouncedRotations))}
+	a := &Announcement{rotations: make([][]byte, r.UpTo(limit.AnnouncedRotations))}
 	for i := range a.rotations {
 		a.rotations[i] = r.Bytes()
 	}

@@ -3,10 +3,8 @@ package route
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 )
-
-// MaxNameBytes bounds the name of a network, ledger, service or node.
-const MaxNameBytes = 64
 
 // NameRule describes ValidName, for error messages.
 const NameRule = "1 to 64 of a-z, 0-9, '.', '_' and '-', starting with a letter or digit"
@@ -20,7 +18,7 @@ func ValidName(name string) bool {
 			return false
 		}
 	}
-	return len(name) > 0 && len(name) <= MaxNameBytes
+	return len(name) > 0 && len(name) <= limit.NameBytes
 }
 
 // Pair names a pair within its route. From is always the caller, in a receipt too.
@@ -52,7 +50,7 @@ const (
 )
 
 // MaxMessageOverhead bounds what a message adds to its Body in a segment: length, kind, pair, index and deadline.
-const MaxMessageOverhead = 5 + 1 + 2*(1+MaxNameBytes) + 1 + 10 + 10
+const MaxMessageOverhead = 5 + 1 + 2*(1+limit.NameBytes) + 1 + 10 + 10
 
 // Message is one entry of a segment. It names no ledger: both come from the seal (R2).
 type Message struct {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // A Credential is an attestation, and the root that is to have made it.
@@ -39,7 +40,7 @@ func (v *Verifiers) unknown(kind string, untrusted []Credential) (fresh []Creden
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range untrusted {
-		if c.Root.Kind == kind && len(c.Attestation) <= MaxAttestationBytes && v.recall(c.digest()) == nil {
+		if c.Root.Kind == kind && len(c.Attestation) <= limit.AttestationBytes && v.recall(c.digest()) == nil {
 			fresh = append(fresh, c)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -17,8 +18,6 @@ import (
 const (
 	// FirstRules is the first version of the rules that obeys orders.
 	FirstRules = 3
-	// MaxOrders bounds those of one block, and so the signatures that its proposer can have checked.
-	MaxOrders = 32
 	// Reach is how many blocks from its height an order holds. A stuck block was never decided, and the one that
 	// takes its place may lack the call, which a relay or gateway then brings again.
 	Reach = 4096
@@ -97,9 +96,9 @@ func Encode(orders ...Order) (out []byte) {
 	return out
 }
 
-// Decode accepts any bytes, and returns the orders before the first fault, up to MaxOrders. It checks no signature.
+// Decode accepts any bytes, and returns the orders before the first fault, up to limit.BlockOrders. It checks no signature.
 func Decode(encoded []byte) (orders []Order) {
-	for r := codec.NewReader(encoded); r.Len() > 0 && len(orders) < MaxOrders; {
+	for r := codec.NewReader(encoded); r.Len() > 0 && len(orders) < limit.BlockOrders; {
 		var o Order
 		o.Height, o.Index, o.Pair.Lane = r.Uint(), r.Uint(), uint8(r.UpTo(math.MaxUint8))
 		from, to := &o.Pair.From, &o.Pair.To

@@ -7,16 +7,13 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // A dated key is DatedKeyPrefix, Unix seconds in decimal, a dot, and anything that makes it unique (R7).
 const (
 	DatedKeyPrefix = BrokerKeyPrefix + "t"
-	// MaxKeyLead is how far a key's date may be ahead of the block that saves its call.
-	MaxKeyLead = time.Minute
-	// MaxKeyLag is how long after its date a call may settle and still be forgotten. With MaxKeyLead it
-	// bounds the blocks that a search for a forgotten key reads.
-	MaxKeyLag = 2 * time.Minute
 
 	// maxDateDigits keeps a date within five bytes.
 	maxDateDigits = 12
@@ -74,5 +71,5 @@ const SessionWindow = 24 * time.Hour
 
 // SettledNearDate reports whether a call that settles at this time may be forgotten.
 func SettledNearDate(dateMs, settledMs int64) bool {
-	return dateMs <= settledMs+MaxKeyLead.Milliseconds() && settledMs <= dateMs+MaxKeyLag.Milliseconds()
+	return dateMs <= settledMs+limit.KeyLead.Milliseconds() && settledMs <= dateMs+limit.KeyLag.Milliseconds()
 }

@@ -9,15 +9,13 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Limits on one operation.
 const (
-	MaxKeyBytes     = 128
-	MaxPayloadBytes = 256 << 10
-	DefaultTimeout  = 10 * time.Minute
-	MaxTimeout      = 7 * 24 * time.Hour
+	// DefaultTimeout is for a call that names none.
+	DefaultTimeout = 10 * time.Minute
 	// BrokerKeyPrefix starts the keys that the broker gives to handlers' sends, and dated keys.
 	BrokerKeyPrefix = "~"
 )
@@ -62,14 +60,14 @@ type Op struct {
 
 // Validate makes every check that needs no state. One invalid operation spoils its whole batch.
 func (op *Op) Validate() error {
-	if len(op.Body) > MaxPayloadBytes {
-		return fmt.Errorf("%d bytes is over the limit of %d for a payload or result", len(op.Body), MaxPayloadBytes)
+	if len(op.Body) > limit.PayloadBytes {
+		return fmt.Errorf("%d bytes is over the limit of %d for a payload or result", len(op.Body), limit.PayloadBytes)
 	}
 	switch op.Kind {
 	case Admin:
 		return nil
 	case Send:
-		if op.Timeout < 0 || op.Timeout > MaxTimeout {
+		if op.Timeout < 0 || op.Timeout > limit.Timeout {
 			return errors.New("the timeout must be between 0 and 7 days")
 		}
 		if op.After != "" {
@@ -98,8 +96,8 @@ func (op *Op) Validate() error {
 }
 
 func checkKey(key string) error {
-	if key == "" || len(key) > MaxKeyBytes || !utf8.ValidString(key) {
-		return fmt.Errorf("a key is 1 to %d bytes of UTF-8", MaxKeyBytes)
+	if key == "" || len(key) > limit.KeyBytes || !utf8.ValidString(key) {
+		return fmt.Errorf("a key is 1 to %d bytes of UTF-8", limit.KeyBytes)
 	}
 	return nil
 }
@@ -154,7 +152,7 @@ func (op *Op) read(r *codec.Reader) {
 	switch op.Kind = Kind(r.Byte()); op.Kind {
 	case Send:
 		op.Service, op.Key, op.After = r.Text(), r.Text(), r.Text()
-		op.Timeout = time.Duration(r.UpTo(uint64(MaxTimeout.Milliseconds()))) * time.Millisecond
+		op.Timeout = time.Duration(r.UpTo(uint64(limit.Timeout.Milliseconds()))) * time.Millisecond
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Withdraw, Cancel:
 		op.Service, op.Key = r.Text(), r.Text()

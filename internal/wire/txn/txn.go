@@ -14,6 +14,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -21,8 +22,6 @@ import (
 const (
 	// BatchTag is a batch's first byte.
 	BatchTag = 2
-	// MaxBatchOps bounds the operations of one batch.
-	MaxBatchOps = 4096
 	// BatchOverhead bounds what a batch adds to its operations.
 	BatchOverhead = 1 + ed25519.PublicKeySize + 16 + 10 + 2 + ed25519.SignatureSize
 
@@ -137,7 +136,7 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 	}
 	r := codec.NewReader(raw)
 	batch := readHead(&r)
-	batch.Ops = make([]Op, r.UpTo(uint64(min(MaxBatchOps, r.Len()))))
+	batch.Ops = make([]Op, r.UpTo(uint64(min(limit.BatchOps, r.Len()))))
 	for i := range batch.Ops {
 		batch.Ops[i].read(&r)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -24,8 +25,6 @@ const (
 	ChainPrefix = "ferry-"
 	// Power is every validator's voting power.
 	Power = 10
-	// MaxValidators keeps an attestation, at 76 bytes a signature, well within route.MaxAttestationBytes.
-	MaxValidators = 256
 )
 
 // Root is the trust root of a set of validators: their keys in ascending order.
@@ -63,8 +62,8 @@ type Verifier struct{}
 
 // CheckRoot refuses an empty or oversized set, a repeated key, and a key that anyone could sign for.
 func (Verifier) CheckRoot(root []byte) error {
-	if len(root) > MaxValidators*ed25519.PublicKeySize {
-		return fmt.Errorf("a CometBFT ledger has at most %d validators", MaxValidators)
+	if len(root) > limit.Validators*ed25519.PublicKeySize {
+		return fmt.Errorf("a CometBFT ledger has at most %d validators", limit.Validators)
 	}
 	return quorum.Verifier{}.CheckRoot(root)
 }

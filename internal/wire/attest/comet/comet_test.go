@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -106,7 +107,7 @@ func (c chain) attest(t testing.TB, header *types.Header, edit func(*types.Vote)
 }
 
 func TestHeaderAttestsTheBlockBeforeIt(t *testing.T) {
-	for _, size := range []int{1, 2, 3, 4, 5, 6, 7, 10, comet.MaxValidators} {
+	for _, size := range []int{1, 2, 3, 4, 5, 6, 7, 10, limit.Validators} {
 		c := newChain(0, size)
 		attestation := c.attest(t, c.header(), nil)
 		got, err := comet.Verifier{}.Verify(c.root.Data, attestation)
@@ -114,7 +115,7 @@ func TestHeaderAttestsTheBlockBeforeIt(t *testing.T) {
 			got != want {
 			t.Errorf("%d validators: got %v, %v", size, got, err)
 		}
-		if len(attestation) > route.MaxAttestationBytes {
+		if len(attestation) > limit.AttestationBytes {
 			t.Errorf("%d validators: %d bytes", size, len(attestation))
 		}
 	}
@@ -199,7 +200,7 @@ func TestCheckRoot(t *testing.T) {
 	}
 	for name, root := range map[string][]byte{
 		"empty": nil, "repeated": bytes.Repeat(good[:32], 2), "zero key": make([]byte, 32),
-		"too many": newChain(0, comet.MaxValidators+1).root.Data,
+		"too many": newChain(0, limit.Validators+1).root.Data,
 	} {
 		if (comet.Verifier{}).CheckRoot(root) == nil {
 			t.Errorf("%s: accepted", name)

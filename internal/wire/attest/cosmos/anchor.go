@@ -15,7 +15,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // The log's head is under HeadKey in the store StoreName.
@@ -25,7 +25,7 @@ const (
 )
 
 // MaxAnchorBytes leaves room in an attestation for the longest path.
-const MaxAnchorBytes = route.MaxAttestationBytes - (maxPath+2)*tlog.HashSize
+const MaxAnchorBytes = limit.AttestationBytes - (maxPath+2)*tlog.HashSize
 
 // Head is the state of the log: the number of blocks in it, and the root of their tree.
 type Head struct {

@@ -28,7 +28,7 @@ import (
 const (
 	// Kind is the route.TrustRoot.Kind that this package verifies.
 	Kind = "cosmos"
-	// MaxValidators keeps an attestation, at 120 bytes a validator, within route.MaxAttestationBytes.
+	// MaxValidators keeps an attestation, at 120 bytes a validator, within limit.AttestationBytes.
 	MaxValidators = 400
 )
 
