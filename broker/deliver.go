@@ -196,7 +196,7 @@ func (b *Block) vetRotation(r *peerRoutes, encoded []byte, last bool) error {
 		return errors.New("a rotation is malformed or not the last message")
 	}
 	// Validators' builds may differ in their verifiers for other kinds.
-	if b.settings.versions.Rules >= 3 && root.Kind != r.peer.Root.Kind {
+	if b.settings.versions.Rules >= sameKindRules && root.Kind != r.peer.Root.Kind {
 		return errors.New("a rotation changes the kind of trust root")
 	}
 	return b.broker.config.Verifier.CheckRoot(root)

@@ -117,7 +117,7 @@ func (h *handlerContext) run(handler func() error) *failure {
 func (h *handlerContext) commit() {
 	b := h.block
 	// An engine's digest may follow the order of writes, and a handler that ranges over a map must not change that.
-	if len(h.writes) > 1 && b.settings.versions.Rules >= 3 {
+	if len(h.writes) > 1 && b.settings.versions.Rules >= sortingRules {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	}
 	for _, w := range h.writes {

@@ -56,7 +56,7 @@ type pair struct {
 const pairSlots, holdBits = 2, 4
 
 // usesSlots reports whether the block may fill a pair's slots.
-func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= 3 }
+func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= slotRules }
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))

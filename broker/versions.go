@@ -20,6 +20,14 @@ const (
 	NewestRules = 3
 )
 
+// Each of these is the first version of the rules that does what it names.
+const (
+	slotRules      = 3 // keeps a quiet pair's open calls in the pair's own record
+	sortingRules   = 3 // makes a handler's writes in the order of their keys
+	sameKindRules  = 3 // refuses a rotation to another kind of trust root
+	placelessRules = 3 // words a contract's error without its place in the source
+)
+
 // BuildWith lists the versions that this program can run, given its contracts.
 func BuildWith(contracts map[string]contract.Contract) registry.Build {
 	build := registry.Build{Contracts: map[string][]uint32{}}

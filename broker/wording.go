@@ -17,7 +17,7 @@ type wording struct {
 }
 
 func (b *Block) wording() wording {
-	return wording{placeless: b.settings.versions.Rules >= 3 || b.env.PlacelessErrors}
+	return wording{placeless: b.settings.versions.Rules >= placelessRules || b.env.PlacelessErrors}
 }
 
 func (w wording) of(text string) string {

@@ -10,6 +10,7 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -97,7 +98,8 @@ func (s *session) take(
 	}
 	records := make([]*ledgerv1.Block, len(changes))
 	for i, change := range changes {
-		if records[i] = change.GetRecord(); !chained(records[i]) && !found.migrating {
+		records[i] = change.GetRecord()
+		if !chained(records[i]) {
 			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
 		}
 	}
@@ -112,18 +114,12 @@ func (s *session) take(
 	if err != nil {
 		return err
 	}
-	if attested < len(records) || found.rotated && !found.migrating {
+	if attested < len(records) || found.rotated {
 		if err := s.confirmChain(ctx, source, first, previous, records); err != nil {
 			return err
 		}
 	}
-	copies := copies{}
 	for i, change := range changes {
-		if !chained(change.GetRecord()) {
-			if err := s.confirmUnchained(ctx, source, found, copies, change); err != nil {
-				return fmt.Errorf("block %d: %w", first+uint64(i), err)
-			}
-		}
 		if err := s.commit(previous, change, i < attested); err != nil {
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}
@@ -145,7 +141,7 @@ func (s *session) confirmChain(
 	ctx context.Context, source *link, first uint64, previous route.Hash, records []*ledgerv1.Block,
 ) error {
 	for i, record := range records {
-		if !chained(record) || !reports(previous, record) {
+		if !reports(previous, record) {
 			return fmt.Errorf("block %d does not follow the one before", first+uint64(i))
 		}
 		previous = commitmentOf(record)
@@ -163,9 +159,14 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return err
 	}
-	if record.GetHeight() != draft.Height() || chained(record) && !states(previous, record, draft) {
+	if record.GetHeight() != draft.Height() || !states(previous, record, draft) {
 		return errors.New("its writes or events are not those of its state statement")
 	}
+	return s.keep(draft, record, attested)
+}
+
+// keep commits a block that has been checked.
+func (s *session) keep(draft *store.Draft, record *ledgerv1.Block, attested bool) error {
 	draft.Seal()
 	if err := s.store.Commit(record); err != nil || !attested {
 		return err

@@ -34,13 +34,10 @@ func (n *Node) Level(ctx context.Context, atLeast uint64) error {
 // survey is what the peers say of their tips.
 type survey struct {
 	tips map[*link]*catchupv1.TipResponse
-	// agreed is attested on enough peers for one to be honest. reached is the height to be level with.
-	agreed, reached uint64
+	// agreed is attested on enough peers for one to be honest, and is the height to be level with.
+	agreed uint64
 	// rotated means that some peer has another trust root, so this node's may be retired.
 	rotated bool
-	// migrating means that the ledger has made no block since rules version 1. Its nodes may have stopped
-	// at different heights, and the highest may have shown its last block, so all must be heard.
-	migrating bool
 }
 
 func (s *session) survey(ctx context.Context) (*survey, error) {
@@ -48,43 +45,23 @@ func (s *session) survey(ctx context.Context) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	askTip := func(ctx context.Context, peer *link) (*catchupv1.TipResponse, error) {
-		return peer.Tip(ctx, &catchupv1.TipRequest{})
-	}
 	tips, err := askAll(ctx, s.links, s.witnesses(), askTip)
 	if err != nil {
 		return nil, err
 	}
-	found := &survey{tips: tips, migrating: s.migrating(own, tips)}
-	if found.migrating && len(tips) < len(s.links) {
-		if found.tips, err = askAll(ctx, s.links, len(s.links), askTip); err != nil {
-			return nil, fmt.Errorf("the first start after this upgrade needs every node: %w", err)
-		}
-		found.migrating = s.migrating(own, found.tips)
-	}
+	found := &survey{tips: tips}
 	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int {
 		return cmp.Compare(b.GetAttested(), a.GetAttested())
 	})
 	found.agreed = highest[s.witnesses()-1].GetAttested()
-	if found.reached = found.agreed; found.migrating {
-		found.reached = highest[0].GetAttested()
-	}
 	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool {
 		return !bytes.Equal(tip.GetRoot(), own.GetRoot())
 	})
 	return found, nil
 }
 
-func (s *session) migrating(own *catchupv1.TipResponse, tips map[*link]*catchupv1.TipResponse) bool {
-	var old, moved int
-	for _, tip := range tips {
-		if tip.GetChained() {
-			moved++
-		} else if tip.GetCommitted() > 0 {
-			old++
-		}
-	}
-	return !own.GetChained() && moved < s.witnesses() && (own.GetCommitted() > 0 || old >= s.witnesses())
+func askTip(ctx context.Context, peer *link) (*catchupv1.TipResponse, error) {
+	return peer.Tip(ctx, &catchupv1.TipRequest{})
 }
 
 func (s *session) level(ctx context.Context, atLeast uint64) error {
@@ -113,6 +90,9 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 
 // follow takes blocks from each peer that has more, until the store is level.
 func (s *session) follow(ctx context.Context, found *survey, atLeast uint64) error {
+	if err := s.migrate(ctx, found.tips); err != nil {
+		return err
+	}
 	var failures error
 	for _, peer := range slices.Clone(s.links) {
 		tip := found.tips[peer]
@@ -124,8 +104,8 @@ func (s *session) follow(ctx context.Context, found *survey, atLeast uint64) err
 			s.demote(peer)
 		}
 	}
-	if s.store.Height() >= atLeast && s.store.Attested() >= found.reached {
+	if s.store.Height() >= atLeast && s.store.Attested() >= found.agreed {
 		return nil
 	}
-	return errors.Join(fmt.Errorf("block %d is wanted", max(atLeast, found.reached)), failures)
+	return errors.Join(fmt.Errorf("block %d is wanted", max(atLeast, found.agreed)), failures)
 }

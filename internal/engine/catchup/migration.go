@@ -2,10 +2,90 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"connectrpc.com/connect/v2"
+
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
+
+// migrate takes the blocks of rules version 1 that any peer has and the store lacks. Those rules showed a block as soon
+// as one node had it, so no quorum can vouch for the ledger's height, and until it has made a later block every node
+// must be heard. After that, a node that lacks such blocks copies the state.
+func (s *session) migrate(ctx context.Context, tips map[*link]*catchupv1.TipResponse) error {
+	own, err := s.tip()
+	if err != nil || !s.migrating(own, tips) {
+		return err
+	}
+	if tips, err = askAll(ctx, s.links, len(s.links), askTip); err != nil {
+		return fmt.Errorf("the first start after this upgrade needs every node: %w", err)
+	}
+	if !s.migrating(own, tips) {
+		return nil
+	}
+	var failures error
+	var failedBelow uint64
+	for _, peer := range s.links {
+		if err := s.pullUnchained(ctx, peer, tips); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("node %s: %w", peer.name, err))
+			failedBelow = max(failedBelow, tips[peer].GetAttested())
+		}
+	}
+	if s.store.Attested() < failedBelow {
+		return failures
+	}
+	return nil
+}
+
+// migrating reports whether the ledger has made no block since rules version 1, as far as enough nodes say.
+func (s *session) migrating(own *catchupv1.TipResponse, tips map[*link]*catchupv1.TipResponse) bool {
+	var old, moved int
+	for _, tip := range tips {
+		if tip.GetChained() {
+			moved++
+		} else if tip.GetCommitted() > 0 {
+			old++
+		}
+	}
+	return !own.GetChained() && moved < s.witnesses() && (own.GetCommitted() > 0 || old >= s.witnesses())
+}
+
+// pullUnchained takes a peer's attested blocks, up to its first of later rules.
+func (s *session) pullUnchained(ctx context.Context, source *link, tips map[*link]*catchupv1.TipResponse) error {
+	last, fetched := tips[source].GetAttested(), copies{}
+	if err := s.attestOwn(ctx, source, last); err != nil {
+		return err
+	}
+	for height := s.store.Height() + 1; height <= last; height++ {
+		change, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.Change, error) {
+			return fetched.of(ctx, peer, height)
+		})
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return fmt.Errorf("%w: %w", errGone, err)
+		}
+		if err != nil || chained(change.GetRecord()) {
+			return err
+		}
+		if err := s.confirmUnchained(ctx, source, tips, fetched, change); err != nil {
+			return fmt.Errorf("block %d: %w", height, err)
+		}
+		if err := s.commitUnchained(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) commitUnchained(change *catchupv1.Change) error {
+	draft := s.store.Begin()
+	defer draft.Abandon()
+	if err := draft.Apply(change.GetWrites()); err != nil {
+		return err
+	}
+	return s.keep(draft, change.GetRecord(), true)
+}
 
 // copies has each peer's last batch of changes, so that confirming a run of blocks fetches each once.
 type copies map[*link][]*catchupv1.Change
@@ -29,12 +109,19 @@ func (c copies) of(ctx context.Context, peer *link, height uint64) (*catchupv1.C
 
 // confirmUnchained checks the store's next block, which is from rules version 1, against other peers' copies.
 // Its attestation covers neither its writes nor its events. Such a block was shown as soon as one node had it,
-// so fewer peers than usual may have it, and then all of those must agree. Every peer has answered the survey.
+// so fewer peers than usual may have it, and then all of those must agree.
 func (s *session) confirmUnchained(
-	ctx context.Context, source *link, found *survey, fetched copies, change *catchupv1.Change,
+	ctx context.Context, source *link, tips map[*link]*catchupv1.TipResponse, fetched copies, change *catchupv1.Change,
 ) error {
-	height, others := change.GetRecord().GetHeight(), 0
-	for peer, tip := range found.tips {
+	height, others := s.store.Height()+1, 0
+	root, err := s.RootAt(height)
+	if err != nil {
+		return err
+	}
+	if err := s.verify(root, height, []*ledgerv1.Block{change.GetRecord()}); err != nil {
+		return err
+	}
+	for peer, tip := range tips {
 		if peer != source && tip.GetCommitted() >= height {
 			others++
 		}

@@ -22,20 +22,15 @@ func (n *Node) Register(server *connect.Server) { n.register(server, service{n})
 func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUpServiceHandler) {
 	handlers := connect.NewServer()
 	catchupv1connect.RegisterCatchUpServiceHandler(handlers, handler)
-	// The caller is checked before a request is decoded, so a stranger's bytes cost nothing.
-	guarded := func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+	rpcserver.Guard(server, handlers, func(ctx context.Context, _ string, serve func() error) (err error) {
 		key, shown := rpcserver.Caller(ctx)
 		if !shown || !slices.ContainsFunc(n.config.Peers, func(peer Peer) bool { return peer.Key == key }) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
 		}
 		defer kv.Catch(&err)
-		info, _ := connect.CallInfoForServerContext(ctx)
-		return handlers.Call(ctx, spec.Procedure, info, stream)
-	}
-	for spec := range handlers.Specs() {
-		server.Register(connect.Method{Spec: spec, Handler: guarded})
-	}
+		return serve()
+	})
 }
 
 // service keeps the handlers out of the API that engines see.

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -38,11 +39,11 @@ type opened struct {
 func (c *chain) await(ctx context.Context, planned time.Time) bool {
 	pause := c.Schedule.Interval / aheadPasses
 	for time.Until(planned) > pause && c.workAhead(planned) {
-		if !sleepUntil(ctx, time.Now().Add(min(pause, time.Until(planned)-pause))) {
+		if !wake.Sleep(ctx, min(pause, time.Until(planned)-pause)) {
 			return false
 		}
 	}
-	return sleepUntil(ctx, planned)
+	return wake.Sleep(ctx, time.Until(planned))
 }
 
 // workAhead fills up to half of a slot's block. The other half is shared out at the cut, where deliveries go

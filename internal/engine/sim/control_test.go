@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -68,7 +69,7 @@ func TestHaltedLedgerAnswersReadsAndCutsNothing(t *testing.T) {
 	from := time.Now()
 	must(t, errorOf(control.SkewClock(ctx, &simv1.SkewClockRequest{OffsetMs: time.Hour.Milliseconds()})))
 	until := f.Schedule.At(f.Schedule.After(from) + 5)
-	sleepUntil(ctx, until)
+	wake.Sleep(ctx, time.Until(until))
 	must(t, errorOf(s.Info(ctx, &ledgerv1.InfoRequest{})))
 	must(t, errorOf(control.Halt(ctx, &simv1.HaltRequest{})))
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -64,7 +65,7 @@ func TestLateProcessSkipsToThePresent(t *testing.T) {
 	stuckAt := tip.Height()
 	tip.Release()
 	resumed := f.Schedule.After(time.Now()) + 10
-	sleepUntil(ctx, f.Schedule.At(resumed))
+	wake.Sleep(ctx, time.Until(f.Schedule.At(resumed)))
 	c.making.Unlock()
 
 	// One block was waiting for the lock, with the slot that it had drawn.

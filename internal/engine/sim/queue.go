@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // spareUnfinalizedBlocks is how far cutting may run ahead of a slow disk before slots are skipped.
@@ -32,10 +34,7 @@ func (q *queue) push(b *block) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.blocks = append(q.blocks, b); len(q.blocks) == 1 {
-		select {
-		case q.pushed <- struct{}{}:
-		default:
-		}
+		wake.Raise(q.pushed)
 	}
 }
 
@@ -59,7 +58,7 @@ func (q *queue) await(ctx context.Context, lead time.Duration) bool {
 			case <-q.pushed:
 			}
 		case time.Until(b.finalAt) > lead:
-			sleepUntil(ctx, b.finalAt.Add(-lead))
+			wake.Sleep(ctx, time.Until(b.finalAt)-lead)
 		default:
 			return true
 		}

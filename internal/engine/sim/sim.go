@@ -49,7 +49,7 @@ type Config struct {
 	Verifiers *route.Verifiers
 
 	Schedule schedule.Schedule
-	// Finality is the time from a block's cut until it is published. A cut that was held counts from its end.
+	// Finality is the time from a block's cut until it is published.
 	Finality               time.Duration
 	BlockSteps, BlockBytes int
 	// EmptyBlocks makes a block in every slot, even with no transaction and no work due.
@@ -162,27 +162,6 @@ func (c *chain) run(ctx context.Context) error {
 
 // catchFailure turns the panic of an unreadable store into an error.
 func catchFailure(work func() error) (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case kv.Failure:
-			err = cause
-		default:
-			panic(cause)
-		}
-	}()
+	defer kv.Catch(&err)
 	return work()
-}
-
-// sleepUntil reports false if ctx ended first.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	if wait := time.Until(t); wait > 0 {
-		timer := time.NewTimer(wait)
-		defer timer.Stop()
-		select {
-		case <-ctx.Done():
-		case <-timer.C:
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -152,10 +153,7 @@ func (r *Ring) tidy() {
 	}
 	r.list()
 	r.forgetDeparted()
-	select {
-	case r.lacking <- struct{}{}:
-	default:
-	}
+	wake.Raise(r.lacking)
 }
 
 func (r *Ring) list() { r.opening.Store(new(slices.Collect(maps.Values(r.held)))) }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -25,9 +26,9 @@ const (
 	lostAfter   = 3
 )
 
-// Run fetches the secrets that the node lacks, until ctx ends. It calls wake when the ledger's is lost.
+// Run fetches the secrets that the node lacks, until ctx ends. It calls lost when the ledger's is lost.
 // Each is sought on its own, so that one which nobody gives delays no other.
-func (r *Ring) Run(ctx context.Context, wake func()) {
+func (r *Ring) Run(ctx context.Context, lost func()) {
 	var seekers sync.WaitGroup
 	defer seekers.Wait()
 	seeking, ended := map[route.PublicKey]bool{}, make(chan route.PublicKey)
@@ -45,7 +46,7 @@ func (r *Ring) Run(ctx context.Context, wake func()) {
 			}
 			seeking[public] = true
 			seekers.Go(func() {
-				r.seek(ctx, public, wake)
+				r.seek(ctx, public, lost)
 				select {
 				case ended <- public:
 				case <-ctx.Done():
@@ -62,19 +63,16 @@ func (r *Ring) missing() []route.PublicKey {
 }
 
 // seek asks for a secret for as long as it is missing.
-func (r *Ring) seek(ctx context.Context, public route.PublicKey, wake func()) {
+func (r *Ring) seek(ctx context.Context, public route.PublicKey, lost func()) {
 	for asked := 1; ctx.Err() == nil; asked++ {
 		r.obtain(ctx, public)
 		if !slices.Contains(r.missing(), public) {
 			return
 		}
 		if exhausted := asked >= lostAfter || len(r.config.Siblings) == 0; exhausted && r.giveUp(public) {
-			wake()
+			lost()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(askInterval):
-		}
+		wake.Sleep(ctx, askInterval)
 	}
 }
 
