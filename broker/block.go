@@ -261,7 +261,8 @@ func (b *Block) End() Output {
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}
-	if out.Due = b.agenda.due(); out.Due {
+	out.Due = b.agenda.due()
+	if out.Due {
 		b.set(agendaKey, b.agenda.append(b.value[:0]))
 	} else if b.store.Get(agendaKey) != nil {
 		b.store.Delete(agendaKey)

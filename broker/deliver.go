@@ -216,9 +216,13 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	case message.index != t.received+1:
 		problem = fmt.Sprintf("follows index %d", t.received)
 	case message.kind == route.Receipt:
-		if t.received++; t.received > p.outbound {
+		t.received++
+		if t.received > p.outbound {
 			problem = "has a receipt, but was never sent"
-		} else if in.receipts++; in.receipts > in.ackedCalls {
+			break
+		}
+		in.receipts++
+		if in.receipts > in.ackedCalls {
 			problem = "has a receipt, but its segment is not acked"
 		}
 	default:

@@ -48,7 +48,8 @@ type openSegment struct {
 
 func (b *Block) draftOf(r *peerRoutes) *draft {
 	if r.draft == nil {
-		if r.draft = b.drafts[r.peer.Name]; r.draft == nil {
+		r.draft = b.drafts[r.peer.Name]
+		if r.draft == nil {
 			r.draft = new(draft)
 			b.drafts[r.peer.Name] = r.draft
 		}

@@ -204,7 +204,8 @@ func (h *handlerContext) Log(data []byte) {
 }
 
 func (h *handlerContext) charge(size int) {
-	if h.written += size + 1; h.written > MaxWrittenBytes {
+	h.written += size + 1
+	if h.written > MaxWrittenBytes {
 		panic(codeWritesTooLarge)
 	}
 }

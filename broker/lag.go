@@ -111,7 +111,8 @@ func (b *Block) surveyLag(r *peerRoutes) {
 	if r.receivedMs != b.nowMs || s.receipts < lagSurveyReceipts || b.nowMs < s.beganMs+lagSurveyMs {
 		return
 	}
-	if l.losing++; 2*s.slow <= s.receipts || !s.grew(r.outbound.calls) {
+	l.losing++
+	if 2*s.slow <= s.receipts || !s.grew(r.outbound.calls) {
 		l.losing = 0
 	}
 	if l.losing >= losingSurveys || l.behind(b.nowMs) && s.refused > 0 && slowParts*s.slow >= s.receipts {

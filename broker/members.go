@@ -49,7 +49,8 @@ const maxPairsRead = 10_000
 // no call since rules version 1.
 func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus, next uint64) {
 	last := v.memory().pairs
-	if after = min(after, last); last-after > maxPairsRead {
+	after = min(after, last)
+	if last-after > maxPairsRead {
 		last, next = after+maxPairsRead, after+maxPairsRead
 	}
 	for number := after + 1; number <= last; number++ {

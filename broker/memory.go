@@ -60,7 +60,8 @@ const keysPerRun = 1024
 func (b *Block) forgetLater(id *keyID) {
 	e := &b.ended
 	e.ids, e.latestMs = append(e.ids, id.bytes[1:]...), max(e.latestMs, id.dateMs)
-	if e.count++; e.count%keysPerRun == 0 {
+	e.count++
+	if e.count%keysPerRun == 0 {
 		b.closeRun()
 	}
 }

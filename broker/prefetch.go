@@ -57,7 +57,8 @@ func (b *Block) wishPair(last *pair, source bool, peer string, name route.Pair) 
 	if !first {
 		return p
 	}
-	if b.wish(b.keys.plain(tagPair, p.id)); !source {
+	b.wish(b.keys.plain(tagPair, p.id))
+	if !source {
 		return p
 	}
 	b.findShares(p, peer)

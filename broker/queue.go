@@ -28,13 +28,15 @@ func (b *Block) pop(q *queue) []byte {
 		key := b.keys.numbered(q.tag, q.owner, q.head)
 		item := b.store.Get(key)
 		b.store.Delete(key)
-		if q.head++; q.head == q.tail {
+		q.head++
+		if q.head == q.tail {
 			q.head, q.tail = 0, 0
 		}
 		return item
 	}
 	item := q.fresh[q.taken]
-	if q.taken++; q.taken == len(q.fresh) {
+	q.taken++
+	if q.taken == len(q.fresh) {
 		q.fresh, q.taken = q.fresh[:0], 0
 	}
 	return item

@@ -70,7 +70,8 @@ func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string
 	}
 	unit := "calls"
 	if !barred(use.calls, limit.calls, callee.calls+1, callee.credit.calls) {
-		if unit = "bytes"; !barred(use.bytes, limit.bytes, callee.bytes+size, callee.credit.bytes) {
+		unit = "bytes"
+		if !barred(use.bytes, limit.bytes, callee.bytes+size, callee.credit.bytes) {
 			return ""
 		}
 	}

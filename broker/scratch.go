@@ -51,7 +51,8 @@ func (b *Broker) takeScratch() *scratch {
 // keepScratch is no sync.Pool, which a ledger that collects garbage twice in a block would find empty.
 func (b *Broker) keepScratch(s *scratch, steps int) {
 	s.mostSteps = max(s.mostSteps, steps)
-	if s.smallBlocks++; steps >= s.mostSteps/oversizedFactor {
+	s.smallBlocks++
+	if steps >= s.mostSteps/oversizedFactor {
 		s.smallBlocks = 0
 	}
 	if s.smallBlocks < oversizedBlocks {

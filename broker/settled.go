@@ -34,7 +34,8 @@ func (b *Block) logSettled(p *pair) {
 	log := &p.settled
 	height, last := scanPage(log.tail, p.done)
 	b.page = codec.AppendUints(append(b.page[:0], log.tail...), b.env.Height-height, p.done-last)
-	if log.tail = b.page; len(log.tail) >= pageBytes {
+	log.tail = b.page
+	if len(log.tail) >= pageBytes {
 		b.store.Set(b.keys.page(p.number, log.pages), b.arena.clone(log.tail))
 		log.pages, log.tail = log.pages+1, nil
 	}

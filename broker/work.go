@@ -49,7 +49,8 @@ func (b *Block) retryHeld() {
 		return r.unasked > 0
 	})
 	b.stats.Resumed, b.stats.Crowded = b.stats.Steps-before, b.full()
-	if b.agenda.expected = 2 * uint64(b.stats.Resumed); b.stats.Crowded {
+	b.agenda.expected = 2 * uint64(b.stats.Resumed)
+	if b.stats.Crowded {
 		b.agenda.expected++
 	}
 }
@@ -88,10 +89,12 @@ func (b *Block) inTurn(round []*peerRoutes, turns int, take func(*peerRoutes) (m
 	for len(round) > 0 {
 		again := round[:0]
 		for i, r := range round {
-			if turns--; turns < 0 || b.full() {
+			turns--
+			if turns < 0 || b.full() {
 				return slices.Concat(round[i:], again)
 			}
-			if r.dirty = true; take(r) {
+			r.dirty = true
+			if take(r) {
 				again = append(again, r)
 			}
 		}

@@ -57,7 +57,8 @@ func OnLedger(command *cobra.Command, run func(context.Context, Session, []strin
 		if s.Network, err = netfile.Load(file); err != nil {
 			return err
 		}
-		if s.Ledger = s.Network.Ledger(args[0]); s.Ledger == nil || s.Ledger.Engine != Name {
+		s.Ledger = s.Network.Ledger(args[0])
+		if s.Ledger == nil || s.Ledger.Engine != Name {
 			return fmt.Errorf("%s has no %s ledger %q", file, Name, args[0])
 		}
 		settings := s.Ledger.Nodes[0].Chain

@@ -148,7 +148,8 @@ func (c *Chain) note(executed *modulev1.StatusResponse, final uint64, provable i
 // State implements chain.Chain.
 func (c *Chain) State(ctx context.Context, height uint64) (chain.State, error) {
 	s := state{chain: c, height: height}
-	if s.chainHeight = s.lastChainHeight(); s.chainHeight > 0 {
+	s.chainHeight = s.lastChainHeight()
+	if s.chainHeight > 0 {
 		return s, nil
 	}
 	kept, err := c.node.Module.Record(ctx, &modulev1.RecordRequest{Height: height})

@@ -30,7 +30,8 @@ func (h *Host) BacksKey(offer keyring.Offer) bool { return h.ring.Backs(offer, t
 
 // setKey reports the ledger's key after its last executed block.
 func (h *Host) setKey(key broker.OwnKey) {
-	if h.ring.SetTip(key.Public, key.Retired); h.ring.Wanted() {
+	h.ring.SetTip(key.Public, key.Retired)
+	if h.ring.Wanted() {
 		wake.Raise(h.intake.arrived)
 	}
 }

@@ -72,7 +72,8 @@ func (h *Host) rebuild(
 	room := min(pieceBytes, int(peer.Send.DeliveryBytes)-limit.ProofBytes)
 	for number := after + 1; number <= last; number++ {
 		segment, kept := p.Segment(peer.Name, number)
-		if room -= len(segment.Body) + binary.MaxVarintLen32; !kept || (room < 0 && len(bodies) > 0) {
+		room -= len(segment.Body) + binary.MaxVarintLen32
+		if !kept || (room < 0 && len(bodies) > 0) {
 			break
 		}
 		if len(bodies) == 0 {
@@ -83,7 +84,8 @@ func (h *Host) rebuild(
 			break // only the new validators attest what follows (R14)
 		}
 	}
-	if segments = uint64(len(bodies)); segments == 0 {
+	segments = uint64(len(bodies))
+	if segments == 0 {
 		return nil, 0, nil
 	}
 	block, err := h.history.Keep(end.Height)

@@ -40,7 +40,8 @@ func (h *Host) Took(record *ledgerv1.Block, took time.Duration) {
 func (b *budget) learn(interval time.Duration, steps uint64, took time.Duration) (speed float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.steps = 0; steps > 0 {
+	b.steps = 0
+	if steps > 0 {
 		b.speed = max(float64(steps)/max(took, time.Microsecond).Seconds(), b.speed/maxSlowdown)
 	}
 	if allowed := interval + max(interval/4, leastOverrun); interval > 0 && took >= allowed/3 {
@@ -64,7 +65,8 @@ func (b *budget) bound(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 		}
 		fate := take(tx)
 		if fate == Taken {
-			if batched += tx.Steps(); tx.Delivery != nil {
+			batched += tx.Steps()
+			if tx.Delivery != nil {
 				delivered += tx.Delivery.Messages()
 			}
 		}

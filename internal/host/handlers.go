@@ -140,7 +140,8 @@ func (h *handlers) look() {
 		h.watchdog = nil
 		return
 	}
-	switch h.looks++; h.looks {
+	h.looks++
+	switch h.looks {
 	case warnAfterLooks:
 		h.note()
 		h.logger.Warn("a handler is taking long, and the ledger waits for it", "handler", h.run.String())

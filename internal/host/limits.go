@@ -67,7 +67,8 @@ func (h *handlers) timingOfRun() *timing {
 	h.timed = t
 	if t.height != h.run.Height {
 		t.doubted = work.Send && !t.slow()
-		if t.height, t.long, t.proof = h.run.Height, (runs{}), 0; t.recent.count > rememberedRuns {
+		t.height, t.long, t.proof = h.run.Height, (runs{}), 0
+		if t.recent.count > rememberedRuns {
 			t.recent = runs{rememberedRuns, t.recent.took * rememberedRuns / time.Duration(t.recent.count)}
 		}
 	}
@@ -76,7 +77,8 @@ func (h *handlers) timingOfRun() *timing {
 
 func (h *handlers) charge(took time.Duration) {
 	t := h.timingOfRun()
-	if t.recent = t.recent.and(took); took >= slowRun {
+	t.recent = t.recent.and(took)
+	if took >= slowRun {
 		part := h.shareOf(t.work) / 2 / provingRuns
 		t.long, t.proof = t.long.and(took), t.proof+min(took, part)
 		t.doubted = t.doubted && t.proof < provingRuns*part

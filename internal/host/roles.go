@@ -174,7 +174,8 @@ func (all *streams) limitCarries(newest *stream) {
 	count, oldest := 0, newest
 	for s := range all.open {
 		if s.key == newest.key && s.allowed == Relay {
-			if count++; s.serial < oldest.serial {
+			count++
+			if s.serial < oldest.serial {
 				oldest = s
 			}
 		}

@@ -34,7 +34,8 @@ func (p *page) decode(encoded []byte) {
 	r := codec.NewReader(encoded)
 	for r.Len() > 0 {
 		slot := r.UpTo(pageSlots - 1)
-		if p[slot] = r.Bytes(); p[slot] == nil {
+		p[slot] = r.Bytes()
+		if p[slot] == nil {
 			p[slot] = []byte{}
 		}
 	}

@@ -42,7 +42,8 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 			}
 			lead = 0
 		}
-		if b = c.waiting.takeIfDue(lead); b == nil {
+		b = c.waiting.takeIfDue(lead)
+		if b == nil {
 			continue
 		}
 		start = time.Now()

@@ -33,7 +33,8 @@ func (q *queue) full() bool {
 func (q *queue) push(b *block) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.blocks = append(q.blocks, b); len(q.blocks) == 1 {
+	q.blocks = append(q.blocks, b)
+	if len(q.blocks) == 1 {
 		wake.Raise(q.pushed)
 	}
 }

@@ -144,7 +144,8 @@ func (c *Calls) search(
 		b := read(height)
 		return b == nil || b.timeMs >= dateMs
 	}
-	if first = min(first, latest+1); first <= latest && !reached(first) {
+	first = min(first, latest+1)
+	if first <= latest && !reached(first) {
 		first += uint64(sort.Search(int(latest+1-first), func(i int) bool { return reached(first + uint64(i)) }))
 	}
 	// Nearly every call settles just after its date, so later blocks come first.

@@ -98,7 +98,8 @@ func (n *Network) Add(part *Network, edition int) error {
 func (n *Network) Share(layout Layout) *Network {
 	share, others := &Network{Name: n.Name}, []string{}
 	for _, m := range n.Members {
-		if m.Joined = 0; Has(layout.RecordKey(m.Name)) || Has(layout.AdminKey(m.Name)) {
+		m.Joined = 0
+		if Has(layout.RecordKey(m.Name)) || Has(layout.AdminKey(m.Name)) {
 			share.Members = append(share.Members, m)
 		} else {
 			others = append(others, m.Name)
@@ -120,7 +121,8 @@ func (n *Network) Share(layout Layout) *Network {
 	administers := len(share.Members)+len(share.Ledgers) > 0
 	for _, relay := range n.Relays {
 		foreign := slices.ContainsFunc(others, func(other string) bool { return member.Owns(other, relay.Name) })
-		if relay.Joined = 0; administers && !foreign || Has(layout.ProcessKey(relay.Name)) {
+		relay.Joined = 0
+		if administers && !foreign || Has(layout.ProcessKey(relay.Name)) {
 			share.Relays = append(share.Relays, relay)
 		}
 	}

@@ -66,14 +66,16 @@ func (n *Network) Part(name string) *Network {
 			l.Nodes[i].Chain = nil
 		}
 		for _, gateway := range found.Gateways {
-			if gateway.Joined = 0; member.Owns(name, gateway.Name) {
+			gateway.Joined = 0
+			if member.Owns(name, gateway.Name) {
 				l.Gateways = append(l.Gateways, gateway)
 			}
 		}
 		part.Ledgers = []Ledger{l}
 	}
 	for _, relay := range n.Relays {
-		if relay.Joined = 0; member.Owns(name, relay.Name) {
+		relay.Joined = 0
+		if member.Owns(name, relay.Name) {
 			part.Relays = append(part.Relays, relay)
 		}
 	}

@@ -169,7 +169,8 @@ func (t *Text) pieces() (pieces []piece) {
 			for fields := entry.Children(); fields.Next(); {
 				brace = pair(pieces[at].path, fields.Node(), false)
 			}
-			if brace = t.skip(brace); t.data[brace] == ',' {
+			brace = t.skip(brace)
+			if t.data[brace] == ',' {
 				brace = t.skip(brace + 1)
 			}
 			pieces[at].end = brace + 1

@@ -45,7 +45,8 @@ that node, which need not be running. If it is cut short, run it again.`,
 		case *old != "" && l.Node(*old) == nil && l.Node(node.Name) == nil:
 			return noNode(l, *old)
 		}
-		if node.Key = *key; key.IsZero() {
+		node.Key = *key
+		if key.IsZero() {
 			if node.Key, err = a.nodeKeys(l, node.Name); err != nil {
 				return err
 			}

@@ -34,7 +34,8 @@ func (a *app) peerAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if ledgers = without(ledgers, peer.Name); len(ledgers) == 0 {
+		ledgers = without(ledgers, peer.Name)
+		if len(ledgers) == 0 {
 			return s.noAdminKey()
 		}
 		return s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {

@@ -107,7 +107,8 @@ func (s *session) publishRelay(
 		case known != nil && old != relay.Name:
 			relay = *known
 		default:
-			if relay.Key, err = s.processKey(relay.Name, key); replaced != nil {
+			relay.Key, err = s.processKey(relay.Name, key)
+			if replaced != nil {
 				relay.Site, relay.Host = replaced.Site, cmp.Or(relay.Host, replaced.Host)
 			}
 		}

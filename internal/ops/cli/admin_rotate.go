@@ -45,7 +45,8 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 				return 0, err
 			}
 			if validators == nil {
-				if validators, err = client.Successors(current, *replace); errors.Is(err, netfile.ErrKeyElsewhere) {
+				validators, err = client.Successors(current, *replace)
+				if errors.Is(err, netfile.ErrKeyElsewhere) {
 					return 0, hint.Next(err,
 						"run `ferry member key NODE` where each node runs, and give the whole new set with "+
 							"--validators")

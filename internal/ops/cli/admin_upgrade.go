@@ -31,7 +31,8 @@ func (a *app) upgradeCommand() *cobra.Command {
 	flags.Func("contract", "a contract and its version, as `NAME=VERSION`; may be repeated", func(text string) error {
 		name, number, _ := strings.Cut(text, "=")
 		version, err := strconv.ParseUint(number, 10, 32)
-		if request.Contracts[name] = uint32(version); err != nil {
+		request.Contracts[name] = uint32(version)
+		if err != nil {
 			return errors.New("want NAME=VERSION")
 		}
 		return nil
@@ -54,7 +55,8 @@ func (a *app) upgradeCommand() *cobra.Command {
 		}
 		return s.on(args[0], "upgrade", func(client *admin.Admin) (uint64, error) {
 			plan, height, err := client.Upgrade(ctx, request)
-			if s.result.Details["versions"] = plan.Versions; plan.Height != 0 {
+			s.result.Details["versions"] = plan.Versions
+			if plan.Height != 0 {
 				s.result.Details["from_height"] = plan.Height
 			}
 			return height, adviseUpgrade(err, args[0])

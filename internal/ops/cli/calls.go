@@ -60,7 +60,8 @@ func (a *app) callsCommand() *cobra.Command {
 		req.Service, req.Limit = args[0], callsPerPage
 		for {
 			next, err := printPage(cmd, c, &req)
-			if req.Cursor = next; next == nil {
+			req.Cursor = next
+			if next == nil {
 				return err
 			}
 		}

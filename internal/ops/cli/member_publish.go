@@ -151,7 +151,8 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 		}
 		record.Number = held.Number
 	}
-	if record.Sign(key); held != nil && record.ID() != held.ID() {
+	record.Sign(key)
+	if held != nil && record.ID() != held.ID() {
 		record.Number++
 		record.Sign(key)
 	}

@@ -101,7 +101,8 @@ func (a *app) newcomers(ctx context.Context, host string, running []netfile.Proc
 				if slices.ContainsFunc(running, func(p netfile.Process) bool { return p.Name == spec.Name }) {
 					continue
 				}
-				if running = append(running, mine[i]); !yield(spec) {
+				running = append(running, mine[i])
+				if !yield(spec) {
 					return
 				}
 			}

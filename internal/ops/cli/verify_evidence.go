@@ -57,7 +57,8 @@ func (a *app) verifyEvidence(
 	for _, validators := range sets {
 		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
 		sealed, err := proof.VerifySeal(a.verifiers(), trusted, &untrusted)
-		if failure = err; err != nil {
+		failure = err
+		if err != nil {
 			continue
 		}
 		seal, block := &sealed.Seal, sealed.Block

@@ -78,7 +78,8 @@ func Follow(ctx context.Context, config Config) {
 	defer ticker.Stop()
 	for poll := 1; ; poll++ {
 		err := f.reload()
-		if f.complain("ignoring the network file until it can be read", err); f.Read != nil {
+		f.complain("ignoring the network file until it can be read", err)
+		if f.Read != nil {
 			f.Read(err)
 		}
 		f.askHome(ctx, poll)

@@ -101,7 +101,8 @@ func rollIn(answer *memberv1.ExchangeResponse) (*Roll, error) {
 		entry := Entry{Record: record}
 		if encoded := answer.GetRoots()[record.Name]; encoded != nil {
 			in := codec.NewReader(encoded)
-			if entry.Root = route.ReadTrustRoot(&in); in.Done() != nil {
+			entry.Root = route.ReadTrustRoot(&in)
+			if in.Done() != nil {
 				return nil, errors.New("the node gave a trust root that does not decode")
 			}
 		}

@@ -80,7 +80,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 	p.Metrics.MustRegister(metrics)
 	var seen *netfile.Network
 	for bound, waiting := "", false; ; {
-		if seen = p.Latest.after(ctx, seen); seen == nil {
+		seen = p.Latest.after(ctx, seen)
+		if seen == nil {
 			return nil
 		}
 		place, listed := p.in(seen)
@@ -96,7 +97,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		next.Process, next.Network, waiting = place, seen, false
 		if p.Role != netfile.RoleRelay {
 			var err error
-			if next.Listener, err = rpcserver.Listen(ctx, cmp.Or(p.Listen, place.Address)); err != nil && bound != "" {
+			next.Listener, err = rpcserver.Listen(ctx, cmp.Or(p.Listen, place.Address))
+			if err != nil && bound != "" {
 				p.Logger.Warn("staying on the former address, until this process is moved to its new one", "error", err)
 				next.Listener, err = rpcserver.Listen(ctx, bound)
 			}
@@ -142,7 +144,8 @@ func (p *process) runOnce(ctx context.Context, run runner) (replaced bool, err e
 			}
 		}
 	})
-	if err = run(running, p); running.Err() != nil && errors.Is(err, context.Canceled) {
+	err = run(running, p)
+	if running.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil
 	}
 	return err == nil && errors.Is(context.Cause(running), errReplaced), err

@@ -85,7 +85,8 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 			return nil, hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err),
 				"remove the cause, and run this again")
 		}
-		if done.Nodes = append(done.Nodes, p.Name); replaced != "" {
+		done.Nodes = append(done.Nodes, p.Name)
+		if replaced != "" {
 			done.Replaced = append(done.Replaced, replaced)
 		}
 	}

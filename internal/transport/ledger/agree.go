@@ -110,7 +110,8 @@ func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]An
 				}
 			}
 		case <-again:
-			if round++; round >= maxRounds && !slices.Contains(h.waiting, true) {
+			round++
+			if round >= maxRounds && !slices.Contains(h.waiting, true) {
 				return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
 			}
 			again = nil

@@ -127,7 +127,8 @@ func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err er
 	if root, rotates := rotationIn(block); rotates {
 		f.root = &root
 	}
-	if f.previous = nil; live && stateOf(block) != nil {
+	f.previous = nil
+	if live && stateOf(block) != nil {
 		f.previous = &response.commitment
 	}
 	if live {
@@ -262,7 +263,8 @@ func (f *follower) read(ctx context.Context, node int, sections []ledgerv1.Secti
 	}
 	untie := context.AfterFunc(ctx, t.cancel)
 	response, err := f.receive(life, node, t)
-	if t.next = 0; untie() && err == nil {
+	t.next = 0
+	if untie() && err == nil {
 		t.next = f.from + 1
 	}
 	return response, err

@@ -101,7 +101,8 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 			overdue = nil
 		}
 		if now := c.stay.Load(); overdue == nil || now != stay || heights[now.index] >= owed {
-			if stay, owed, overdue = now, c.believed(heights), nil; heights[now.index] < owed {
+			stay, owed, overdue = now, c.believed(heights), nil
+			if heights[now.index] < owed {
 				overdue = time.After(patience.of(lagTolerance))
 			}
 		}

@@ -40,7 +40,8 @@ func (c *Client) approach() {
 		}
 		from := c.stay.Load()
 		distance := c.measure(from.index, distances)
-		if again = nil; distance == unmeasured {
+		again = nil
+		if distance == unmeasured {
 			again = time.After(approachEvery)
 		}
 		if distance == unmeasured || distance <= nearby {
@@ -75,7 +76,8 @@ func (c *Client) measure(index int, distances []time.Duration) time.Duration {
 		ctx, cancel := context.WithTimeout(c.life, 2*patience)
 		sent := time.Now()
 		_, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			break
 		}
 		samples = append(samples, time.Since(sent))

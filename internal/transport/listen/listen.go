@@ -62,7 +62,8 @@ func (l *listener) add(conn *Conn) (surplus *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	conn.place = l.idle.PushBack(conn)
-	if l.open++; l.open > l.limit || l.idle.Len() > maxIdle {
+	l.open++
+	if l.open > l.limit || l.idle.Len() > maxIdle {
 		surplus = l.idle.Front().Value.(*Conn)
 		surplus.forget()
 	}
@@ -81,7 +82,8 @@ func (c *Conn) Hold() {
 func (c *Conn) Release() {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	if c.holds--; c.holds == 0 && !c.closed {
+	c.holds--
+	if c.holds == 0 && !c.closed {
 		c.place = c.owner.idle.PushBack(c)
 	}
 }

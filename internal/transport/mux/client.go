@@ -172,7 +172,8 @@ func (s *clientStream) Receive(message any) error {
 // onlyResponse goes on to the end of the call, which may yet be a failure.
 func (s *clientStream) onlyResponse(err error) error {
 	if err == nil {
-		if _, err = s.next(); errors.Is(err, io.EOF) {
+		_, err = s.next()
+		if errors.Is(err, io.EOF) {
 			return nil
 		}
 	}

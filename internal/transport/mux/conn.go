@@ -211,7 +211,8 @@ func (c *conn) dispatch(h header, body []byte) error {
 	server := c.accept != nil
 	// A server takes no more work from a client that does not read. A client never waits here, or both might.
 	for room := c.crowded(); server && room != nil; room = c.crowded() {
-		if c.mu.Unlock(); !wait(c.ctx, room, nil) {
+		c.mu.Unlock()
+		if !wait(c.ctx, room, nil) {
 			c.mu.Lock()
 			return nil
 		}

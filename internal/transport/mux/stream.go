@@ -80,7 +80,8 @@ func (s *stream) take() (p parcel) {
 	} else {
 		s.inbox = s.inbox[1:]
 	}
-	if s.read += p.length + messageCharge; s.read >= windowBytes/4 && s.ended == nil {
+	s.read += p.length + messageCharge
+	if s.read >= windowBytes/4 && s.ended == nil {
 		s.conn.queue(s.call, kindCredit, binary.BigEndian.AppendUint32(nil, uint32(s.read)))
 		s.conn.flush()
 		s.owed, s.read = s.owed-s.read, 0
@@ -113,7 +114,8 @@ func (s *stream) next() (parcel, error) {
 			return s.take(), nil
 		}
 		ended := s.ended
-		if s.conn.mu.Unlock(); ended != nil {
+		s.conn.mu.Unlock()
+		if ended != nil {
 			return parcel{}, ended
 		}
 	}

@@ -37,7 +37,8 @@ func Bounded(maxFields int, options proto.UnmarshalOptions) Decoder {
 			if length < 0 {
 				return protowire.ParseError(length)
 			}
-			if rest = rest[length:]; fields > maxFields {
+			rest = rest[length:]
+			if fields > maxFields {
 				return fmt.Errorf("the message has over %d items", maxFields)
 			}
 		}

@@ -67,7 +67,8 @@ func (b *timedBody) Read(into []byte) (n int, err error) {
 		return 0, ErrStalled
 	}
 	b.count(into[:n])
-	if b.ended = errors.Is(err, io.EOF); b.ended && b.onEnd != nil {
+	b.ended = errors.Is(err, io.EOF)
+	if b.ended && b.onEnd != nil {
 		b.onEnd()
 	}
 	return n, err
@@ -86,7 +87,8 @@ func (b *timedBody) count(data []byte) {
 		} else {
 			taken = min(b.length()-b.received, int64(len(data)))
 		}
-		if data, b.received = data[taken:], b.received+taken; b.received >= envelopeBytes && b.received == b.length() {
+		data, b.received = data[taken:], b.received+taken
+		if b.received >= envelopeBytes && b.received == b.length() {
 			b.received, b.waited = 0, 0
 		}
 	}
@@ -123,7 +125,8 @@ func withDeadlines(next http.Handler, streams map[string]bool) http.Handler {
 		defer func() {
 			mu.Lock()
 			defer mu.Unlock()
-			if over = true; body.onEnd != nil && !body.ended {
+			over = true
+			if body.onEnd != nil && !body.ended {
 				_ = controller.SetReadDeadline(time.Now().Add(stallWait))
 			}
 		}()

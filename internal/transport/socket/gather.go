@@ -57,7 +57,8 @@ func (c *gatheringConn) Write(record []byte) (int, error) {
 		c.held = pool.Get(gatherBytes)[:0]
 		c.timer.Reset(gatherWait)
 	}
-	if c.held = append(c.held, record...); !full {
+	c.held = append(c.held, record...)
+	if !full {
 		c.flush()
 	}
 	if c.failed != nil {

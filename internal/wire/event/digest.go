@@ -45,7 +45,8 @@ func bareResults(out []byte, in *codec.Reader) []byte {
 	out = codec.AppendUints(out, sequence, count)
 	var result Result
 	for range count {
-		if result.read(in); result.Code != Declined {
+		result.read(in)
+		if result.Code != Declined {
 			result.Detail = ""
 		}
 		out = result.appendTo(out)

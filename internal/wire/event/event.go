@@ -112,7 +112,8 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
 		flags |= flag(len(o.Parent) > 0, parentFlag)
-		if out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags); o.Timed {
+		out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags)
+		if o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
 		}
 		if len(o.Parent) > 0 {
@@ -128,12 +129,14 @@ func ReadOutcome(r *codec.Reader) Outcome {
 		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
 	}
 	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
-	if o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
-		flags&timedFlag != 0; o.Timed {
+	o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
+		flags&timedFlag != 0
+	if o.Timed {
 		o.AgeMs, o.TimeoutMs = r.Int(), r.Int()
 	}
 	if flags&parentFlag != 0 {
-		if o.Parent = r.Bytes(); len(o.Parent) == 0 {
+		o.Parent = r.Bytes()
+		if len(o.Parent) == 0 {
 			r.Fail()
 		}
 	}

@@ -99,7 +99,8 @@ func Results(section []byte) iter.Seq2[BatchResult, error] {
 }
 
 func (r *Result) appendTo(out []byte) []byte {
-	if out = append(out, byte(r.Code)); r.Code == Saved {
+	out = append(out, byte(r.Code))
+	if r.Code == Saved {
 		return codec.AppendUints(out, r.Index)
 	}
 	out = codec.AppendUints(r.Append(out), r.SavedHeight, uint64(r.RetryAfter.Milliseconds()))
@@ -107,7 +108,8 @@ func (r *Result) appendTo(out []byte) []byte {
 }
 
 func (r *Result) read(in *codec.Reader) {
-	if r.Code = Code(in.Byte()); r.Code == Saved {
+	r.Code = Code(in.Byte())
+	if r.Code == Saved {
 		r.Index = in.Uint()
 		return
 	}

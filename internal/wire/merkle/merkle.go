@@ -43,7 +43,8 @@ func (b *Builder) addNode(peak Hash, leaves uint64) {
 func (b *Builder) join(right *Hash) Hash {
 	last := len(b.peaks) - 1
 	left := &b.peaks[last]
-	if b.peaks = b.peaks[:last]; b.open && last == 0 {
+	b.peaks = b.peaks[:last]
+	if b.open && last == 0 {
 		b.path = append(b.path, *right)
 		return Hash{}
 	}

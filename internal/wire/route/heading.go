@@ -27,7 +27,8 @@ func ReadHeading(r *codec.Reader) Heading {
 	h := Heading{Start: Cursor{Link: r.Hash()}, Proof: ReadProof(r)}
 	count := r.UpTo(uint64(min(limit.DeliverySegments, r.Len())))
 	var err error
-	if h.Seal, err = DecodeSeal(h.Proof.Statement); err != nil || count == 0 || count > h.Seal.Head.Segment {
+	h.Seal, err = DecodeSeal(h.Proof.Statement)
+	if err != nil || count == 0 || count > h.Seal.Head.Segment {
 		r.Fail()
 		return Heading{}
 	}

@@ -149,7 +149,8 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	switch op.Kind = Kind(r.Byte()); op.Kind {
+	op.Kind = Kind(r.Byte())
+	switch op.Kind {
 	case Send:
 		op.Service, op.Key, op.After = r.Text(), r.Text(), r.Text()
 		op.Timeout = time.Duration(r.UpTo(uint64(limit.Timeout.Milliseconds()))) * time.Millisecond
