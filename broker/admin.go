@@ -138,9 +138,9 @@ func (b *Block) waive(w *registry.Waiver) error {
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
 	}
-	m := b.mark(p, w.Index)
+	m := b.remark(p, w.Index)
 	m.waived = true
-	b.setMark(p, w.Index, m)
+	b.setRemark(p, w.Index, m)
 	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, index %d", w.From, w.To, w.Lane, w.Index))
 	return nil
 }

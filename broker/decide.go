@@ -29,7 +29,7 @@ func (b *Block) decide(p *pair) bool {
 		return false
 	}
 	call, _ := b.head(p)
-	m, service := b.mark(p, call.Index), b.service(p.name.To)
+	m, service := b.remark(p, call.Index), b.service(p.name.To)
 	ruled := b.rule(p, &call, service, &m)
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
 		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {
@@ -76,7 +76,7 @@ func (b *Block) waited(p *pair) time.Duration {
 	return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
 }
 
-func (b *Block) rule(p *pair, call *route.Message, service *service, m *mark) ruling {
+func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) ruling {
 	switch {
 	case b.nowMs > call.DeadlineMs:
 		return ruling{reason: contract.Expired}

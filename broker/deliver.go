@@ -266,9 +266,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 	switch message.kind {
 	case route.Cancel:
 		if message.index > p.done {
-			m := b.mark(p, message.index)
+			m := b.remark(p, message.index)
 			m.condemn(contract.Cancelled, p)
-			b.setMark(p, message.index, m)
+			b.setRemark(p, message.index, m)
 		}
 		return
 	case route.Call:

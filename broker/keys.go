@@ -20,7 +20,7 @@ const (
 	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
 	tagPlainKey = 'k' // service, key: the place of its call, or that it is barred; written by rules version 1
 	tagLink     = 'l' // peer, segment: one link in keptLinks, for good
-	tagMark     = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
+	tagRemark   = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
 	tagSession  = 'n' // session: its last sequence and when that ran
 	tagOutbox   = 'o' // pair, position: a message that waits to be sealed
 	tagPair     = 'p' // pair: its counters

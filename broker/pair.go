@@ -25,8 +25,8 @@ type pair struct {
 	// round counts the times that a worker's later votes became void.
 	round uint64
 	voting
-	// marks counts the pair's mark records, so that most calls need not look for one.
-	marks       uint64
+	// remarks counts the pair's remark records, so that most calls need not look for one.
+	remarks     uint64
 	hold        ferryv1.Hold
 	heldSinceMs int64
 	holdDetail  string
@@ -52,14 +52,14 @@ type pair struct {
 	trial                              trial
 }
 
-// pairSlots is how many of either a pair has room for. Its record marks those in use with a bit each, above its hold.
+// pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each, above its hold.
 const pairSlots, holdBits = 2, 4
 
 // usesSlots reports whether the block may fill a pair's slots.
 func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= slotRules }
 
 func (p *pair) append(out []byte) []byte {
-	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.marks))
+	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
 	var used uint64
 	for i := range pairSlots {
 		if p.carried[i] != nil || p.unacked[i].segment > 0 {
@@ -82,7 +82,7 @@ func (p *pair) append(out []byte) []byte {
 }
 
 func (p *pair) read(r *codec.Reader) {
-	p.outbound, p.received, p.done, p.rollback, p.round, p.marks = r.Uint(), r.Uint(), r.Uint(), r.Uint(),
+	p.outbound, p.received, p.done, p.rollback, p.round, p.remarks = r.Uint(), r.Uint(), r.Uint(), r.Uint(),
 		r.Uint(), r.Uint()
 	p.usage.read(r)
 	p.outbox.read(r)
@@ -215,17 +215,17 @@ func (s *state) inbox(p *pair, index uint64) route.Message {
 	return message
 }
 
-// finish takes the head off the inbox, with its mark.
-func (b *Block) finish(p *pair, reason contract.Reason, marked bool) {
+// finish takes the head off the inbox, with its remark.
+func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 	p.done++
 	if p.received-p.done < uint64(p.arrived) {
 		p.arrived, p.firstArrival = p.arrived-1, b.arrivals[p.firstArrival].next
 	} else {
 		b.store.Delete(b.keys.numbered(tagInbox, p.id, p.done))
 	}
-	if marked {
-		b.store.Delete(b.keys.numbered(tagMark, p.id, p.done))
-		p.marks--
+	if hasRemark {
+		b.store.Delete(b.keys.numbered(tagRemark, p.id, p.done))
+		p.remarks--
 	}
 	if reason != contract.Executed {
 		p.rollback = p.done

@@ -11,7 +11,7 @@ import (
 func (b *Block) settle(p *pair) bool {
 	b.prefetchOutcomes(p)
 	receipt, call := b.head(p)
-	m, record := b.mark(p, receipt.Index), decodeCall(call)
+	m, record := b.remark(p, receipt.Index), decodeCall(call)
 
 	handlers := &b.service(p.name.From).handlers
 	handler, name := handlers.Rollback, "Rollback"

@@ -109,7 +109,7 @@ func (b *Block) vote(op *txn.Op) event.Result {
 		b.touch(p)
 	}
 
-	m, result := b.mark(p, op.Index), op.Body
+	m, result := b.remark(p, op.Index), op.Body
 	oversized := op.Oversized || uint64(len(result)) > r.peer.Send.PayloadBytes
 	if oversized && !op.Accept {
 		result, oversized = []byte(cleanText(string(result))), false
@@ -122,12 +122,12 @@ func (b *Block) vote(op *txn.Op) event.Result {
 	default:
 		m.voted, m.accept, m.round, m.result = true, op.Accept, op.Round, result
 	}
-	b.setMark(p, op.Index, m)
+	b.setRemark(p, op.Index, m)
 	return event.Result{Code: event.Done}
 }
 
 // ruleByVote is the part of R3 that is for a worker's service alone.
-func ruleByVote(p *pair, call *route.Message, m *mark) ruling {
+func ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 	switch {
 	case m.doom == contract.Failed:
 		return ruling{reason: contract.Failed}
@@ -143,7 +143,7 @@ func ruleByVote(p *pair, call *route.Message, m *mark) ruling {
 
 // noteVerdict ends the pair's round if the worker may have built later votes on a call that did not run (W3, W4).
 // The service is nil while it is not registered, and its worker's votes may outlast that.
-func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *mark, reason contract.Reason) {
+func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *remark, reason contract.Reason) {
 	if m.voted {
 		b.worker(p.name.To).outdate()
 	}
@@ -169,5 +169,5 @@ func (v *View) Floor(service string) txn.Floor { return v.worker(service).Floor 
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).
 func (v *View) offers(p *pair, call *route.Message) bool {
-	return call.DeadlineMs >= p.cutoffMs && v.mark(p, call.Index).doom == contract.Executed
+	return call.DeadlineMs >= p.cutoffMs && v.remark(p, call.Index).doom == contract.Executed
 }

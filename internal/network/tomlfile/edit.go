@@ -19,13 +19,13 @@ import (
 type Text struct {
 	data    []byte
 	newline string
-	mark    bool
+	hadBOM  bool
 }
 
 // NewText takes a file that Decode accepts.
 func NewText(file []byte) (*Text, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
-	t := &Text{data: data, newline: "\n", mark: !bytes.Equal(data, file)}
+	t := &Text{data: data, newline: "\n", hadBOM: !bytes.Equal(data, file)}
 	if bytes.Contains(data, []byte("\r\n")) {
 		t.newline = "\r\n"
 	}
@@ -34,7 +34,7 @@ func NewText(file []byte) (*Text, error) {
 
 // Bytes returns the file in UTF-8, with a byte order mark if it had one.
 func (t *Text) Bytes() []byte {
-	if t.mark {
+	if t.hadBOM {
 		return append([]byte("\ufeff"), t.data...)
 	}
 	return t.data

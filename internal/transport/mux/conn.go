@@ -235,7 +235,7 @@ func (c *conn) dispatch(h header, body []byte) error {
 	case h.kind == kindMessage:
 		return s.arrive(parcel{body, int(h.length)})
 	case h.kind == kindCredit && len(body) == 4:
-		s.credit = min(windowBytes, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
+		s.credit = min(creditBytes, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
 		wake.Raise(s.writable)
 	case h.kind == kindEnd && server:
 		s.endInput(io.EOF)

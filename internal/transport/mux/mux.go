@@ -38,9 +38,9 @@ type Config struct {
 }
 
 const (
-	// windowBytes may be on their way to a stream's receiver, and then one more message of any size.
-	windowBytes = 4 << 20
-	// messageCharge is added to each message's size, so that the window bounds their number too.
+	// creditBytes may be on their way to a stream's receiver, and then one more message of any size.
+	creditBytes = 4 << 20
+	// messageCharge is added to each message's size, so that credit bounds their number too.
 	messageCharge = 64
 	// queueBytes may wait for the socket before senders wait too.
 	queueBytes = 8 << 20
@@ -63,7 +63,7 @@ const (
 	kindEnd
 	// kindCancel tells the server that the client has left the call.
 	kindCancel
-	// kindCredit returns four bytes' count of the window.
+	// kindCredit returns four bytes' count of credit.
 	kindCredit
 	kindPing
 	kindPong

@@ -163,7 +163,7 @@ func TestCallsShareOneConnection(t *testing.T) {
 		for caller := range uint64(8) {
 			callers.Go(func() {
 				random := rand.NewChaCha8([32]byte{byte(caller)})
-				for _, size := range []int{0, 1, 70_000, windowBytes + 1, 300} {
+				for _, size := range []int{0, 1, 70_000, creditBytes + 1, 300} {
 					value := make([]byte, size)
 					_, _ = random.Read(value)
 					if err := l.echo(t.Context(), value); err != nil {
@@ -231,7 +231,7 @@ func TestAnUnreadStreamIsBoundedAndHoldsUpNoOther(t *testing.T) {
 	inBubble(t, func(t *testing.T, l *link) {
 		stream, err := l.CallServerStream(t.Context(), flood, &blob{Value: make([]byte, 1000)})
 		l.must(err)
-		if synctest.Wait(); l.floodedBytes.Load() == 0 || l.floodedBytes.Load() > windowBytes {
+		if synctest.Wait(); l.floodedBytes.Load() == 0 || l.floodedBytes.Load() > creditBytes {
 			t.Errorf("the server sent %d bytes that nobody read", l.floodedBytes.Load())
 		}
 		l.must(l.echo(t.Context(), nil))
@@ -338,7 +338,7 @@ func TestAClientThatBreaksTheProtocolIsDropped(t *testing.T) {
 		"long name":             frame(2, kindOpen, strings.Repeat("x", 2*maxTextBytes)),
 		"short credit":          frame(1, kindCredit, "x"),
 		"message after its end": append(frame(1, kindEnd, ""), frame(1, kindMessage, "")...),
-		"past the window":       bytes.Repeat(frame(1, kindMessage, strings.Repeat("x", windowBytes/2)), 3),
+		"past its credit":       bytes.Repeat(frame(1, kindMessage, strings.Repeat("x", creditBytes/2)), 3),
 	} {
 		inBubble(t, func(t *testing.T, l *link) {
 			if !l.feed(hang) || l.feed(append(bytes.Clone(hang), rest...)) {

@@ -26,7 +26,7 @@ type stream struct {
 	inbox []parcel
 	// ended is what Receive returns once the inbox is empty.
 	ended error
-	// owed is the window that the peer has used, and read the part of it that is ready to be returned.
+	// owed is the credit that the peer has used, and read the part of it that is ready to be returned.
 	owed, read int
 	credit     int
 	// finished means that the connection has forgotten the call.
@@ -42,7 +42,7 @@ type parcel struct {
 // newStream is called under the lock, as are the methods up to Receive.
 func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 	s := &stream{
-		conn: c, call: call, credit: windowBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+		conn: c, call: call, credit: creditBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	c.streams[call] = s
@@ -50,7 +50,7 @@ func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 }
 
 func (s *stream) arrive(p parcel) error {
-	if s.owed >= windowBytes || s.ended != nil {
+	if s.owed >= creditBytes || s.ended != nil {
 		return errProtocol
 	}
 	s.inbox, s.owed = append(s.inbox, p), s.owed+p.length+messageCharge
@@ -81,7 +81,7 @@ func (s *stream) take() (p parcel) {
 		s.inbox = s.inbox[1:]
 	}
 	s.read += p.length + messageCharge
-	if s.read >= windowBytes/4 && s.ended == nil {
+	if s.read >= creditBytes/4 && s.ended == nil {
 		s.conn.queue(s.call, kindCredit, binary.BigEndian.AppendUint32(nil, uint32(s.read)))
 		s.conn.flush()
 		s.owed, s.read = s.owed-s.read, 0

@@ -104,10 +104,10 @@ func (c *quietConn) Write(buffer []byte) (written int, err error) {
 func LowWaterOf(conn net.Conn) func(bytes int) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	return func(bytes int) {
-		if mark := int32(bytes); err == nil {
+		if least := int32(bytes); err == nil {
 			_ = raw.Control(func(fd uintptr) {
 				_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT,
-					uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
+					uintptr(unsafe.Pointer(&least)), unsafe.Sizeof(least), 0)
 			})
 		}
 	}

@@ -96,7 +96,8 @@ func Encode(orders ...Order) (out []byte) {
 	return out
 }
 
-// Decode accepts any bytes, and returns the orders before the first fault, up to limit.BlockOrders. It checks no signature.
+// Decode accepts any bytes, and returns the orders before the first fault, up to limit.BlockOrders.
+// It checks no signature.
 func Decode(encoded []byte) (orders []Order) {
 	for r := codec.NewReader(encoded); r.Len() > 0 && len(orders) < limit.BlockOrders; {
 		var o Order

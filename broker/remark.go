@@ -7,8 +7,8 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// mark is what has been said about a message in an inbox before its turn.
-type mark struct {
+// remark is what has been said about a message in an inbox before its turn.
+type remark struct {
 	stored, waived bool
 	// doom, unless it is Executed, is why the call will be rolled back: Cancelled, or Failed for a worker's
 	// oversized result. A worker was offered it in no round of the pair from hiddenFrom on.
@@ -20,11 +20,11 @@ type mark struct {
 	result        []byte
 }
 
-// storedCancel starts a cancel's mark that has no hiddenFrom, as rules version 1 wrote it.
+// storedCancel starts a cancel's remark that has no hiddenFrom, as rules version 1 wrote it.
 const storedCancel = 1
 
 // condemn settles that the call will be rolled back. A cancel outranks a failure (R3).
-func (m *mark) condemn(reason contract.Reason, p *pair) {
+func (m *remark) condemn(reason contract.Reason, p *pair) {
 	if m.doom == contract.Executed {
 		m.hiddenFrom = p.round + 1
 	}
@@ -33,30 +33,30 @@ func (m *mark) condemn(reason contract.Reason, p *pair) {
 	}
 }
 
-func (s *state) mark(p *pair, index uint64) mark {
-	if p.marks == 0 {
-		return mark{}
+func (s *state) remark(p *pair, index uint64) remark {
+	if p.remarks == 0 {
+		return remark{}
 	}
-	stored := s.reader.Get(s.keys.numbered(tagMark, p.id, index))
+	stored := s.reader.Get(s.keys.numbered(tagRemark, p.id, index))
 	if stored == nil {
-		return mark{}
+		return remark{}
 	}
 	r := codec.NewReader(stored)
-	m := mark{stored: true, doom: contract.Reason(r.Byte())}
+	m := remark{stored: true, doom: contract.Reason(r.Byte())}
 	if m.doom == storedCancel {
 		m.doom, m.hiddenFrom = contract.Cancelled, math.MaxUint64
 	} else if m.doom != contract.Executed {
 		m.hiddenFrom = r.Uint()
 	}
 	m.waived, m.voted, m.accept, m.round, m.result = r.Bool(), r.Bool(), r.Bool(), r.Uint(), r.Rest()
-	mustDecode("mark", r.Done())
+	mustDecode("remark", r.Done())
 	m.voted = m.voted && m.round == s.round(p)
 	return m
 }
 
-func (b *Block) setMark(p *pair, index uint64, m mark) {
+func (b *Block) setRemark(p *pair, index uint64, m remark) {
 	if !m.stored {
-		p.marks++
+		p.remarks++
 		b.touch(p)
 	}
 	out := append(b.value[:0], byte(m.doom))
@@ -66,5 +66,5 @@ func (b *Block) setMark(p *pair, index uint64, m mark) {
 	for _, flag := range [...]bool{m.waived, m.voted, m.accept} {
 		out = codec.AppendBool(out, flag)
 	}
-	b.set(b.keys.numbered(tagMark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
+	b.set(b.keys.numbered(tagRemark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
 }
