@@ -18,7 +18,8 @@ func (r *Registry) KeyWindow() time.Duration {
 
 func (r *Registry) validateKeyWindow() error {
 	if r.KeyWindowS != 0 && (r.KeyWindowS < limit.LeastKeyWindowS || r.KeyWindowS > limit.KeyWindowS) {
-		return fmt.Errorf("the key window is %d s, and must be between %d s and 366 days", r.KeyWindowS, limit.LeastKeyWindowS)
+		return fmt.Errorf("the key window is %d s, and must be between %d s and 366 days", r.KeyWindowS,
+			limit.LeastKeyWindowS)
 	}
 	return nil
 }
