@@ -1,7 +1,9 @@
 package broker
 
 import (
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -28,11 +30,28 @@ type (
 	// Registry lists a ledger's admin, peers, services, gateways and relays.
 	Registry = registry.Registry
 
+	// PublicKey is one to which deliveries are encrypted.
+	PublicKey = route.PublicKey
 	// TrustRoot says whose attestations speak for a ledger.
 	TrustRoot = route.TrustRoot
 	// Verifiers has a verifier for each kind of trust root. Package chain makes one.
 	Verifiers = route.Verifiers
 )
+
+const (
+	// SendOp is the kind of Op that [Block.Send] takes, and Saved the code of its result if it made a call.
+	SendOp = txn.Send
+	Saved  = event.Saved
+	// DatedKeyPrefix, then Unix seconds and a dot, start a key that the ledger may forget (R7).
+	DatedKeyPrefix = txn.DatedKeyPrefix
+	// LeastBlockBytes hold one delivery under the smallest terms.
+	LeastBlockBytes = limit.LeastSegmentBytes + limit.ProofBytes
+	// NameRule describes [ValidName], for error messages.
+	NameRule = route.NameRule
+)
+
+// ValidName reports whether a network, ledger, service or node may have the name.
+func ValidName(name string) bool { return route.ValidName(name) }
 
 // Parse decodes a transaction for this ledger, and checks a batch's signature. It reads no state.
 func Parse(network, ledger string, raw []byte) (*Tx, error) {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"tidewater.example/ferry/node"
+
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/spf13/cobra"
@@ -15,27 +17,23 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	ownadapter "tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli"
-	"tidewater.example/ferry/internal/ops/hint"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Command returns `ferry cosmos`, for node.Options.
 func Command() *cobra.Command {
-	command := &cobra.Command{Use: "cosmos", Short: "Attach a Cosmos SDK chain", GroupID: cli.GroupAdmin}
+	command := &cobra.Command{Use: "cosmos", Short: "Attach a Cosmos SDK chain", GroupID: node.GroupAdmin}
 	command.AddCommand(
 		OnLedger(&cobra.Command{
-			Use: "accounts LEDGER", Short: "List the accounts that pay the adapters' fees", Args: cli.Arguments(1, 1),
+			Use: "accounts LEDGER", Short: "List the accounts that pay the adapters' fees", Args: node.Arguments(1, 1),
 		}, printAccounts),
 		OnLedger(&cobra.Command{
 			Use: "join LEDGER AUTHORITY", Short: "Print the message with which the chain's authority joins the network",
-			Args: cli.Arguments(2, 2),
+			Args: node.Arguments(2, 2),
 		}, printJoin),
 		OnLedger(&cobra.Command{
 			Use: "root LEDGER", Short: "Print the present trust root, for a peer's admin to trust by hand",
-			Args: cli.Arguments(1, 1),
+			Args: node.Arguments(1, 1),
 		}, printRoot),
 	)
 	return command
@@ -44,8 +42,7 @@ func Command() *cobra.Command {
 // Session is a command's hold on the ledger that its first argument names.
 type Session struct {
 	Command *cobra.Command
-	Network *netfile.Network
-	Ledger  *netfile.Ledger
+	Ledger  *node.Ledger
 	// Node is the full node of the ledger's first adapter.
 	Node *link.Node
 }
@@ -53,15 +50,11 @@ type Session struct {
 // OnLedger makes a command run with a session, and the rest of its arguments.
 func OnLedger(command *cobra.Command, run func(context.Context, Session, []string) error) *cobra.Command {
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
-		s, file := Session{Command: command}, cli.Layout(command).File
-		if s.Network, err = netfile.Load(file); err != nil {
+		s := Session{Command: command}
+		if s.Ledger, err = node.LoadLedger(command, Name, args[0]); err != nil {
 			return err
 		}
-		s.Ledger = s.Network.Ledger(args[0])
-		if s.Ledger == nil || s.Ledger.Engine != Name {
-			return fmt.Errorf("%s has no %s ledger %q", file, Name, args[0])
-		}
-		settings := s.Ledger.Nodes[0].Chain
+		settings := s.Ledger.Nodes[0].Settings
 		if s.Node, err = link.Dial(settings[SettingRPC], settings[SettingGRPC]); err != nil {
 			return err
 		}
@@ -74,10 +67,10 @@ func OnLedger(command *cobra.Command, run func(context.Context, Session, []strin
 }
 
 func (s Session) accounts(ctx context.Context) (addresses []string, err error) {
-	for _, node := range s.Ledger.Nodes {
-		address, err := s.Node.Address(ctx, node.Key[:])
+	for _, adapter := range s.Ledger.Nodes {
+		address, err := s.Node.Address(ctx, adapter.Key)
 		if err != nil {
-			return nil, hint.Next(err, "check the first node's chain.grpc, and that the chain is running")
+			return nil, node.Next(err, "check the first node's chain.grpc, and that the chain is running")
 		}
 		addresses = append(addresses, address)
 	}
@@ -89,7 +82,7 @@ func printAccounts(ctx context.Context, s Session, _ []string) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(s.Command, map[string]any{"accounts": addresses}, func(w io.Writer) {
+	return node.Print(s.Command, map[string]any{"accounts": addresses}, func(w io.Writer) {
 		for _, address := range addresses {
 			fmt.Fprintln(w, address)
 		}
@@ -101,7 +94,7 @@ func printJoin(ctx context.Context, s Session, args []string) error {
 	if err != nil {
 		return err
 	}
-	spec := ownadapter.SpecOf(s.Network, s.Ledger, nil, nil)
+	spec := s.Ledger.Spec
 	if err := checkTerms(spec); err != nil {
 		return err
 	}
@@ -112,7 +105,7 @@ func printJoin(ctx context.Context, s Session, args []string) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(s.Command, json.RawMessage(encoded), func(w io.Writer) { fmt.Fprintf(w, "%s\n", encoded) })
+	return node.Print(s.Command, json.RawMessage(encoded), func(w io.Writer) { fmt.Fprintf(w, "%s\n", encoded) })
 }
 
 func printRoot(ctx context.Context, s Session, _ []string) error {
@@ -125,7 +118,7 @@ func printRoot(ctx context.Context, s Session, _ []string) error {
 		return err
 	}
 	expires := time.UnixMilli(root.ExpiresMs).UTC().Format(time.RFC3339)
-	return cli.Print(s.Command, map[string]any{"root": status.Root, "expires": expires}, func(w io.Writer) {
+	return node.Print(s.Command, map[string]any{"root": status.Root, "expires": expires}, func(w io.Writer) {
 		fmt.Fprintln(w, base64.StdEncoding.EncodeToString(status.Root))
 	})
 }

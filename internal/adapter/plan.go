@@ -20,12 +20,11 @@ func Plan(plan *netfile.Plan, engines []chain.Engine) {
 
 func attach(engine chain.Engine, draft chain.Draft, l *netfile.Ledger) error {
 	for i := range l.Nodes {
-		node := &l.Nodes[i]
-		if node.Chain == nil {
-			node.Chain = map[string]string{}
+		if l.Nodes[i].Chain == nil {
+			l.Nodes[i].Chain = map[string]string{}
 		}
-		draft.Nodes = append(draft.Nodes, chain.Node{Name: node.Name, Key: node.Key[:], Settings: node.Chain})
 	}
+	draft.Nodes = NodesOf(l)
 	root, err := engine.Plan(draft)
 	l.TrustRoot = &netfile.TrustRoot{Kind: root.Kind, Data: root.Data}
 	if engine.MaxBatchBytes > 0 {

@@ -9,20 +9,17 @@ import (
 	"io/fs"
 	"strconv"
 
+	"tidewater.example/ferry/node"
+
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/adapter"
 	"tidewater.example/ferry/cosmos/api/paymentv1"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
-	ownadapter "tidewater.example/ferry/internal/adapter"
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli"
 )
 
 // PayGas is more than a MsgPay takes.
@@ -36,35 +33,30 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		{
 			Use: "example", Short: "Run the example chain beside a simulated and a CometBFT ledger, until Ctrl-C",
-			GroupID: cli.GroupRun, Args: cli.Arguments(0, 0), RunE: runExample,
+			GroupID: node.GroupRun, Args: node.Arguments(0, 0), RunE: runExample,
 		},
 		adapter.OnLedger(&cobra.Command{
 			Use:     "pay LEDGER TO AMOUNT",
 			Short:   "Pay the shop from the admin's account, if a call to the service TO is executed",
-			Example: "  ferry-cosmos pay bank customs/echo 25", GroupID: cli.GroupInspect, Args: cli.Arguments(3, 3),
+			Example: "  ferry-cosmos pay bank customs/echo 25", GroupID: node.GroupInspect, Args: node.Arguments(3, 3),
 		}, pay),
 		adapter.OnLedger(&cobra.Command{
-			Use: "coins LEDGER", Short: "Show who holds the example chain's coins", GroupID: cli.GroupInspect,
-			Args: cli.Arguments(1, 1),
+			Use: "coins LEDGER", Short: "Show who holds the example chain's coins", GroupID: node.GroupInspect,
+			Args: node.Arguments(1, 1),
 		}, showCoins),
 	}
 }
 
 // runExample makes the network unless the directory has one, and is then `up`.
 func runExample(command *cobra.Command, _ []string) error {
-	echo := netfile.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
-	pay := netfile.Service{Name: payment.Name, Contract: payment.Name, Callers: []string{"port/echo", "customs/echo"}}
-	ledger := func(name, engine string, services ...netfile.Service) netfile.LedgerPlan {
-		return netfile.LedgerPlan{Ledger: netfile.Ledger{
-			Name: name, Engine: engine, BlockMS: 500, Services: services, Rules: broker.NewestRules,
-		}}
-	}
-	plan := netfile.Plan{Name: "example", Relays: 2, Ledgers: []netfile.LedgerPlan{
-		ledger("bank", adapter.Name, echo, pay), ledger("port", netfile.Sim, echo),
-		ledger("customs", netfile.Comet, echo),
-	}}
-	ownadapter.Plan(&plan, []chain.Engine{Engine()})
-	if _, err := netfile.Generate(cli.Layout(command), plan); err != nil && !errors.Is(err, fs.ErrExist) {
+	echo := node.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
+	pay := node.Service{Name: payment.Name, Contract: payment.Name, Callers: []string{"port/echo", "customs/echo"}}
+	err := node.Init(command, "example", 2, []node.NewLedger{
+		{Name: "bank", Engine: adapter.Name, BlockMS: 500, Services: []node.Service{echo, pay}},
+		{Name: "port", Engine: "sim", BlockMS: 500, Services: []node.Service{echo}},
+		{Name: "customs", Engine: "comet", BlockMS: 500, Services: []node.Service{echo}},
+	}, Engine())
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	up, _, err := command.Root().Find([]string{"up"})
@@ -88,7 +80,7 @@ func pay(ctx context.Context, s adapter.Session, args []string) error {
 	if err != nil || amount == 0 {
 		return fmt.Errorf("the amount %q is not a positive whole number", args[1])
 	}
-	key, err := identity.LoadKeyFor(cli.Layout(s.Command).AdminKey(s.Ledger.Name), s.Ledger.Admin)
+	key, err := s.Ledger.AdminKey()
 	if err != nil {
 		return err
 	}
@@ -107,8 +99,9 @@ func pay(ctx context.Context, s adapter.Session, args []string) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(s.Command, map[string]string{"transaction": hash}, func(w io.Writer) {
-		fmt.Fprintf(w, "Sent transaction %s. `ferry-cosmos coins %s` shows where its coins are.\n", hash, s.Ledger.Name)
+	return node.Print(s.Command, map[string]string{"transaction": hash}, func(w io.Writer) {
+		fmt.Fprintf(w, "Sent transaction %s. `ferry-cosmos coins %s` shows where its coins are.\n", hash,
+			s.Ledger.Ledger)
 	})
 }
 
@@ -125,12 +118,13 @@ func Coins(ctx context.Context, node *link.Node, account sdk.AccAddress) (int64,
 func showCoins(ctx context.Context, s adapter.Session, _ []string) (err error) {
 	names := []string{"admin", "escrow", "shop", "till"}
 	held := map[string]int64{}
-	for i, account := range []sdk.AccAddress{link.AddressOf(s.Ledger.Admin[:]), payment.Escrow, Shop, payment.Till} {
+	admin := link.AddressOf(s.Ledger.Genesis.Admin[:])
+	for i, account := range []sdk.AccAddress{admin, payment.Escrow, Shop, payment.Till} {
 		if held[names[i]], err = Coins(ctx, s.Node, account); err != nil {
 			return err
 		}
 	}
-	return cli.Print(s.Command, held, func(w io.Writer) {
+	return node.Print(s.Command, held, func(w io.Writer) {
 		for _, name := range names {
 			fmt.Fprintf(w, "%s\t%d\n", name, held[name])
 		}

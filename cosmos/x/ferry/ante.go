@@ -13,10 +13,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
-	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/member"
-	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // WrapAnteHandler returns the app's ante handler, followed by the module's admission.
@@ -113,137 +109,29 @@ func (a *admission) submit(raw []byte) error {
 			return ErrInvalid.Wrap(err.Error())
 		}
 	}
-	list := proofList
-	switch {
-	case tx.Batch != nil:
-		list, err = batchList, a.placeBatch(tx.Batch)
-	case tx.Record != nil:
-		err = a.placeRecord(tx.Record)
-	case tx.Delivery != nil || tx.Announcement != nil:
-		err = a.placeProof(tx)
-	default:
-		err = ErrInvalid.Wrap("the module does not take this kind of transaction")
+	switch err := a.view.Admit(a.queue, tx, a.ctx.BlockTime()); {
+	case errors.Is(err, broker.ErrDuplicate):
+		return ErrDuplicate
+	case errors.Is(err, broker.ErrGap):
+		return ErrGap
+	case errors.Is(err, broker.ErrFrozen):
+		return ErrFrozen
+	case err != nil:
+		return ErrInvalid.Wrap(err.Error())
 	}
-	if err != nil {
-		return err
+	list := proofList
+	if tx.Batch != nil {
+		list = batchList
 	}
 	a.queue.push(list, raw)
 	return a.queue.reserve(a.params, tx.Steps(), len(raw))
-}
-
-func (a *admission) placeBatch(batch *txn.Batch) error {
-	registered := a.view.Registry()
-	known := registered.Admin == batch.Session.Signer
-	for _, gateway := range registered.Gateways {
-		known = known || gateway.Key == batch.Session.Signer
-	}
-	if !known {
-		return ErrInvalid.Wrap(broker.ErrUnknownSigner.Error())
-	}
-	key := string(batch.Session.Append([]byte(sessionPrefix)))
-	switch next := max(a.queue.number(key), a.view.NextSequence(batch.Session)); {
-	case next == 0:
-		return ErrInvalid.Wrap(broker.ErrForgottenSession.Error())
-	case batch.Sequence < next:
-		return ErrDuplicate
-	case batch.Sequence > next:
-		return ErrGap
-	}
-	a.queue.setNumber(key, batch.Sequence+1)
-	return nil
-}
-
-// placeRecord lets a block have one record of each member, since that may change the key which signs the next (R20).
-func (a *admission) placeRecord(record *member.Record) error {
-	key := recordPrefix + record.Name
-	switch err, queued := a.view.Registry().Takes(a.params.Ledger, record), a.queue.number(key); {
-	case errors.Is(err, member.ErrOld) || err == nil && queued >= record.Number:
-		return ErrDuplicate
-	case err != nil:
-		return ErrInvalid.Wrap(err.Error())
-	case queued > 0:
-		return ErrGap
-	}
-	a.queue.setNumber(key, record.Number)
-	return nil
-}
-
-// placeProof checks a delivery or an announcement against its route, as that will be after what is queued.
-func (a *admission) placeProof(tx *txn.Tx) error {
-	var peer string
-	if tx.Delivery != nil {
-		peer = tx.Delivery.Seal.Source
-	} else {
-		peer = tx.Announcement.Ledger
-	}
-	receiver, frozen, known := a.view.Receiver(peer)
-	if !known {
-		return ErrInvalid.Wrap(broker.ErrUnknownPeer.Error())
-	}
-	key, included := []byte(routePrefix+peer), receiver.Cursor
-	if pending := a.queue.Get(key); pending != nil {
-		r := codec.NewReader(pending)
-		frozen, receiver.Cursor = r.Bool(), route.ReadCursor(&r)
-		receiver.Key, receiver.Root = route.HeldKey{Key: route.ReadKey(&r), Attester: r.Hash()}, route.ReadTrustRoot(&r)
-	}
-	if frozen {
-		return ErrFrozen
-	}
-	receiver.NowMs = a.ctx.BlockTime().UnixMilli()
-
-	var err error
-	if tx.Delivery != nil {
-		receiver, err = a.extend(receiver, included, tx)
-	} else {
-		receiver.Key, err = receiver.CheckKey(a.keeper.verifiers, tx.Announcement)
-	}
-	switch {
-	case errors.Is(err, route.ErrFork):
-		frozen = true
-	case errors.Is(err, route.ErrReplay):
-		return ErrDuplicate
-	case errors.Is(err, route.ErrGap):
-		return ErrGap
-	case err != nil:
-		return ErrInvalid.Wrap(err.Error())
-	}
-	pending := receiver.Key.Append(receiver.Cursor.Append(codec.AppendBool(nil, frozen)))
-	a.queue.Set(key, slices.Concat(pending, receiver.Key.Attester[:], receiver.Root.Encode()))
-	return nil
-}
-
-// extend returns the receiver after a delivery. Evidence of a fork, which belongs in a block, gives route.ErrFork
-// (R15).
-func (a *admission) extend(pending route.Receiver, included route.Cursor, tx *txn.Tx) (route.Receiver, error) {
-	seal, against := &tx.Delivery.Seal, pending
-	if last := seal.Head.Segment; last <= included.Segment && last < pending.Cursor.Segment {
-		against = a.view.Rewound(seal.Source, last)
-		against.NowMs = pending.NowMs
-	}
-	intake, err := against.Check(a.keeper.verifiers, tx.Delivery)
-	if err != nil && !errors.Is(err, route.ErrFork) {
-		return pending, err
-	}
-	// A contradiction from before a thaw freezes nobody, so it could be sent for ever to keep the true segments out.
-	if a.view.Pardons(seal, intake.AttestedMs) {
-		if pending.Cursor != included {
-			return pending, route.ErrGap
-		}
-		if err := a.view.Rehearse()(tx); err != nil {
-			return pending, err
-		}
-	}
-	if err != nil {
-		return pending, err
-	}
-	return intake.Next, nil
 }
 
 func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
 	switch {
 	case !slices.Contains(a.params.Adapters, msg.Sender):
 		return sdkerrors.ErrUnauthorized.Wrapf("%s is not among the module's adapters", msg.Sender)
-	case len(msg.Key) != len(route.PublicKey{}) || len(msg.Seed) != len(route.Seed{}):
+	case len(msg.Key) != len(broker.Proposal{}.Key) || len(msg.Seed) != len(broker.Proposal{}.Seed):
 		return ErrInvalid.Wrap("a key and a seed are 32 bytes each")
 	case a.queue.Has([]byte(proposalKey)) || msg.Replaces != a.view.OwnKey().Number:
 		return ErrDuplicate
@@ -255,14 +143,17 @@ func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
 	return nil
 }
 
-// replaceKeyEvery is how often one of several adapters may call the ledger's key lost.
-const replaceKeyEvery = time.Minute
+const (
+	// replaceKeyEvery is how often one of several adapters may call the ledger's key lost, from turnRules on.
+	replaceKeyEvery = time.Minute
+	turnRules       = 3
+)
 
 // takeTurn lets the other adapters have the last word on one that proposes keys and never shares them (R19).
 func (a *admission) takeTurn(adapter string) error {
 	key := a.view.OwnKey()
 	calledLost := !key.Public.IsZero() && !key.Retired
-	if !calledLost || len(a.params.Adapters) == 1 || a.view.Registry().InForce().Rules < 3 {
+	if !calledLost || len(a.params.Adapters) == 1 || a.view.Registry().Versions.Rules < turnRules {
 		return nil
 	}
 	place, nowMs := []byte(replacedPrefix+adapter), uint64(a.ctx.BlockTime().UnixMilli())

@@ -10,7 +10,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // WrapProcessProposal returns the app's vote on a block, after the module's. The module votes against an upgrade of
@@ -62,12 +61,18 @@ func dropped(version uint32) contract.Contract {
 
 // brokerOfBlocks is the broker with a stand-in for each contract that is in force and no longer in this program.
 // It has none for a planned contract or for another version, so a node that was not upgraded still stops.
-func (k *Keeper) brokerOfBlocks(params *modulev1.Params, inForce registry.Versions) *broker.Broker {
+func (k *Keeper) brokerOfBlocks(params *modulev1.Params, registered *broker.Registry) *broker.Broker {
+	// The broker keeps one Registry until it changes.
+	if registered == k.withNoneDropped {
+		return k.broker(params)
+	}
+	inForce := registered.InForce()
 	maps.DeleteFunc(inForce.Contracts, func(name string, _ uint32) bool {
 		_, present := k.contracts[name]
 		return present
 	})
 	if len(inForce.Contracts) == 0 {
+		k.withNoneDropped = registered
 		return k.broker(params)
 	}
 	// No node can lose a contract, or move a dropped one on, without a restart.

@@ -13,9 +13,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // The events with which a block ends for each call from [Caller.Send]. Both have the attributes "service"
@@ -50,12 +47,10 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 		return "", err
 	}
 	registered := c.keeper.broker(params).View(brokerReader{s}).Registry()
-	if !slices.ContainsFunc(registered.Services, func(s registry.Service) bool {
-		return s.Name == service && s.Contract == c.contract
-	}) {
+	if own := registered.Service(service); own == nil || own.Contract != c.contract {
 		return "", ErrInvalid.Wrapf("the ledger has no service %.80q with contract %s", service, c.contract)
 	}
-	if !slices.ContainsFunc(registered.Peers, func(p registry.Peer) bool { return p.Name == request.To.Ledger }) {
+	if registered.Peer(request.To.Ledger) == nil {
 		return "", ErrInvalid.Wrapf("%.80q is not a peer of %s", request.To.Ledger, params.Ledger)
 	}
 	call := &modulev1.Call{
@@ -83,12 +78,12 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 func newKey(ctx sdk.Context, s state, q queue) string {
 	place := slices.Concat(numbered("", s.head().Blocks), numbered("", q.number(callList)))
 	hash := sha256.Sum256(append(place, s.Get([]byte(seedKey))...))
-	return fmt.Sprintf("%s%d.%x", txn.DatedKeyPrefix, ctx.BlockTime().Unix(), hash[:12])
+	return fmt.Sprintf("%s%d.%x", broker.DatedKeyPrefix, ctx.BlockTime().Unix(), hash[:12])
 }
 
-func opOf(call *modulev1.Call) txn.Op {
-	return txn.Op{
-		Kind: txn.Send, Service: call.Service, Key: call.Key, Lane: uint8(call.Lane), Body: call.Payload,
+func opOf(call *modulev1.Call) broker.Op {
+	return broker.Op{
+		Kind: broker.SendOp, Service: call.Service, Key: call.Key, Lane: uint8(call.Lane), Body: call.Payload,
 		Peer:    contract.Address{Ledger: call.ToLedger, Service: call.ToService},
 		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond,
 	}
@@ -107,7 +102,7 @@ func (r *runner) sendCalls(block *broker.Block, q queue) error {
 			result.Detail = err.Error()
 		}
 		kind, detail := EventRefused, sdk.NewAttribute("reason", result.Detail)
-		if result.Code == event.Saved {
+		if result.Code == broker.Saved {
 			kind, detail = EventSaved, sdk.NewAttribute("index", strconv.FormatUint(result.Index, 10))
 		}
 		r.ctx.EventManager().EmitEvent(sdk.NewEvent(kind, sdk.NewAttribute("service", call.Service),

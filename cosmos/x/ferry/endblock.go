@@ -10,7 +10,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 var errRotate = errors.New("this ledger's validators change through staking, and its trust root follows them")
@@ -35,7 +34,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	}
 	store, height := newBrokerStore(s), s.head().Blocks
 	view := k.broker(params).View(store)
-	ledger := k.brokerOfBlocks(params, view.Registry().InForce())
+	ledger := k.brokerOfBlocks(params, view.Registry())
 	if err := ledger.MayRun(store, height); err != nil {
 		return nil, err
 	}
@@ -57,7 +56,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 		Height: height, Time: ctx.BlockTime(), Interval: interval(params),
 		Steps: int(params.BlockSteps), Bytes: int(params.BlockBytes), Proposal: proposal(s, q, height),
 		Allow: k.running.allow, AfterRun: k.running.finish, PlacelessErrors: true,
-		CheckRotation: func(route.TrustRoot) error { return errRotate },
+		CheckRotation: func(broker.TrustRoot) error { return errRotate },
 	})
 	if rotated {
 		block.RestateKey()
@@ -97,7 +96,7 @@ func proposal(s state, q queue, height uint64) (proposed broker.Proposal) {
 	var msg modulev1.MsgProposeKey
 	if q.load([]byte(proposalKey), &msg) {
 		mixed := sha256.Sum256(slices.Concat(secret, msg.Seed))
-		secret, proposed.Key = mixed[:], route.PublicKey(msg.Key)
+		secret, proposed.Key = mixed[:], broker.PublicKey(msg.Key)
 		s.Set([]byte(seedKey), secret)
 	}
 	proposed.Seed = sha256.Sum256(append(numbered("ferry/cosmos-seed/v1", height), secret...))

@@ -7,9 +7,9 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Join makes the chain a ledger, whose genesis is the registry in JSON. An upgrade handler may call it in
@@ -36,8 +36,8 @@ func (k *Keeper) Join(ctx sdk.Context, params *modulev1.Params, encodedRegistry 
 	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()})
 }
 
-func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*registry.Genesis, error) {
-	genesis, err := registry.Decode(encodedRegistry)
+func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*broker.Genesis, error) {
+	genesis, err := broker.DecodeRegistry(encodedRegistry)
 	if err := errors.Join(checkParams(params), err); err != nil {
 		return nil, err
 	}

@@ -15,12 +15,10 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/attest"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
-	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -48,22 +46,27 @@ type Config struct {
 type Keeper struct {
 	config    Config
 	contracts map[string]contract.Contract
-	verifiers *route.Verifiers
+	verifiers *broker.Verifiers
 	// parsed saves hashing a transaction again at each step from the mempool to the end of its block.
-	parsed *lru.Cache[parsedKey, *txn.Tx]
+	parsed *lru.Cache[parsedKey, *broker.Tx]
 
 	mu      sync.Mutex
-	brokers map[txn.Target]*broker.Broker
+	brokers map[target]*broker.Broker
 
 	// running is set during EndBlock, of which there is one at a time.
 	running *runner
 	// withStandIns is made by the first EndBlock that finds a contract dropped.
 	withStandIns *broker.Broker
-	deleted      atomic.Pointer[deletions]
+	// withNoneDropped is the last registry of which this program was found to have every contract.
+	withNoneDropped *broker.Registry
+	deleted         atomic.Pointer[deletions]
 }
 
+// target is whom transactions are signed for.
+type target struct{ network, ledger string }
+
 type parsedKey struct {
-	target txn.Target
+	target target
 	hash   [sha256.Size]byte
 }
 
@@ -72,10 +75,10 @@ func NewKeeper(config Config) *Keeper {
 	if config.Store.Name() != ModuleName {
 		panic(fmt.Sprintf("ferry: the store is named %q, and must be named %q", config.Store.Name(), ModuleName))
 	}
-	parsed, _ := lru.New[parsedKey, *txn.Tx](parsedTransactions) // It fails only for a size below 1.
+	parsed, _ := lru.New[parsedKey, *broker.Tx](parsedTransactions) // It fails only for a size below 1.
 	k := &Keeper{
-		config: config, verifiers: attest.NewVerifiers(), parsed: parsed,
-		contracts: map[string]contract.Contract{}, brokers: map[txn.Target]*broker.Broker{},
+		config: config, verifiers: chain.NewVerifiers(nil), parsed: parsed,
+		contracts: map[string]contract.Contract{}, brokers: map[target]*broker.Broker{},
 	}
 	k.deleted.Store(&deletions{})
 	for name, handlers := range config.Contracts {
@@ -91,8 +94,8 @@ func (k *Keeper) add(name string, handlers contract.Contract) {
 	k.contracts[name] = handlers
 }
 
-func targetOf(params *modulev1.Params) txn.Target {
-	return txn.Target{Network: params.Network, Ledger: params.Ledger}
+func targetOf(params *modulev1.Params) target {
+	return target{params.Network, params.Ledger}
 }
 
 // broker is found by name, because the names are in the state and a transaction that sets them may yet fail.
@@ -113,12 +116,12 @@ func (k *Keeper) newBroker(params *modulev1.Params, contracts map[string]contrac
 	})
 }
 
-func (k *Keeper) parse(params *modulev1.Params, raw []byte) (*txn.Tx, error) {
+func (k *Keeper) parse(params *modulev1.Params, raw []byte) (*broker.Tx, error) {
 	key := parsedKey{targetOf(params), sha256.Sum256(raw)}
 	if tx, found := k.parsed.Get(key); found {
 		return tx, nil
 	}
-	tx, err := txn.Parse(key.target, raw)
+	tx, err := broker.Parse(params.Network, params.Ledger, raw)
 	if err == nil {
 		k.parsed.Add(key, tx)
 	}

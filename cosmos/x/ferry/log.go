@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 // ReadHashes implements tlog.HashReader.
@@ -27,9 +27,9 @@ func (s state) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 // Attested is what a block's attestation proves.
-func Attested(record *ledgerv1.Block) route.Attested {
-	commitment := route.Commit(record.GetStatements()).Root()
-	return route.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitment}
+func Attested(record *ledgerv1.Block) chain.Attested {
+	commitment := chain.Commitment(record.GetStatements())
+	return chain.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitment}
 }
 
 // appendBlock keeps the next block's record, and moves the head of the log.

@@ -1,9 +1,9 @@
 package ferry
 
 import (
-	"fmt"
+	"slices"
 
-	"tidewater.example/ferry/internal/wire/codec"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The broker's keys are kept in pages, because each leaf of the SDK's tree costs far more than its bytes do.
@@ -31,16 +31,12 @@ func largeKey[Key string | []byte](key Key) []byte { return append([]byte(largeP
 func isLarge(listed []byte) bool { return listed != nil && len(listed) == 0 }
 
 func (p *page) decode(encoded []byte) {
-	r := codec.NewReader(encoded)
-	for r.Len() > 0 {
-		slot := r.UpTo(pageSlots - 1)
-		p[slot] = r.Bytes()
-		if p[slot] == nil {
-			p[slot] = []byte{}
+	for len(encoded) > 0 {
+		value, size := protowire.ConsumeBytes(encoded[1:])
+		if encoded[0] >= pageSlots || size < 0 {
+			panic("ferry: a page of the broker's state is malformed")
 		}
-	}
-	if err := r.Done(); err != nil {
-		panic(fmt.Errorf("ferry: a page of the broker's state: %w", err))
+		p[encoded[0]], encoded = slices.Clip(value), encoded[1+size:]
 	}
 }
 
@@ -48,7 +44,7 @@ func (p *page) decode(encoded []byte) {
 func (p *page) encode() (encoded []byte) {
 	for slot, value := range p {
 		if value != nil {
-			encoded = codec.AppendBytes(append(encoded, byte(slot)), value)
+			encoded = protowire.AppendBytes(append(encoded, byte(slot)), value)
 		}
 	}
 	return encoded

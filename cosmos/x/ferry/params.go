@@ -7,10 +7,8 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -31,14 +29,14 @@ const (
 )
 
 // Gas is what the module charges for a transaction, beside what the chain charges for any.
-func Gas(params *modulev1.Params, tx *txn.Tx) uint64 {
+func Gas(params *modulev1.Params, tx *broker.Tx) uint64 {
 	return BytesGas(len(tx.Raw)) + stepsGas(params, tx)
 }
 
 // BytesGas is what the module charges for the bytes of a transaction or an anchor.
 func BytesGas(size int) uint64 { return byteGas * uint64(size) }
 
-func stepsGas(params *modulev1.Params, tx *txn.Tx) uint64 {
+func stepsGas(params *modulev1.Params, tx *broker.Tx) uint64 {
 	steps := tx.Steps()
 	if tx.Delivery != nil {
 		steps = len(tx.Delivery.Bodies) + tx.Delivery.Messages()
@@ -54,13 +52,13 @@ func checkParams(params *modulev1.Params) error {
 	switch {
 	case params == nil:
 		return errors.New("the parameters are missing")
-	case !route.ValidName(params.Network) || !route.ValidName(params.Ledger):
-		return errors.New("the network's and the ledger's names are each " + route.NameRule)
+	case !broker.ValidName(params.Network) || !broker.ValidName(params.Ledger):
+		return errors.New("the network's and the ledger's names are each " + broker.NameRule)
 	case params.BlockMs < 1 || params.BlockMs > time.Hour.Milliseconds():
 		return errors.New("block_ms must be between 1 and an hour")
 	case params.BlockSteps < 2 || params.BlockSteps > 1<<30:
 		return errors.New("block_steps must be between 2 and 2^30")
-	case params.BlockBytes < registry.MinSegmentBytes+route.MaxProofBytes || params.BlockBytes > 1<<30:
+	case params.BlockBytes < broker.LeastBlockBytes || params.BlockBytes > 1<<30:
 		return errors.New("block_bytes must be between 128 KiB and 1 GiB")
 	case params.StepGas > maxStepGas || params.TransactionStepGas < params.StepGas:
 		return errors.New("step_gas must be at most 2^32, and at most transaction_step_gas")

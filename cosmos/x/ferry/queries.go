@@ -9,14 +9,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // queries implements modulev1.QueryServer.
 type queries struct{ keeper *Keeper }
 
-func (q queries) open(ctx context.Context) (state, *modulev1.Params, *registry.Registry, error) {
+func (q queries) open(ctx context.Context) (state, *modulev1.Params, *broker.Registry, error) {
 	s := q.keeper.state(sdk.UnwrapSDKContext(ctx))
 	params, err := s.params()
 	if err != nil {

@@ -8,16 +8,13 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
-// The transient store's keys.
+// The transient store's keys, beside those of broker.View.Admit.
 const (
 	// These are lists, in the order in which the block runs them.
 	proofList = "p/" // deliveries, announcements and members' records
 	callList  = "c/" // other modules' calls
 	batchList = "b/"
 
-	routePrefix    = "r/" // peer: its receiver as it will be
-	sessionPrefix  = "s/" // session: its next sequence as it will be
-	recordPrefix   = "n/" // member: the number of its record
 	admittedPrefix = "m/" // hash of a message that the ante handler took
 	proposalKey    = "proposal"
 	endedKey       = "ended"

@@ -11,8 +11,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
+	"tidewater.example/ferry/broker"
 	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Staking is the part of the staking keeper that the module reads.
@@ -29,7 +29,7 @@ func TrustingPeriod(unbonding time.Duration) time.Duration { return unbonding / 
 //
 // After its end blocker, staking lists the validators of the block after next. The next header, which proves
 // this block, is still signed by the earlier ones. So even a change of every validator is handed over (R14).
-func (k *Keeper) nextRoot(ctx sdk.Context, present route.TrustRoot, height uint64) (*route.TrustRoot, error) {
+func (k *Keeper) nextRoot(ctx sdk.Context, present broker.TrustRoot, height uint64) (*broker.TrustRoot, error) {
 	root, errRoot := attestation.DecodeRoot(present.Data)
 	validators, errValidators := k.validators(ctx)
 	unbonding, errUnbonding := k.config.Staking.UnbondingTime(ctx)

@@ -19,12 +19,9 @@ func adapterFor(attached chain.Engine) engine {
 func runAdapter(ctx context.Context, p *process, past history.Config, engine chain.Engine) error {
 	l := p.Ledger
 	config := chain.Config{
-		Spec:  adapter.SpecOf(p.Network, l, p.Contracts, p.Verifiers),
+		Spec: adapter.SpecOf(p.Network, l, p.Contracts, p.Verifiers), Nodes: adapter.NodesOf(l),
 		Index: p.Index, Key: p.PrivateKey, KeysDir: p.Layout.ProcessKeys(p.Name), DataDir: p.Layout.NodeData(p.Name),
 		Logger: p.Logger, Metrics: p.Metrics,
-	}
-	for _, node := range l.Nodes {
-		config.Nodes = append(config.Nodes, chain.Node{Name: node.Name, Key: node.Key[:], Settings: node.Chain})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
