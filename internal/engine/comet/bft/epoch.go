@@ -32,7 +32,9 @@ type Epoch struct {
 	decide.Turns
 	Root    route.TrustRoot
 	ChainID string
-	set     *types.ValidatorSet
+	// set is the validators, and remembering the same with keys that share checked.
+	set, remembering *types.ValidatorSet
+	checked          *checked
 }
 
 // NewEpoch takes the hash of the settings that a ledger's nodes must share.
@@ -45,6 +47,7 @@ func NewEpoch(settings decide.Hash, root route.TrustRoot) *Epoch {
 	for turn := e.set.Copy(); len(e.Turns) < turn.Size(); turn.IncrementProposerPriority(1) {
 		e.Turns = append(e.Turns, decide.Address(turn.GetProposer().Address))
 	}
+	e.remember()
 	return e
 }
 
@@ -90,7 +93,7 @@ func (e *Epoch) stateBefore(height int64, parent *types.Commit) state.State {
 
 // CheckVote needs the signature of the validator that a vote names.
 func (e *Epoch) CheckVote(vote decide.Vote) error {
-	_, validator := e.set.GetByIndex(vote.Seat)
+	_, validator := e.remembering.GetByIndex(vote.Seat)
 	if validator == nil {
 		return errors.New("it is not a vote of this ledger")
 	}
@@ -114,7 +117,7 @@ func (e *Epoch) CheckDecision(decided *Block) error {
 	if commit.Size() != e.set.Size() {
 		return errors.New("it is another set's commit")
 	}
-	votes := types.NewVoteSet(e.ChainID, commit.Height, commit.Round, cmtproto.PrecommitType, e.set)
+	votes := types.NewVoteSet(e.ChainID, commit.Height, commit.Round, cmtproto.PrecommitType, e.remembering)
 	for i, signature := range commit.Signatures {
 		if signature.BlockIDFlag == types.BlockIDFlagAbsent {
 			continue

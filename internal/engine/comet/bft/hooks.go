@@ -25,6 +25,9 @@ func (m stepper) TxsAvailable() <-chan struct{} {
 	now := Entered{m.state.Height, m.state.Round}
 	if now.Height != m.at.Height {
 		m.waiting.Store(&wait{now.Height, wake.NewSignal()})
+		if m.at.Height > 0 { // its first height may have votes from the log
+			m.useRememberingKeys()
+		}
 	}
 	if now != m.at {
 		m.at = now

@@ -115,7 +115,9 @@ func (s *Signer) signVote(vote *cmtproto.Vote) (decide.Vote, error) {
 		return decide.Vote{}, err
 	}
 	vote.Timestamp = voteTime(vote.Height)
-	vote.Signature = ed25519.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, vote))
+	signed := types.VoteSignBytes(s.epoch.ChainID, vote)
+	vote.Signature = ed25519.Sign(s.key, signed)
+	s.epoch.checked.add(claim(cmted25519.PrivKey(s.key).PubKey(), signed, vote.Signature))
 	return voteFrom(vote)
 }
 
