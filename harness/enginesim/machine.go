@@ -30,6 +30,8 @@ type machine struct {
 	exited    chan struct{}
 	// busy says that a fault has the machine, and will leave it running.
 	busy bool
+	// collects says that the other validators wait for it to pass on their votes.
+	collects bool
 	// awaited has a channel for each moment that a fault waits for.
 	awaited map[moment]chan struct{}
 }
@@ -41,6 +43,7 @@ const (
 	anyTime       moment = "any time"
 	syncing       moment = "a sync"
 	proposing     moment = "its proposal"
+	collecting    moment = "a vote that it passes on"
 	prevoting     moment = "its prevote"
 	precommitting moment = "its precommit"
 	signing       moment = "its signature of a block"
@@ -92,7 +95,10 @@ func (m *machine) shutDown() {
 
 func (m *machine) end(kernelLives bool) {
 	m.process.Stop()
-	m.process = 0
+	if m.collects {
+		m.world.count("a dead collector")
+	}
+	m.process, m.collects = 0, false
 	m.world.network.release(m, kernelLives)
 	m.disk.unlock()
 	if holdsVotes := !slices.Contains(m.world.others, m); holdsVotes {

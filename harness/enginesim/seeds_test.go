@@ -33,7 +33,7 @@ var (
 // wanted are what the seeds must reach beside each kind of fault, or they would pass for doing little.
 var wanted = []string{
 	"a saved call", "a read", "a lock in a later round", "a copy of the state", "a two-faced message", "a forgery",
-	"a false report", "a block in parts",
+	"a false report", "a block in parts", "a dead collector", "a lying collector",
 }
 
 func TestSeeds(t *testing.T) {

@@ -20,9 +20,12 @@ type shape struct {
 	lies   lies
 }
 
+// largeSet is the fewest validators that have a collector, and they do only if they are near each other.
+const largeSet = 7
+
 func drawShape() shape {
 	s := shape{
-		validators:  oneOf(4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 1, 2, 3, 5, 7),
+		validators:  oneOf(4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 1, 2, 3, 5, largeSet, largeSet, largeSet),
 		interval:    oneOf[time.Duration](100, 250, 250, 500, 500) * time.Millisecond,
 		emptyBlocks: chance(0.6),
 		latency:     spread(100*time.Microsecond, 40*time.Millisecond),
@@ -35,6 +38,9 @@ func drawShape() shape {
 	}
 	if slow := s.handlerTime > 5*time.Millisecond; slow {
 		s.padding = 0 // Its calls are refused, and sent many times.
+	}
+	if s.validators >= largeSet && chance(0.8) {
+		s.latency = min(s.latency, time.Millisecond)
 	}
 	s.storm = between(4*time.Second, 8*time.Second) + 20*s.interval
 	s.faultEvery = spread(200*time.Millisecond, 2*time.Second)

@@ -52,7 +52,11 @@ func (w *world) strike(kind fault) {
 	}
 	m.busy = true
 	defer func() { m.busy = false }()
-	m.await(oneOf(anyTime, syncing, syncing, proposing, prevoting, precommitting, precommitting, signing))
+	at := oneOf(anyTime, syncing, syncing, proposing, prevoting, precommitting, precommitting, signing)
+	if w.shape.validators >= largeSet && chance(0.4) {
+		at = collecting
+	}
+	m.await(at)
 	if kind == lostDisk && !w.mayFail(v) {
 		return
 	}

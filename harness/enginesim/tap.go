@@ -23,6 +23,7 @@ const (
 	voteMessage      = 4
 	decisionMessage  = 5
 	signatureMessage = 6
+	collectMessage   = 9
 )
 
 // signed is a validator's signature in a message. Only a vote has an address.
@@ -53,10 +54,29 @@ func (v *validator) tap(peer int, message []byte) []byte {
 			w.count("a block in parts")
 		}
 	}
+	if len(message) > 0 {
+		v.watchCollector(message[0])
+	}
 	if v.lies != honest && w.lying {
 		return v.lie(peer, message)
 	}
 	return message
+}
+
+// watchCollector follows a proposer that collects the others' votes, until it has passed on their signatures.
+func (v *validator) watchCollector(kind byte) {
+	switch w := v.world; {
+	case kind == collectMessage && !v.collects:
+		v.collects = true
+		w.count("a collector")
+		if v.lies != honest && w.lying {
+			w.count("a lying collector")
+		}
+	case kind == signatureMessage:
+		v.collects = false
+	case kind == voteMessage && v.collects:
+		v.reach(collecting)
+	}
 }
 
 // witness passes a signature on to the judge. One with no address is by the first node that sends it.

@@ -61,21 +61,21 @@ func (u *unattested) sign(keys *validatorKeys) {
 }
 
 // takeSignature ignores one that is not valid. It fails once an honest validator must have signed another block.
-func (u *unattested) takeSignature(message []byte) error {
+func (u *unattested) takeSignature(message []byte) (agrees bool, err error) {
 	r := codec.NewReader(message)
 	position := int(r.UpTo(math.MaxInt32))
 	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
 	signature := r.Take(ed25519.SignatureSize)
 	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted ||
 		!header.Signed(u.root, position, signature) {
-		return nil
+		return false, nil
 	}
 	if header == u.header {
 		u.agree(position, signature)
 	} else if u.dissenting[position] = true; 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
-		return fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
+		return false, fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
 	}
-	return nil
+	return header == u.header, nil
 }
 
 func (u *unattested) agree(position int, signature []byte) {

@@ -98,6 +98,7 @@ func (n *node) takeVote(vote decide.Vote) {
 		n.disk.lastSigned.Recall(vote.Step)
 	}
 	votes.Add(vote)
+	n.courier.Count(voteParcel(vote))
 	cast := votes.InPlaceOf(vote)
 	if len(cast) > 1 {
 		n.seating.reportConflict(cast[0], vote)
@@ -107,11 +108,11 @@ func (n *node) takeVote(vote decide.Vote) {
 	}
 }
 
-// takeProposal keeps the first valid proposal of each round that is not far off.
-func (b *ballot) takeProposal(m message) {
+// takeProposal keeps the first valid proposal of each round that is not far off. It returns nil for any other.
+func (b *ballot) takeProposal(m message) *candidate {
 	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
 	if err != nil || !b.core.WantsOffer(p.Round) || b.chain.epoch.CheckProposal(p.Block) != nil {
-		return
+		return nil
 	}
 	if b.keys.keys[b.chain.epoch.Proposer(b.height, p.Round)] != nil {
 		b.disk.lastSigned.Recall(decide.Step{Height: b.height, Round: p.Round, Kind: decide.Proposal})
@@ -119,6 +120,7 @@ func (b *ballot) takeProposal(m message) {
 	arrived := b.clock.now().Add(-time.Since(m.arrived))
 	b.proposals[p.Round] = offer{p, m.peer}
 	b.core.TakeOffer(p.offer(arrived.Sub(p.stamp)))
+	return p
 }
 
 // takeDraft starts on a manifest, or the first parts of one, that the round's proposer has sent before signing it.
@@ -194,7 +196,8 @@ func (n *node) commit() (done bool, err error) {
 	}
 	stored.sign(n.keys)
 	if stored.own != nil {
-		n.broadcast(signatureMessage, b.height, stored.own)
+		n.courier.Count(signatureParcel(b.height, stored.own))
+		n.dispatch(signatureParcel(b.height, stored.own))
 	}
 	block.draft.Seal()
 

@@ -58,6 +58,7 @@ func (n *node) level() {
 	n.cfg.Logger.Info("too far behind to follow, so copying from the other nodes", "height", n.chain.height())
 	n.ballot.close(hash{})
 	n.stopBackfill()
+	n.courier.Close()
 	n.ballot, n.whole, n.chain.started = nil, false, false
 	n.host.Unload()
 	atLeast := uint64(n.chain.attested() + 1)

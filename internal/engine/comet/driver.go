@@ -24,7 +24,7 @@ func (n *node) drive() (err error) {
 		if err := n.advance(); err != nil {
 			return err
 		}
-		timer.Reset(time.Until(n.core.Deadline()))
+		timer.Reset(time.Until(n.courier.Sooner(n.core.Deadline())))
 
 		var outputs <-chan any
 		if n.machine != nil {
@@ -70,6 +70,9 @@ func (s *shared) post(ctx context.Context, event func() error) {
 func (n *node) advance() error {
 	for moved := n.ballot != nil; moved; {
 		err := n.takeEarly()
+		if err == nil {
+			err = n.passParcels()
+		}
 		if err == nil {
 			err = n.chain.publish()
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/courier"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
@@ -56,6 +57,7 @@ func (n *node) hearMachine(output any) error {
 			b.proposals[p.Round] = offer{candidate: p}
 			n.core.Proposed(p.offer(0))
 			n.broadcast(proposalMessage, b.height, p.encode())
+			n.follow(p.Block, courier.Self)
 		}
 	case bft.Decided:
 		if c := n.disk.recent.content(b.height, output.Manifest); c != nil {
@@ -67,8 +69,12 @@ func (n *node) hearMachine(output any) error {
 
 // cast sends out one of this node's own votes.
 func (n *node) cast(vote decide.Vote) {
+	parcel := voteParcel(vote)
+	if n.core.Votes().Wants(vote) {
+		n.courier.Count(parcel)
+	}
 	n.core.Cast(vote)
-	n.broadcast(voteMessage, vote.Height, bft.EncodeVote(vote))
+	n.dispatch(parcel)
 }
 
 func (n *node) giveVotes(votes []decide.Vote) {

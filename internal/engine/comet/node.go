@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/courier"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
@@ -54,6 +55,7 @@ type node struct {
 	machine    *bft.Machine
 	peers      []*peer
 	earlyIsDue bool
+	courier    courier.Courier
 
 	// whole says that the history has no gap.
 	whole, tidied             bool

@@ -3,6 +3,7 @@ package comet
 import (
 	"context"
 	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
@@ -25,6 +26,11 @@ const (
 	attestationMessage
 	// askMessage has no body. It asks for whatever the peer has of that height.
 	askMessage
+	// collectMessage follows a proposal whose proposer collects the votes and signatures. It has no body.
+	collectMessage
+	// probeMessage is answered at once by an echoMessage.
+	probeMessage
+	echoMessage
 )
 
 const (
@@ -49,6 +55,8 @@ type peer struct {
 	link       *mesh.Link
 	early      []message
 	earlyBytes int
+	// near is set by its link's prober.
+	near atomic.Bool
 }
 
 func (p *peer) send(kind byte, height int64, body []byte) {
@@ -77,6 +85,9 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		n.clock.forget(link.Peer)
 		return nil
 	})
+	distance := &prober{link: link, near: &p.near}
+	distance.probe()
+	defer p.near.Store(false)
 	for {
 		raw, err := link.Receive()
 		if err != nil {
@@ -84,7 +95,12 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		}
 		r := codec.NewReader(raw)
 		m := message{kind: r.Byte(), height: r.Int(), body: r.Rest(), peer: link.Peer, arrived: time.Now()}
-		n.post(ctx, func() error { return n.receive(m) })
+		switch kept, enough := n.pile(m); {
+		case enough:
+			n.post(ctx, func() error { return nil })
+		case !kept && !distance.hear(m):
+			n.post(ctx, func() error { return n.receive(m) })
+		}
 	}
 }
 
@@ -119,6 +135,8 @@ func (n *node) receive(m message) error {
 			n.core.Hear(m.peer, heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 		}
+	case collectMessage:
+		n.courier.CollectAt(m.peer, m.height)
 	case askMessage:
 		if n.ballot != nil {
 			n.answer(p, m.height)
@@ -146,7 +164,11 @@ func (n *node) take(m message) error {
 	}
 	switch waiting := n.chain.waiting(m.height); {
 	case m.kind == signatureMessage && waiting != nil:
-		return waiting.takeSignature(m.body)
+		agrees, err := waiting.takeSignature(m.body)
+		if agrees {
+			n.courier.Count(signatureParcel(m.height, m.body))
+		}
+		return err
 	case m.kind == attestationMessage && waiting != nil:
 		return waiting.takeAttestation(m.body)
 	case m.kind == decisionMessage:
@@ -157,7 +179,9 @@ func (n *node) take(m message) error {
 			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
-		b.takeProposal(m)
+		if taken := b.takeProposal(m); taken != nil {
+			n.follow(taken.Block, m.peer)
+		}
 	case m.kind == draftMessage:
 		b.takeDraft(m)
 	}

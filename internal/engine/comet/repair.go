@@ -24,5 +24,8 @@ func (n *node) answer(p *peer, height int64) {
 		for _, vote := range n.core.Votes().All() {
 			p.send(voteMessage, height, bft.EncodeVote(vote))
 		}
+		for _, vote := range n.courier.Piled() {
+			p.send(voteMessage, vote.Height, vote.Body)
+		}
 	}
 }
