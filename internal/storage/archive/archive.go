@@ -119,7 +119,7 @@ func (a *Archive) Lost(ctx context.Context, m Manifest, from, to uint64) (height
 		if first > to || first+p.blocks <= from {
 			continue
 		}
-		_, err := a.getPart(ctx, a.bucket, m, first, p)
+		_, err := measure(ctx, a.bucket, a.partName(first, p), p, m.mostBytes(p))
 		if IsLoss(err) {
 			a.cached(p).Store(nil)
 			for i := range p.blocks {

@@ -43,14 +43,14 @@ func openBucket(location string) (bucket, error) {
 	return openS3(address)
 }
 
-// get reads the first mostObjectBytes of an object, into memory that is allocated once.
-func get(ctx context.Context, from bucket, name string) ([]byte, error) {
+// get reads at most so many bytes of an object, into memory that is allocated once.
+func get(ctx context.Context, from bucket, name string, mostBytes int64) ([]byte, error) {
 	object, size, err := from.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer object.Close()
-	content := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), mostObjectBytes)+bytes.MinRead))
-	_, err = content.ReadFrom(io.LimitReader(object, mostObjectBytes))
+	content := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), mostBytes)+bytes.MinRead))
+	_, err = content.ReadFrom(io.LimitReader(object, mostBytes))
 	return content.Bytes(), err
 }

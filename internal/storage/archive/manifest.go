@@ -124,7 +124,7 @@ func (a *Archive) Manifests(ctx context.Context, first, last uint64) iter.Seq2[M
 }
 
 func (a *Archive) manifest(ctx context.Context, name string, first, last uint64) (m Manifest, err error) {
-	content, err := get(ctx, a.bucket, name)
+	content, err := get(ctx, a.bucket, name, mostObjectBytes)
 	if err == nil {
 		content, err = a.unsealManifest(name, content)
 	}

@@ -16,12 +16,22 @@ func (m Manifest) Allowing(blockBytes int64) Manifest {
 	return m
 }
 
-// getPart returns an object that has the part's digest. A large one is hashed in passing before any room is made.
+func (m Manifest) mostBytes(p part) int64 {
+	if p.blocks > 1 {
+		return mostObjectBytes
+	}
+	return max(mostObjectBytes, m.blockBytes+slackBytes)
+}
+
+// getPart returns an object that has the part's digest. A large one is measured before any room is made.
 func (a *Archive) getPart(ctx context.Context, from bucket, m Manifest, first uint64, p part) ([]byte, error) {
 	name := a.partName(first, p)
-	object, err := get(ctx, from, name)
-	if err == nil && len(object) == mostObjectBytes && p.blocks == 1 {
-		object, err = getLarge(ctx, from, name, p, m.blockBytes+slackBytes)
+	object, err := get(ctx, from, name, mostObjectBytes)
+	if err == nil && len(object) == mostObjectBytes {
+		var size int64
+		if size, err = measure(ctx, from, name, p, m.mostBytes(p)); err == nil {
+			object, err = get(ctx, from, name, size)
+		}
 	}
 	if err == nil && sha256.Sum256(object) != p.digest {
 		return nil, ErrDamaged
@@ -29,26 +39,17 @@ func (a *Archive) getPart(ctx context.Context, from bucket, m Manifest, first ui
 	return object, err
 }
 
-func getLarge(ctx context.Context, from bucket, name string, p part, mostBytes int64) ([]byte, error) {
+// measure returns the size of an object that has the part's digest, and keeps none of it.
+func measure(ctx context.Context, from bucket, name string, p part, mostBytes int64) (int64, error) {
 	passing, _, err := from.open(ctx, name)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer passing.Close()
 	digest := sha256.New()
 	size, err := io.Copy(digest, io.LimitReader(passing, mostBytes))
-	if err != nil {
-		return nil, err
+	if err == nil && [sha256.Size]byte(digest.Sum(nil)) != p.digest {
+		return 0, ErrDamaged
 	}
-	if [sha256.Size]byte(digest.Sum(nil)) != p.digest {
-		return nil, ErrDamaged
-	}
-	again, _, err := from.open(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	defer again.Close()
-	object := make([]byte, size)
-	_, err = io.ReadFull(again, object)
-	return object, err
+	return size, err
 }

@@ -18,7 +18,7 @@ import (
 // Of a chain this long, a node forgets the blocks up to forgettable.
 const (
 	chainBlocks = 5*SpanBlocks + 8
-	forgettable = chainBlocks - keptBlocks
+	forgettable = (chainBlocks - keptBlocks) / SpanBlocks * SpanBlocks
 )
 
 func awaitForgotten(t *testing.T, n *node, d *disk) {
@@ -161,9 +161,11 @@ func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
 	for name, forgotten := range map[string]uint64{"it writes a whole span again": 0, "it keeps part of one": 8} {
 		t.Run(name, func(t *testing.T) {
-			dir, d := t.TempDir(), &disk{blocks: blocks}
-			n := startOn(t, Config{Archive: openArchive(t, dir)}, d, blocks[keptBlocks+forgotten])
-			until(t, "two spans are archived", func() bool { return n.archived.Load() == 2 && d.gone() == forgotten })
+			dir, d := t.TempDir(), &disk{blocks: blocks, firstFileEnd: &forgotten}
+			n := startOn(t, Config{Archive: openArchive(t, dir)}, d, blocks[keptBlocks+SpanBlocks])
+			until(t, "three spans are archived", func() bool {
+				return n.archived.Load() == 3 && d.covered.Load() > 0 && d.gone() == forgotten
+			})
 			backup := filepath.Join(t.TempDir(), "backup")
 			must(t, os.Rename(filepath.Join(dir, "port"), backup))
 			n.Published(blocks[chainBlocks])

@@ -77,6 +77,8 @@ type disk struct {
 	mu        sync.Mutex
 	forgotten uint64
 	covered   atomic.Uint64
+	// firstFileEnd, if set, is the last block that can be freed before the second span can.
+	firstFileEnd *uint64
 }
 
 func (d *disk) Block(height uint64) (*ledgerv1.Block, error) {
@@ -91,6 +93,9 @@ func (d *disk) Block(height uint64) (*ledgerv1.Block, error) {
 
 func (d *disk) Cover(height uint64) (uint64, error) {
 	d.covered.Store(height)
+	if d.firstFileEnd != nil && height <= SpanBlocks {
+		return *d.firstFileEnd, nil
+	}
 	return height, nil
 }
 

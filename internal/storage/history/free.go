@@ -10,18 +10,14 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-const (
-	// keptBlocks stay on the node though they are archived, for the readers that are only a little behind.
-	keptBlocks = 160
-	// forgetEvery spaces the requests to free the disk, in blocks.
-	forgetEvery = 8
-)
+// keptBlocks, at least, stay on the node though they are archived, for the readers that are only a little behind.
+const keptBlocks = 2 * SpanBlocks
 
 // free deletes the node's copy of archived blocks. That may be days after it checked them, so it first makes sure
-// that the archive has them still.
+// that the archive has them still. A span goes all at once, so that one reading does for it.
 func (a *archiver) free(ctx context.Context) error {
 	old := max(a.latest.Load().GetHeight(), keptBlocks) - keptBlocks
-	height := min(a.archived.Load()*SpanBlocks, old-old%forgetEvery)
+	height := min(a.archived.Load(), old/SpanBlocks) * SpanBlocks
 	if height == 0 {
 		return nil
 	}
@@ -62,7 +58,7 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	if err != nil {
 		return err
 	}
-	// A span may fill many files. All of it is read before the first goes, while it could still be stored afresh.
+	// A span may end in a file that stays. All of it is read before any goes, while it could still be stored afresh.
 	from, to := a.forgotten+1, freeable
 	if from <= firstOf(span) {
 		to = lastOf(span)

@@ -203,12 +203,12 @@ func TestAProofIsKeptOnlyWhileItIsNeeded(t *testing.T) {
 	needed.Store(3)
 	n := startOn(t, Config{
 		Archive: openArchive(t, t.TempDir()), Needed: func() ([]uint64, error) { return []uint64{needed.Load()}, nil },
-	}, d, blocks[keptBlocks+8])
-	until(t, "the first blocks have left", func() bool { return d.gone() == 8 })
-	needed.Store(9)
+	}, d, blocks[keptBlocks+SpanBlocks])
+	until(t, "the first blocks have left", func() bool { return d.gone() == SpanBlocks })
+	needed.Store(SpanBlocks + 1)
 	n.Published(blocks[chainBlocks])
 	awaitForgotten(t, n, d)
-	if kept, err := n.index.numbers(keptKind); len(kept) != 1 || !kept[9] {
+	if kept, err := n.index.numbers(keptKind); len(kept) != 1 || !kept[SpanBlocks+1] {
 		t.Errorf("it keeps the proofs of %v: %v", kept, err)
 	}
 }
