@@ -53,6 +53,9 @@ func fits(key, value []byte) bool {
 // Delete implements kv.Store.
 func (d *Draft) Delete(key []byte) { d.write(key, nil) }
 
+// EndsGroups implements kv.Grouper. The members go at the checkpoint that has the deletion of their head.
+func (*Draft) EndsGroups() {}
+
 func (d *Draft) write(key, value []byte) {
 	d.packed = nil
 	d.work.write(key, value)

@@ -64,12 +64,13 @@ func (e *Export) sortRecent() []write {
 	return slices.CompactFunc(recent, func(a, b write) bool { return bytes.Equal(a.key, b.key) })
 }
 
-// Chunk returns the keys from one on, with their values, until they fill size bytes. It also returns
-// where the next chunk starts, or nil after the last.
+// Chunk returns keys with their values until they fill size bytes, and where the next chunk starts, or nil after the
+// last. from is nil for the first.
 func (e *Export) Chunk(from []byte, size int) (chunk, next []byte, err error) {
 	chunk = make([]byte, 0, size+size/16)
+	var ended endedGroup
 	for key, value := range overlay(e.recentFrom(from), e.snapshot.epoch.tables.scan(from, &err)) {
-		if value == nil {
+		if ended.takes(key, value) || value == nil {
 			continue
 		}
 		if len(chunk) >= size {

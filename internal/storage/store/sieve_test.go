@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -102,4 +104,64 @@ func TestEachRangeAtAQueuesHeadCoversAllThatWentBefore(t *testing.T) {
 			t.Fatalf("the keys of block %d are wrong", height+1)
 		}
 	}
+}
+
+// Groups end at all ages, so their members are in Pebble, in memory or in both. Some stay, and lose members singly.
+func TestAGroupEndsWithItsHead(t *testing.T) {
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	head := func(group int) []byte { return fmt.Appendf(nil, "D%05d", group) }
+	options := Options{FS: vfs.NewMem(), GenerationBytes: tiny}
+	s, want := mustOpen(t, "data", options), kv.Memory{}
+	defer func() { must(t, s.Close()) }()
+	var open []int
+	for height := 1; height <= 300; height++ {
+		d := s.Begin()
+		open = append(open, height)
+		ending := min(int(random.ExpFloat64()*3), len(open)-1)
+		changed, member := open[random.IntN(len(open))], byte(random.IntN(20))
+		for _, state := range []kv.Store{d, want} {
+			state.Set(head(height), []byte("head"))
+			for i := range byte(20) {
+				state.Set(append(head(height), 0xff, i), head(height))
+			}
+			state.Delete(append(head(changed), 0xff, member))
+			state.Set(append(head(changed), member), head(height))
+			if height%100 > 30 {
+				state.Delete(head(open[ending]))
+			}
+			if height%7 == 0 {
+				state.Delete(head(height))
+			}
+		}
+		open = slices.DeleteFunc(open, func(group int) bool { return want.Get(head(group)) == nil })
+		d.Seal()
+		must(t, s.Commit(recordAt(uint64(height), "")))
+		must(t, s.Attest(recordAt(uint64(height), "")))
+		<-s.checkpointing
+		if height%70 == 0 {
+			must(t, s.Close())
+			s = mustOpen(t, "data", options)
+		}
+		if got := exported(t, s); !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("after block %d the state has %d keys, want %d", height, len(got), len(want))
+		}
+	}
+}
+
+func exported(t *testing.T, s *Store) kv.Memory {
+	export, err := s.Export(s.Height())
+	must(t, err)
+	defer export.Release()
+	state := kv.Memory{}
+	for from, more := []byte(nil), true; more; more = from != nil {
+		var chunk writes
+		chunk.packed, from, err = export.Chunk(from, 2000)
+		must(t, err)
+		for key, value := range chunk.all() {
+			state.Set(key, value)
+		}
+	}
+	return state
 }

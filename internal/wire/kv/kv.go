@@ -66,4 +66,9 @@ func (m Memory) Get(key []byte) []byte { return m[string(key)] }
 func (m Memory) Set(key, value []byte) { m[string(key)] = value }
 
 // Delete implements Store.
-func (m Memory) Delete(key []byte) { delete(m, string(key)) }
+func (m Memory) Delete(key []byte) {
+	delete(m, string(key))
+	if GroupHead(key) {
+		m.endGroup(key)
+	}
+}
