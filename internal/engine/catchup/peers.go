@@ -91,7 +91,10 @@ func askAll[T any](
 			defer mu.Unlock()
 			if err != nil {
 				failures = append(failures, err)
-			} else if answers[peer] = answer; len(answers) == enough {
+				return
+			}
+			answers[peer] = answer
+			if len(answers) == enough {
 				impatient.Reset(stragglerWait)
 			}
 		})

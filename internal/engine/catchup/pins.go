@@ -30,7 +30,8 @@ func (p *pins) set(peer identity.PublicKey, from *store.Store, height uint64) er
 		held.expiry.Reset(pinLife)
 		return nil
 	}
-	if p.drop(peer); height == 0 {
+	p.drop(peer)
+	if height == 0 {
 		return nil
 	}
 	export, err := from.Export(height)
@@ -85,7 +86,8 @@ func (p *pins) drop(peer identity.PublicKey) {
 }
 
 func (p *pin) release() {
-	if p.holders--; p.holders == 0 {
+	p.holders--
+	if p.holders == 0 {
 		p.export.Release()
 	}
 }

@@ -5,17 +5,12 @@ import (
 	"errors"
 )
 
-// Former is a place where the archive was before it moved.
-type Former struct{ bucket bucket }
-
-// OpenFormer takes an earlier Location, and does no I/O.
-func OpenFormer(location string) (Former, error) {
-	b, err := openBucket(location)
-	return Former{b}, err
-}
-
-// Bring copies those of a manifest's parts that the archive lacks, and the former place has.
-func (a *Archive) Bring(ctx context.Context, m Manifest, from Former) error {
+// Bring copies those of a manifest's parts that the archive lacks, and a former Location has.
+func (a *Archive) Bring(ctx context.Context, m Manifest, former string) error {
+	from, err := openBucket(former)
+	if err != nil {
+		return err
+	}
 	for first, p := range m.placed {
 		if err := a.bring(ctx, m, first, p, from); err != nil {
 			return objectError(a.partName(first, p), err)
@@ -24,7 +19,7 @@ func (a *Archive) Bring(ctx context.Context, m Manifest, from Former) error {
 	return nil
 }
 
-func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, from Former) error {
+func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, from bucket) error {
 	name := a.partName(first, p)
 	present, _, err := a.bucket.open(ctx, name)
 	if err == nil {
@@ -32,7 +27,7 @@ func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, f
 	} else if !errors.Is(err, ErrMissing) {
 		return err
 	}
-	object, err := a.getPart(ctx, from.bucket, m, first, p)
+	object, err := a.getPart(ctx, from, m, first, p)
 	if IsLoss(err) {
 		return nil
 	} else if err != nil {

@@ -47,7 +47,8 @@ func (m Manifest) Encode() (out []byte) {
 // DecodeManifest returns a manifest that shares the memory of encoded. It must be that of blocks first to last.
 func DecodeManifest(encoded []byte, first, last uint64) (m Manifest, err error) {
 	r := codec.NewReader(encoded)
-	if m.First = r.Uint(); m.First == 0 {
+	m.First = r.Uint()
+	if m.First == 0 {
 		m.key, m.First = r.Take(keyBytes), r.Uint()
 	}
 	m.Note = r.Bytes()

@@ -97,7 +97,8 @@ func spanError(span uint64, err error) error {
 func (a *archiver) secure(ctx context.Context, span uint64) error {
 	var unreachable error
 	if a.holdsWhole(span) {
-		if unreachable = a.store(ctx, span); unreachable == nil || errors.Is(unreachable, errWait) {
+		unreachable = a.store(ctx, span)
+		if unreachable == nil || errors.Is(unreachable, errWait) {
 			return unreachable
 		}
 	}

@@ -179,7 +179,8 @@ func (h *History) work(ctx context.Context, due wake.Signal, warning string, job
 		case <-due:
 		case <-ctx.Done():
 		}
-		if wake.Sleep(ctx, pause); ctx.Err() != nil {
+		wake.Sleep(ctx, pause)
+		if ctx.Err() != nil {
 			return
 		}
 		pause = settleTime

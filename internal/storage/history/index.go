@@ -156,15 +156,7 @@ func (x index) numbers(kind byte) (map[uint64]bool, error) {
 }
 
 // get returns nil for a key that is absent.
-func (x index) get(key []byte) ([]byte, error) {
-	value, closer, err := x.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return slices.Clone(value), closer.Close()
-}
+func (x index) get(key []byte) ([]byte, error) { return store.PebbleGet(x.db, key) }
 
 // flush starts to write what is in memory to the disk.
 func (x index) flush() error {

@@ -76,7 +76,8 @@ func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 		}
 		block, err := h.local.Block(height)
 		if errors.Is(err, store.ErrNoBlock) {
-			if siblingsAnswer = siblingsAnswer && h.keepVouched(ctx, height) == nil; !siblingsAnswer {
+			siblingsAnswer = siblingsAnswer && h.keepVouched(ctx, height) == nil
+			if !siblingsAnswer {
 				h.want(height)
 			}
 			continue
@@ -102,7 +103,8 @@ func (h *History) keepVouched(ctx context.Context, height uint64) error {
 			continue
 		}
 		commitment := route.Commit(block.GetStatements()).Root()
-		if same[commitment]++; same[commitment] == h.witnesses() {
+		same[commitment]++
+		if same[commitment] == h.witnesses() {
 			return h.keep(block)
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"tidewater.example/ferry/internal/storage/archive"
 )
 
 // tending is a pass over the pinned spans, which starts again whenever the archive moves or the ledger's nodes change.
@@ -73,11 +71,7 @@ func (h *History) tendSpan(ctx context.Context, span uint64) error {
 		return err
 	}
 	for _, location := range h.tending.Formers {
-		former, err := archive.OpenFormer(location)
-		if err == nil {
-			err = h.archive.Bring(ctx, manifest, former)
-		}
-		if err != nil {
+		if err := h.archive.Bring(ctx, manifest, location); err != nil {
 			return fmt.Errorf("copy what is missing from %s: %w", location, err)
 		}
 	}

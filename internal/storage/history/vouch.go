@@ -82,7 +82,8 @@ func (h *History) agreeByContent(
 			continue
 		}
 		content := route.Hash(digest.Sum(nil))
-		if same[content]++; same[content] == h.witnesses() {
+		same[content]++
+		if same[content] == h.witnesses() {
 			return pin, nil
 		}
 	}
@@ -104,7 +105,8 @@ func (h *History) believeArchive(
 		if len(h.links) == 0 {
 			return manifest, nil // Nobody else can have written it.
 		}
-		if manifest.Note, failure = h.prove(ctx, span, manifest); failure == nil {
+		manifest.Note, failure = h.prove(ctx, span, manifest)
+		if failure == nil {
 			return manifest, nil
 		}
 	}

@@ -26,7 +26,8 @@ func (c *compressor) compress(plain [][]byte) (parts [][]byte) {
 				out = append(binary.AppendUvarint(out, 2*uint64(len(c.scratch))+1), c.scratch...)
 				continue
 			}
-			if out = binary.AppendUvarint(out, 2*uint64(len(piece))); len(piece) < uncopiedBytes {
+			out = binary.AppendUvarint(out, 2*uint64(len(piece)))
+			if len(piece) < uncopiedBytes {
 				out = append(out, piece...)
 				continue
 			}

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/files"
 )
 
 const (
@@ -73,13 +75,7 @@ func (d directory) make() error {
 	return parent.sync()
 }
 
-func (d directory) sync() error {
-	dir, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (d directory) sync() error { return files.SyncDir(d.fs, d.path) }
 
 // readSynced returns a file's contents, which are then durable: a killed process may have left
 // bytes that only the page cache holds.

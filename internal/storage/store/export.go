@@ -141,7 +141,8 @@ func (p pinnedKeys) each(from []byte, yield func(key, value []byte) bool, failur
 	}
 	key := []byte{kv.PermanentTag}
 	for hash, value := range keyfile.Scan(p.plain(), first, failure) {
-		if key = append(key[:1], hash[:]...); !yield(key, value) {
+		key = append(key[:1], hash[:]...)
+		if !yield(key, value) {
 			return false
 		}
 	}

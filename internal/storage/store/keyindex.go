@@ -179,7 +179,8 @@ func (x *keyIndex) count(numbers span, added *indexFile) {
 		x.drop(x.files)
 		x.files = nil
 	}
-	if x.numbers = numbers; added != nil {
+	x.numbers = numbers
+	if added != nil {
 		x.files = append(slices.Clip(x.files), added)
 		x.mergeIfDue()
 	}

@@ -16,7 +16,8 @@ func (x *keyIndex) mergeIfDue() {
 		if file.merging {
 			break
 		}
-		if keys += file.Keys(); keys >= mergeFactor*file.Keys() && len(x.files)-i >= mergeFactor {
+		keys += file.Keys()
+		if keys >= mergeFactor*file.Keys() && len(x.files)-i >= mergeFactor {
 			inputs = x.files[i:]
 		}
 	}

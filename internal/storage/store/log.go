@@ -134,7 +134,8 @@ func (l *blockLog) trim(height uint64, keepBytes int64) error {
 		if err != nil {
 			return err
 		}
-		if keepBytes -= info.Size(); keepBytes <= 0 {
+		keepBytes -= info.Size()
+		if keepBytes <= 0 {
 			if err := l.dir.fs.Remove(path); err != nil {
 				return err
 			}

@@ -2,10 +2,8 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,12 +34,13 @@ func (m *mark) encode() []byte {
 }
 
 func readMark(db *pebble.DB) (mark, error) {
-	value, err := get(db, markKey)
+	value, err := PebbleGet(db, []byte(markKey))
 	if err != nil {
 		return mark{}, err
 	}
 	if value == nil {
-		if value, err = get(db, heightKey); value == nil {
+		value, err = PebbleGet(db, []byte(heightKey))
+		if value == nil {
 			return mark{}, err
 		}
 		return mark{height: binary.BigEndian.Uint64(value), whole: math.MaxUint64}, nil
@@ -57,14 +56,3 @@ func readMark(db *pebble.DB) (mark, error) {
 	return m, nil
 }
 
-func get(db *pebble.DB, key string) ([]byte, error) {
-	value, closer, err := db.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, classify(err)
-	}
-	defer closer.Close()
-	return slices.Clone(value), nil
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,17 @@ func PebbleOptions(disk vfs.FS, logger *slog.Logger, failed func(error)) *pebble
 	// Reads of absent keys would otherwise set off compactions that spare them nothing.
 	options.Experimental.ReadSamplingMultiplier = -1
 	return options
+}
+
+// PebbleGet returns a copy of a key's value, or nil if it is absent.
+func PebbleGet(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classify(err)
+	}
+	return slices.Clone(value), closer.Close()
 }
 
 // manifestFirst syncs the directory after Pebble creates a manifest. Pebble itself syncs it only after

@@ -50,7 +50,8 @@ func (d *Draft) readMemory(first, end int) {
 	for at := first; at < end; at++ {
 		e := &w.entries[at]
 		value, found := d.parent.fromMemory(e.tag, w.key(e))
-		if e.value = value; !found {
+		e.value = value
+		if !found {
 			wished.cold = append(wished.cold, uint32(at))
 		}
 	}

@@ -34,7 +34,8 @@ func (t *tables) stage() *staged {
 }
 
 func (s *staged) nextTable() {
-	if s.closeTable(); s.err != nil {
+	s.closeTable()
+	if s.err != nil {
 		return
 	}
 	t, name := s.tables, fmt.Sprintf("%d.sst", len(s.paths))
@@ -93,7 +94,8 @@ func (s *staged) moveTo(key []byte, valueBytes int) bool {
 func (s *staged) addPermanent(key, value []byte) {
 	if s.keys == nil {
 		last := s.tables.keys.counted().last
-		if s.keys, s.err = s.tables.keys.create(span{last, last + 1}); s.err != nil {
+		s.keys, s.err = s.tables.keys.create(span{last, last + 1})
+		if s.err != nil {
 			return
 		}
 	}
@@ -104,14 +106,16 @@ func (s *staged) addPermanent(key, value []byte) {
 func (s *staged) apply(m mark) error {
 	t := s.tables
 	var added *indexFile
-	if m.keyFiles = t.keys.counted(); m.imported != nil {
+	m.keyFiles = t.keys.counted()
+	if m.imported != nil {
 		m.keyFiles.after = m.keyFiles.last
 	}
 	if s.keys != nil && s.err == nil {
 		added, s.err = s.keys.finish()
 		m.keyFiles.last++
 	}
-	if s.addMark(m); s.err == nil && m.imported != nil {
+	s.addMark(m)
+	if s.err == nil && m.imported != nil {
 		everything := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 		_, s.err = t.db.IngestAndExcise(context.Background(), s.paths, nil, nil, everything)
 	} else if s.err == nil {

@@ -132,7 +132,8 @@ func (p *pinnedTables) read(use func(*cursor)) error {
 	if err != nil {
 		return err
 	}
-	if use(c); c.err != nil {
+	use(c)
+	if c.err != nil {
 		_ = c.iterator.Close() // it would return the same error
 		return classify(c.err)
 	}

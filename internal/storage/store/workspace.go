@@ -128,7 +128,8 @@ func (w *workspace) pack() *layer {
 	for _, at := range w.written {
 		e := &w.entries[at]
 		n := writeSize(len(w.key(e)), len(e.value))
-		if size += n; len(e.value) < largeValueBytes {
+		size += n
+		if len(e.value) < largeValueBytes {
 			packedSize += n
 		}
 	}

@@ -74,7 +74,8 @@ func writeAt(packed []byte, at uint32) (key, value []byte, next uint32) {
 func cutWrite(packed []byte) (key, value, rest []byte, ok bool) {
 	r := codec.NewReader(packed)
 	keyLen, valueLen := r.Uint(), r.Uint()
-	if key = r.Take(keyLen); valueLen > 0 {
+	key = r.Take(keyLen)
+	if valueLen > 0 {
 		value = r.Take(valueLen)
 	}
 	rest = r.Rest()
@@ -86,7 +87,8 @@ func (w *writes) all() iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for at := uint32(0); int(at) < len(w.packed); {
 			key, value, next := writeAt(w.packed, at)
-			if at = next; !yield(key, value) {
+			at = next
+			if !yield(key, value) {
 				return
 			}
 		}

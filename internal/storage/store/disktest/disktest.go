@@ -50,7 +50,8 @@ func FullAfter(disk vfs.FS, operations int) vfs.FS {
 	return Before(disk, func(path string) error {
 		manifest := strings.Contains(path, "MANIFEST") || strings.Contains(path, "marker") ||
 			strings.HasSuffix(path, "state")
-		if operations--; operations >= 0 || manifest {
+		operations--
+		if operations >= 0 || manifest {
 			return nil
 		}
 		return syscall.ENOSPC

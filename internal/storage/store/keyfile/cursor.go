@@ -59,13 +59,15 @@ func (c *cursor) fail(err error) { c.done, c.err = true, err }
 
 func (c *cursor) next() {
 	if c.left == 0 {
-		if c.turnPage(); c.done {
+		c.turnPage()
+		if c.done {
 			return
 		}
 	}
 	shared, size := int(c.records[0]>>6), int(c.records[0]&MaxValueBytes)
 	valueAt := 1 + copy(c.key[shared:], c.records[1:])
-	if c.value = nil; size > 0 {
+	c.value = nil
+	if size > 0 {
 		c.value = c.records[valueAt:][:size:size]
 	}
 	c.records, c.left = c.records[valueAt+size:], c.left-1
@@ -73,7 +75,8 @@ func (c *cursor) next() {
 
 func (c *cursor) turnPage() {
 	f := c.file
-	if c.done = c.page == f.pages; c.done {
+	c.done = c.page == f.pages
+	if c.done {
 		return
 	}
 	if len(c.ahead) == 0 {

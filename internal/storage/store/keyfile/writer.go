@@ -91,7 +91,8 @@ func (w *Writer) Finish() error {
 	}
 	footer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(w.keys)), uint64(w.pages))
 	w.buffer = append(w.buffer, binary.BigEndian.AppendUint32(footer, w.checksum(0, footer))...)
-	if w.flush(0); w.err != nil {
+	w.flush(0)
+	if w.err != nil {
 		return w.err
 	}
 	return w.file.SyncData()
