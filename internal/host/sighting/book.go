@@ -15,9 +15,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -129,15 +132,6 @@ func (b *Book) write() error {
 	return replace(b.config.File, encoded)
 }
 
-// replace syncs first, since a power cut could otherwise leave neither the old content nor the new.
 func replace(path string, content []byte) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }

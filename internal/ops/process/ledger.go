@@ -31,7 +31,9 @@ func (p *process) engines() (map[string]engine, error) {
 		if all[attached.Name] != nil {
 			return nil, fmt.Errorf("this binary has two engines named %q", attached.Name)
 		}
-		all[attached.Name] = adapterFor(attached)
+		all[attached.Name] = func(ctx context.Context, p *process, past history.Config) error {
+			return runAdapter(ctx, p, past, attached)
+		}
 	}
 	return all, nil
 }

@@ -10,12 +10,6 @@ import (
 	"tidewater.example/ferry/internal/storage/history"
 )
 
-func adapterFor(attached chain.Engine) engine {
-	return func(ctx context.Context, p *process, past history.Config) error {
-		return runAdapter(ctx, p, past, attached)
-	}
-}
-
 func runAdapter(ctx context.Context, p *process, past history.Config, engine chain.Engine) error {
 	l := p.Ledger
 	config := chain.Config{

@@ -48,7 +48,7 @@ type Restored struct {
 func Restore(ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string) (
 	*Restored, error,
 ) {
-	if l.Engine != comet.Name {
+	if !l.Traits().Consensus {
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"put its node's latest data directory in place, and start it")
 	}

@@ -49,10 +49,7 @@ type Node struct {
 
 // NodesOf returns the nodes that a network file lists for a ledger.
 func NodesOf(l *netfile.Ledger) (nodes []Node) {
-	validators := l.Validators
-	for _, rotation := range l.Rotations {
-		validators = rotation.Validators
-	}
+	validators := l.LatestValidators()
 	genesis := string(l.GenesisRoot().Encode())
 	for _, node := range l.Nodes {
 		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis})
