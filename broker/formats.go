@@ -39,10 +39,11 @@ type (
 )
 
 const (
-	// SendOp is the kind of Op that [Block.Send] takes, and Saved the code of its result if it made a call.
+	// SendOp is the kind of Op that [Block.Send] takes.
 	SendOp = txn.Send
-	Saved  = event.Saved
-	// DatedKeyPrefix, then Unix seconds and a dot, start a key that the ledger may forget (R7).
+	// Saved is the code of its result if it made a call.
+	Saved = event.Saved
+	// DatedKeyPrefix starts, before Unix seconds and a dot, a key that the ledger may forget (R7).
 	DatedKeyPrefix = txn.DatedKeyPrefix
 	// LeastBlockBytes hold one delivery under the smallest terms.
 	LeastBlockBytes = limit.LeastSegmentBytes + limit.ProofBytes
