@@ -35,7 +35,7 @@ func TestUnregisteredRelayIsRefused(t *testing.T) {
 	logs(o, "half", "its admin must register the relay")
 	logs(o, "half", "is not registered on ledger customs")
 	o.Expect("call port/echo customs/echo --key k --detach", 0)
-	diagnoses(o, "neglected route: port -> customs; process down: relay-0; process down: half")
+	diagnoses(o, "process down: relay-0; process down: half; neglected route: port -> customs")
 
 	o.Expect("admin relay add half", 0, "customs add relay half final")
 	o.Eventually("trace k", "verdict executed")

@@ -81,14 +81,19 @@ func ledgerState(l *inspect.Ledger) string {
 		return "answers; its admin key is not here"
 	case l.StuckHandler != "":
 		return fmt.Sprintf("stuck in a handler: %q", l.StuckHandler)
-	case len(l.Down) > 0:
-		var names []string
-		for _, down := range l.Down {
-			names = append(names, down.Name)
-		}
-		return "up, but not " + hint.Some(names)
 	}
-	return "up"
+	state := "up"
+	var down []string
+	for _, process := range l.Down {
+		down = append(down, process.Name)
+	}
+	if len(down) > 0 {
+		state += ", but not " + hint.Some(down)
+	}
+	if seen := l.Validators; seen != nil && seen.Signing < seen.Total {
+		state += "; " + seen.Margin()
+	}
+	return state
 }
 
 func writeNetwork(w io.Writer, s *inspect.Snapshot) {
@@ -100,13 +105,16 @@ func writeNetwork(w io.Writer, s *inspect.Snapshot) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", l.Name, l.Engine, counters, ledgerState(&l))
 	}
-	// The routes that most need a look come first: frozen, then by open calls, then by all calls.
+	// The routes that most need a look come first: frozen or suspended, then by open calls, then by all calls.
 	weight := func(r inspect.Route) (weight [3]uint64) {
 		if d := r.Destination; d != nil {
 			weight = [3]uint64{uint64(min(1, len(d.Frozen))), d.Undecided, d.Decided}
 		}
 		if r.Source != nil {
 			weight[1], weight[2] = r.Source.Saved-r.Source.Settled+r.Lag(), r.Source.Saved
+			if r.Source.Suspended {
+				weight[0] = 1
+			}
 		}
 		return weight
 	}
@@ -136,7 +144,10 @@ func writeRoutes(w io.Writer, routes []inspect.Route) {
 				destination += fmt.Sprintf("  FROZEN: %q", e.Frozen)
 			}
 		}
-		fmt.Fprintf(w, "%s -> %s\t%s\t%s\n", r.From, r.To, source, destination)
+		if r.Source != nil && r.Source.Suspended {
+			destination += "  SUSPENDED"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", &r, source, destination)
 	}
 	writeMore(w, len(routes))
 }

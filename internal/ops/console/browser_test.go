@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"tidewater.example/ferry/internal/ops/cli/clitest"
 )
@@ -60,6 +61,16 @@ func browse(o *clitest.Operator, url string) browser {
 	b := browser{o, ctx}
 	b.do(chromedp.EmulateViewport(1366, 650), chromedp.Navigate(url))
 	return b
+}
+
+// newTab opens another page in the same browser.
+func (b browser) newTab(url string) browser {
+	b.Helper()
+	ctx, stop := chromedp.NewContext(b.ctx)
+	b.Cleanup(stop)
+	tab := browser{b.Operator, ctx}
+	tab.do(chromedp.Navigate(url))
+	return tab
 }
 
 func (b browser) do(actions ...chromedp.Action[chromedp.Void]) {
@@ -121,9 +132,10 @@ func (b browser) nextReading() {
 	b.awaits("!" + has("taken", evaluate[string](b, "document.getElementById('taken').innerText")))
 }
 
+// trace presses Enter, since a reading may move the button between the aiming of a click and its arrival.
 func (b browser) trace(key string) {
 	b.Helper()
-	b.do(chromedp.SetValue(chromedp.CSS("#key"), key), chromedp.Click(chromedp.CSS("#search button")))
+	b.do(chromedp.SetValue(chromedp.CSS("#key"), key), chromedp.Focus(chromedp.CSS("#key")), chromedp.KeyEvent(kb.Enter))
 }
 
 // A map of two ledgers has the route from the first to the second at its top right, and the route back at its bottom

@@ -8,9 +8,7 @@ package console
 
 import (
 	"context"
-	"crypto/subtle"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -28,42 +26,46 @@ import (
 //go:embed page
 var page embed.FS
 
-// maxTraces bounds the searches that run at once, since each asks every ledger.
-const maxTraces = 4
+// maxTraces bounds the keys that are followed at once, since each is looked for on every ledger.
+const maxTraces = 16
 
-// Listen opens the console's port. Browsers cannot pin a key, so the console is plain HTTP and
-// stays on loopback; a tunnel reaches it from elsewhere.
-func Listen(ctx context.Context, port uint16) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", fmt.Sprintf("127.0.0.1:%d", port))
-}
-
-// URL opens the console. A browser never sends the fragment, so the token stays out of logs.
-func URL(listener net.Listener, token string) string {
-	return fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
-}
-
-// Serve runs the console until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, source *Source, token string) error {
-	files, err := fs.Sub(page, "page")
+// Start serves the console until ctx ends, and wait then returns. Browsers cannot pin a key, so the console is plain
+// HTTP on loopback. The token is the fragment of url, which a browser never sends, so it stays out of logs.
+func Start(
+	ctx context.Context, network *netfile.Network, layout netfile.Layout, port uint16,
+) (url string, wait func() error, err error) {
+	files, _ := fs.Sub(page, "page") // the name is valid
+	source, err := openSource(network, layout)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
-	watcher := newWatcher(source)
-	api := http.NewServeMux()
-	api.HandleFunc("GET /api/overview", func(w http.ResponseWriter, r *http.Request) {
-		reply(w, watcher.overview(r.Context()))
-	})
-	api.Handle("GET /api/trace", traceHandler(source))
-	mux := http.NewServeMux()
-	mux.Handle("GET /api/", withToken(token, api))
-	mux.Handle("GET /", http.FileServerFS(files))
+	token, err := loadToken(layout)
+	if err != nil {
+		return "", nil, err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return "", nil, hint.Next(err, "choose another port for the console")
+	}
 
 	running, ctx := errgroup.WithContext(ctx)
+	overviews, traces := newReadings(ctx, 1), newReadings(ctx, maxTraces)
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	mux.Handle("GET /api/overview", withToken(token, func(w http.ResponseWriter, _ *http.Request) {
+		overviews.answer(w, "", func() any { return source.overview(ctx) })
+	}))
+	mux.Handle("GET /api/trace", withToken(token, func(w http.ResponseWriter, r *http.Request) {
+		key := r.URL.Query().Get("key")
+		if key == "" || len(key) > txn.MaxKeyBytes {
+			http.Error(w, fmt.Sprintf("A key is 1 to %d bytes.", txn.MaxKeyBytes), http.StatusBadRequest)
+			return
+		}
+		traces.answer(w, key, func() any { return source.trace(ctx, key) })
+	}))
 	server, listener := listen.Pages(listener, withPolicy(mux))
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
-	running.Go(func() error { source.follow(ctx); return nil })
 	running.Go(func() error {
-		watcher.run(ctx)
+		source.follow(ctx)
 		return server.Close()
 	})
 	running.Go(func() error {
@@ -72,7 +74,13 @@ func Serve(ctx context.Context, listener net.Listener, source *Source, token str
 		}
 		return nil
 	})
-	return running.Wait()
+	return fmt.Sprintf("http://%s/#%s", listener.Addr(), token), func() error {
+		err := running.Wait()
+		overviews.wait()
+		traces.wait()
+		source.inspector.Close()
+		return err
+	}, nil
 }
 
 func withPolicy(next http.Handler) http.Handler {
@@ -82,49 +90,4 @@ func withPolicy(next http.Handler) http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	})
-}
-
-func withToken(token string, next http.Handler) http.Handler {
-	want := identity.HashToken("Bearer " + token)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if got := identity.HashToken(r.Header.Get("Authorization")); subtle.ConstantTimeCompare(got[:], want[:]) != 1 {
-			http.Error(w, "Open the console with the address that `ferry up` or `ferry console` printed: it "+
-				"holds the token.", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-func traceHandler(source *Source) http.HandlerFunc {
-	slots := make(chan struct{}, maxTraces)
-	return func(w http.ResponseWriter, r *http.Request) {
-		key := r.URL.Query().Get("key")
-		if key == "" || len(key) > txn.MaxKeyBytes {
-			http.Error(w, fmt.Sprintf("A key is 1 to %d bytes.", txn.MaxKeyBytes), http.StatusBadRequest)
-			return
-		}
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		default:
-			http.Error(w, "Other searches are running. Try again in a moment.", http.StatusTooManyRequests)
-			return
-		}
-		var answer struct {
-			Traces []inspect.Trace `json:"traces"`
-			// Unsearched names the ledgers that did not answer.
-			Unsearched string `json:"unsearched,omitempty"`
-		}
-		var err error
-		if answer.Traces, err = source.trace(r.Context(), key); err != nil {
-			answer.Unsearched = err.Error()
-		}
-		reply(w, answer)
-	}
-}
-
-func reply(w http.ResponseWriter, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(value) // it fails only if the page has gone
 }

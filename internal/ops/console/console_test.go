@@ -74,7 +74,8 @@ func TestDataNeedsTheToken(t *testing.T) {
 			response, err := http.DefaultClient.Do(request)
 			o.Must(err)
 			o.Must(response.Body.Close())
-			if response.StatusCode != want {
+			// The first reading may not be there yet.
+			if response.StatusCode != want && (want != http.StatusOK || response.StatusCode != http.StatusNoContent) {
 				t.Errorf("%s with the token %q: %s", path, offered, response.Status)
 			}
 		}

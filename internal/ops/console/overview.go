@@ -54,7 +54,8 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 	}
 	problems := map[[2]string]inspect.Kind{}
 	for _, finding := range slices.Backward(findings) {
-		if problems[[2]string{finding.From, finding.To}] = finding.Kind; finding.Kind.StopsLedger() {
+		problems[[2]string{finding.From, finding.To}] = finding.Kind
+		if finding.Kind.StopsLedger() {
 			o.Stopped[finding.From] = finding.Kind
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -15,36 +16,39 @@ import (
 	"tidewater.example/ferry/internal/ops/inspect"
 )
 
-// Source is an inspector that follows the network file, members' records and the admin keys.
-type Source struct {
+const (
+	// rateReadings is how many readings a rate spans: several blocks of the slowest ledger.
+	rateReadings = 5
+	// forgetAfter is the pause after which old readings say nothing about progress since.
+	forgetAfter = 30 * time.Second
+)
+
+// source is an inspector that follows the network file, members' records and the admin keys.
+type source struct {
 	layout netfile.Layout
 	// network is the latest, and unread why the files could not be read, if so.
 	network atomic.Pointer[netfile.Network]
 	unread  atomic.Pointer[error]
 
-	// mu is held for reading while inspector is in use. Only the watcher replaces it.
+	// mu is held for reading while a trace uses inspector. All else belongs to the one overview that runs at a time.
 	mu        sync.RWMutex
 	inspector *inspect.Inspector
 	keysStamp string
+	doctor    inspect.Doctor
+	recent    []*inspect.Snapshot
 }
 
-// Open loads the admin keys that are in layout. It does no network I/O. The caller owes a Close.
-func Open(network *netfile.Network, layout netfile.Layout) (_ *Source, err error) {
-	s := &Source{layout: layout}
+func openSource(network *netfile.Network, layout netfile.Layout) (_ *source, err error) {
+	s := &source{layout: layout}
 	s.network.Store(network)
 	s.unread.Store(new(error))
 	s.keysStamp = s.stampKeys(network)
-	if s.inspector, err = inspect.Open(network, layout); err != nil {
-		return nil, err
-	}
-	return s, nil
+	s.inspector, err = inspect.Open(network, layout)
+	return s, err
 }
 
-// Close frees the connections. Serve must have returned.
-func (s *Source) Close() { s.inspector.Close() }
-
 // follow keeps network up to date until ctx ends, whether or not a page is open.
-func (s *Source) follow(ctx context.Context) {
+func (s *source) follow(ctx context.Context) {
 	network := s.network.Load()
 	config := directory.Config{
 		File: s.layout.File, Network: network, Logger: slog.Default(),
@@ -58,7 +62,7 @@ func (s *Source) follow(ctx context.Context) {
 }
 
 // update opens the inspector afresh if anything has changed. After an error the former one stays in use.
-func (s *Source) update() error {
+func (s *source) update() error {
 	network, unread := s.network.Load(), *s.unread.Load()
 	stamp := s.stampKeys(network)
 	if network == s.inspector.Network() && stamp == s.keysStamp {
@@ -75,7 +79,7 @@ func (s *Source) update() error {
 	return unread
 }
 
-func (s *Source) stampKeys(network *netfile.Network) (stamp string) {
+func (s *source) stampKeys(network *netfile.Network) (stamp string) {
 	for _, l := range network.Ledgers {
 		if info, err := os.Stat(s.layout.AdminKey(l.Name)); err == nil {
 			stamp += fmt.Sprintln(l.Name, info.ModTime().UnixNano(), info.Size(), info.Mode())
@@ -84,8 +88,32 @@ func (s *Source) stampKeys(network *netfile.Network) (stamp string) {
 	return stamp
 }
 
-func (s *Source) trace(ctx context.Context, key string) ([]inspect.Trace, error) {
+func (s *source) overview(ctx context.Context) *overview {
+	unfollowed := s.update()
+	if len(s.recent) > 0 && time.Since(s.recent[len(s.recent)-1].Taken) > forgetAfter {
+		s.doctor, s.recent = inspect.Doctor{}, nil
+	}
+	now := s.inspector.Snapshot(ctx)
+	s.recent = append(s.recent[max(0, len(s.recent)-rateReadings):], now)
+	o := summarize(s.recent[0], now, s.doctor.Observe(s.inspector.Network(), now))
+	if unfollowed != nil {
+		o.Unfollowed = unfollowed.Error()
+	}
+	return o
+}
+
+type search struct {
+	Traces []inspect.Trace `json:"traces"`
+	// Unsearched names the ledgers that did not answer.
+	Unsearched string `json:"unsearched,omitempty"`
+}
+
+func (s *source) trace(ctx context.Context, key string) search {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.inspector.Trace(ctx, "", key)
+	traces, err := s.inspector.Trace(ctx, "", key)
+	if err != nil {
+		return search{traces, err.Error()}
+	}
+	return search{Traces: traces}
 }

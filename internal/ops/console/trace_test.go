@@ -1,11 +1,14 @@
 package console_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestATraceKeepsUpAndTellsAll(t *testing.T) {
@@ -22,7 +25,23 @@ func TestATraceKeepsUpAndTellsAll(t *testing.T) {
 	o.Expect("admin service add customs/desk refuses --callers port/echo", 0)
 	o.Expect("call port/echo customs/desk --key refused --detach", 0)
 	page.trace("refused")
-	page.shows("traces", "rolled back", "Refusal the seal is broken")
+	page.shows("traces", "rolled back", "Refusal the seal is broken", "settled port rolled back")
+	page.holds(`[...document.querySelectorAll(".steps li")]
+		.map((step) => getComputedStyle(step).borderTopColor).join() ==
+		[...Array(3).fill("rgb(29, 122, 76)"), ...Array(3).fill("rgb(198, 47, 47)")].join()`)
+}
+
+func TestAPastedKeyIsFound(t *testing.T) {
+	o := clitest.Running(t)
+	longest := strings.Repeat("k", txn.MaxKeyBytes)
+	for _, key := range []string{"one", "two", `"two"`, "three", longest} {
+		o.OK("call", "port/echo", "customs/echo", "--key", key)
+	}
+	page := browse(o, serve(o))
+	for at, pasted := range []string{"one ", "'two'", `"two"`, ` "three" `, `"` + longest + `"`} {
+		page.trace(pasted)
+		page.shows("traces", fmt.Sprint("index ", at+1))
+	}
 }
 
 // inOrder is the condition that, outside the key, every word of a trace reads from left to right on one line.

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,9 @@ func TestADeadRelayIsCreditedWithNothing(t *testing.T) {
 	o.Stop("relay-0")
 	page.shows("relays", "relay-0 not connected 0")
 	page.shows("findings", "process down: relay-0")
+	o.Expect("call port/echo customs/echo --detach", 0)
+	page.shows("findings", "neglected route")
+	page.holds(`document.querySelector("#findings strong").innerText == "process down: relay-0"`)
 	o.Start()
 	page.shows("findings", "None seen.")
 }
@@ -31,6 +35,43 @@ func TestAHungServerIsNotTakenForHealth(t *testing.T) {
 	page.holds(`/^Last read \d+ \w+ \d{4}\D+\d\d:\d\d:\d\d GMT\+9$/.test(document.getElementById("taken").innerText)`)
 	o.Must(server.Signal(syscall.SIGCONT))
 	page.shows("findings", "None seen.")
+}
+
+// A browser's tabs share six connections, and each tab here asks for two things that wait for the paused ledger.
+func TestAPausedLedgerLeavesEveryTabLive(t *testing.T) {
+	o := clitest.Running(t)
+	url := serve(o)
+	first := browse(o, url)
+	o.Must(o.Group.Process("customs.node0").Signal(syscall.SIGSTOP))
+	defer func() { o.Must(o.Group.Process("customs.node0").Signal(syscall.SIGCONT)) }()
+	var tabs []browser
+	for i := range 7 {
+		tab := first.newTab(strings.Replace(url, "#", fmt.Sprintf("?key=k%d#", i), 1))
+		tab.run(`window.notices = ""; const notice = document.getElementById("notice");
+			new MutationObserver(() => notices += notice.textContent).observe(notice, {childList: true})`)
+		tabs = append(tabs, tab)
+	}
+	for _, tab := range tabs {
+		tab.shows("traces", "may be on a ledger that did not answer")
+		tab.shows("findings", "unreachable ledger: customs")
+	}
+	first.nextReading()
+	first.nextReading()
+	for _, tab := range tabs {
+		tab.holds(`notices == "" && ` + has("traces", "did not answer"))
+	}
+}
+
+func TestAChosenRelayHidesNoProblemAndIsDroppedWhenRemoved(t *testing.T) {
+	o := clitest.Running(t)
+	o.OK("admin", "relay", "add", "relay-1")
+	o.OK("admin", "peer", "suspend", "port", "customs")
+	page := browse(o, strings.Replace(serve(o), "#", "?relay=relay-1#", 1))
+	page.shows("findings", "suspended route: port -> customs")
+	page.holds(`document.querySelector("[aria-pressed=true]").innerText == "relay-1" && ` + red(routeOut))
+
+	o.OK("admin", "relay", "remove", "relay-1")
+	page.awaits(`location.search == "" && !` + has("relays", "relay-1"))
 }
 
 func TestALedgerThatIsDownIsNotTakenForEmpty(t *testing.T) {

@@ -71,6 +71,19 @@ func TestTheMapTakesKeysAndTapsAboveTheFold(t *testing.T) {
 	page.shows("pointed", "customs → port", "0 unsettled calls")
 }
 
+func TestLongNamesAreWholeAndUnsqueezedOnTheMap(t *testing.T) {
+	const east, west = "rotterdam-container-terminal-east-quay", "rotterdam-container-terminal-west-quay"
+	o := clitest.Running(t, "--ledgers", east+","+west)
+	page := browse(o, serve(o))
+	page.shows("totals", "2 of 2")
+	// Text that is given a width to fit, or that leaves the map, is left out of what was read.
+	page.run(`window.legible = "";
+		CanvasRenderingContext2D.prototype.fillText = function (text, x, y, squeezedTo) {
+			if (this.textAlign == "right" && !squeezedTo && this.measureText(text).width <= x) legible += text;
+		}`)
+	page.awaits(`legible.includes("` + east + west + `")`)
+}
+
 func (b browser) tap(x, y float64) {
 	b.Helper()
 	for _, touch := range []input.DispatchTouchEventParams{

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -17,25 +18,27 @@ const (
 	lookEvery = 300 * time.Millisecond
 )
 
-// Doctor turns a series of snapshots into findings. It has no clock and does no I/O.
+// Doctor turns a series of snapshots into findings. It has no clock and does no I/O. The zero value has seen nothing.
 //
 // Work that waits is normal, and ledgers' clocks need not agree. So a ledger or a route is blamed only
 // when it has had work, and has been seen to make no progress, for longer than health allows.
 type Doctor struct {
-	ledgers map[string]*netfile.Ledger
-	first   time.Time
-	waits   map[waitKey]wait
+	first time.Time
+	waits map[waitKey]*wait
 }
 
 type waitKey struct {
-	kind     Kind
-	from, to string
+	kind    Kind
+	subject string
 }
 
-// wait is work whose measure of progress has stood at mark since then.
+// wait is work whose measure of progress has not changed since some snapshot.
 type wait struct {
-	mark  uint64
-	since time.Time
+	progress uint64
+	since    time.Time
+	// waited is rounded for a sentence, and late says that it is longer than health allows.
+	waited time.Duration
+	late   bool
 	// reported says that the wait is a finding however young it is, because it continues one that was.
 	reported bool
 }
@@ -49,34 +52,19 @@ type Diagnosis struct {
 	Conclusive bool `json:"conclusive"`
 }
 
-// NewDoctor returns a doctor that has seen nothing.
-func NewDoctor(network *netfile.Network) *Doctor {
-	d := &Doctor{ledgers: map[string]*netfile.Ledger{}}
-	d.Follow(network)
-	return d
-}
-
-// Follow takes the network of the snapshots to come. What the doctor has seen still counts.
-func (d *Doctor) Follow(network *netfile.Network) {
-	for i := range network.Ledgers {
-		d.ledgers[network.Ledgers[i].Name] = &network.Ledgers[i]
-	}
-}
-
 // Diagnose watches the network until it can tell what is wrong, or until ctx ends.
 func (in *Inspector) Diagnose(ctx context.Context) (Diagnosis, *Snapshot, error) {
-	for doctor := NewDoctor(in.network); ; {
+	var doctor Doctor
+	for {
 		s := in.Snapshot(ctx)
 		if err := ctx.Err(); err != nil {
 			return Diagnosis{}, nil, err
 		}
-		if diagnosis := doctor.Observe(s); diagnosis.Conclusive {
+		diagnosis := doctor.Observe(in.network, s)
+		if diagnosis.Conclusive {
 			return diagnosis, s, nil
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(lookEvery):
-		}
+		wake.Sleep(ctx, lookEvery)
 	}
 }
 
@@ -84,18 +72,20 @@ func (in *Inspector) Diagnose(ctx context.Context) (Diagnosis, *Snapshot, error)
 type visit struct {
 	*Doctor
 	Diagnosis
+	network  *netfile.Network
 	snapshot *Snapshot
-	waiting  map[waitKey]wait
+	waiting  map[waitKey]*wait
 	// broken holds the ledgers that have a finding, which explains whatever their routes show.
 	broken map[string]bool
 }
 
-// Observe takes the next snapshot of the whole network.
-func (d *Doctor) Observe(s *Snapshot) Diagnosis {
+// Observe takes the next snapshot of the whole network, which may have changed since the last.
+func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 	if d.first.IsZero() {
 		d.first = s.Taken
 	}
-	v := visit{d, Diagnosis{Findings: []Finding{}, Conclusive: true}, s, map[waitKey]wait{}, map[string]bool{}}
+	healthy := Diagnosis{Findings: []Finding{}, Conclusive: true}
+	v := visit{d, healthy, network, s, map[waitKey]*wait{}, map[string]bool{}}
 	for i := range s.Ledgers {
 		v.ledger(&s.Ledgers[i])
 		v.Unlisted += s.Ledgers[i].HeldPairs - min(s.Ledgers[i].HeldPairs, heldLimit)
@@ -116,40 +106,63 @@ func (d *Doctor) Observe(s *Snapshot) Diagnosis {
 	return v.Diagnosis
 }
 
-// overdue notes that work waits with its progress at mark, and reports whether that has gone on too long.
-func (v *visit) overdue(key waitKey, mark uint64, patience time.Duration) (time.Duration, bool) {
-	w, ok := v.waits[key]
-	if !ok || w.mark != mark {
-		w = wait{mark: mark, since: v.snapshot.Taken}
+// watch notes that work waits, and how far it has come.
+func (v *visit) watch(key waitKey, progress uint64, patience time.Duration) *wait {
+	w := v.waits[key]
+	if w == nil || w.progress != progress {
+		w = &wait{progress: progress, since: v.snapshot.Taken}
 	}
 	v.waiting[key] = w
 	waited := v.snapshot.Taken.Sub(w.since)
-	if waited < patience && w.since.Equal(v.first) {
+	w.waited, w.late = waited.Round(100*time.Millisecond), waited >= patience
+	if !w.late && w.since.Equal(v.first) {
 		v.Conclusive = false
 	}
-	return waited.Round(100 * time.Millisecond), waited >= patience
+	return w
 }
 
 func (v *visit) add(f Finding) { v.Findings = append(v.Findings, f) }
 
+// leg is the longest that a healthy ledger takes to put a transaction in a final block, with a margin.
+func (v *visit) leg(ledger string) time.Duration {
+	l := v.network.Ledger(ledger)
+	if !l.Traits().Simulated {
+		// A proposer that fails at its slot is waited for, and a node that has just started sits out two blocks.
+		return 4*l.Interval() + 3*time.Second
+	}
+	return 2*(l.Interval()+l.Jitter()) + l.Finality()
+}
+
 func (v *visit) ledger(l *Ledger) {
+	listed := v.network.Ledger(l.Name)
 	var open uint64
-	due := v.ledgers[l.Name].MakesEmptyBlocks()
-	for i := range v.snapshot.Routes {
-		if r := &v.snapshot.Routes[i]; r.To == l.Name {
-			if r.Source != nil {
-				open += r.Source.Unanswered()
-			}
-			due = due || r.Destination != nil && r.Destination.Pending > r.Destination.Cursor
+	blockDue := listed.MakesEmptyBlocks()
+	for _, r := range v.snapshot.Routes {
+		if r.To == l.Name && r.Source != nil {
+			open += r.Source.Unanswered()
+		}
+		if r.To == l.Name && r.Destination != nil && r.Destination.Pending > r.Destination.Cursor {
+			blockDue = true
 		}
 	}
 	if l.Unreachable != "" {
 		v.broken[l.Name] = true
 		v.add(unreachable(l, open))
 	}
+	if l.StuckHandler != "" {
+		v.broken[l.Name] = true
+		v.add(stuck(l, len(listed.Nodes)))
+	} else if l.Read() && blockDue {
+		w := v.watch(waitKey{HaltedLedger, l.Name}, l.Height, v.leg(l.Name)+slack)
+		if w.late {
+			v.broken[l.Name] = true
+			v.add(halted(l, w.waited))
+		}
+	}
 	for _, down := range l.Down {
 		// An unreachable ledger's finding says all there is to say of its only node, and of its gateways.
-		if l.Own && (l.Unreachable == "" || !netfile.TraitsOf(l.Engine).Simulated && down.Role == netfile.RoleLedger) {
+		oneOfMany := down.Role == netfile.RoleLedger && !listed.Traits().Simulated
+		if l.Own && (l.Unreachable == "" || oneOfMany) {
 			v.add(Finding{
 				Kind: ProcessDown, Subject: down.Name, From: l.Name,
 				Problem: fmt.Sprintf("it does not serve at %s: %q", down.Address, down.Cause),
@@ -158,23 +171,6 @@ func (v *visit) ledger(l *Ledger) {
 		}
 	}
 	v.validators(l)
-	if l.StuckHandler != "" {
-		v.broken[l.Name] = true
-		v.add(stuck(l, len(v.ledgers[l.Name].Nodes)))
-		return
-	}
-	if !l.Read() || !due {
-		return
-	}
-	if waited, late := v.overdue(waitKey{HaltedLedger, l.Name, ""}, l.Height, leg(v.ledgers[l.Name])+slack); late {
-		v.broken[l.Name] = true
-		v.add(Finding{
-			Kind: HaltedLedger, Subject: l.Name, From: l.Name,
-			Problem: fmt.Sprintf("it answers, but has stayed at height %d for %v", l.Height, waited),
-			Next: "read its log and check its disk; on CometBFT, more than two thirds of the validators must run " +
-				"and reach each other",
-		})
-	}
 }
 
 func (v *visit) route(r *Route) {
@@ -199,11 +195,11 @@ func (v *visit) route(r *Route) {
 	case r.Destination == nil && destination.Read():
 		v.add(unregistered(r))
 	case r.Lag() > 0:
-		if waited, late := v.overdue(waitKey{NeglectedRoute, r.From, r.To}, r.Destination.Pending,
-			leg(v.ledgers[r.To])+slack); late {
+		w := v.watch(waitKey{NeglectedRoute, r.String()}, r.Destination.Pending, v.leg(r.To)+slack)
+		if w.late {
 			v.add(routeFinding(NeglectedRoute, r,
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
-					r.Destination.Pending, waited), relayAdvice(r)))
+					r.Destination.Pending, w.waited), relayAdvice(r)))
 		}
 	case r.Destination == nil && r.Source.Unanswered() > 0:
 		v.unanswered(r)
@@ -215,21 +211,18 @@ func (v *visit) unanswered(r *Route) {
 	if back := v.snapshot.Route(r.To, r.From).Destination; back != nil && back.Frozen != "" {
 		return
 	}
-	patience := 2*leg(v.ledgers[r.From]) + leg(v.ledgers[r.To]) + slack
-	key := waitKey{UnansweredRoute, r.From, r.To}
-	before, waitedBefore := v.waits[key]
-	waited, late := v.overdue(key, r.Source.Saved-r.Source.Unanswered(), patience)
+	patience := 2*v.leg(r.From) + v.leg(r.To) + slack
+	key := waitKey{UnansweredRoute, r.String()}
+	before, w := v.waits[key], v.watch(key, r.Source.Saved-r.Source.Unanswered(), patience)
 	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
-	w := v.waiting[key]
-	if waitedBefore && w.mark != before.mark && v.snapshot.Taken.Sub(before.since) >= patience {
+	if before != nil && before != w && v.snapshot.Taken.Sub(before.since) >= patience {
 		w.reported = true
-		v.waiting[key] = w
 	}
-	if !late && !w.reported {
+	if !w.late && !w.reported {
 		return
 	}
-	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", waited, r.Source.Unanswered())
-	if !late {
+	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", w.waited, r.Source.Unanswered())
+	if !w.late {
 		problem = "the last receipt was late, and " + problem
 	}
 	next := fmt.Sprintf("ask the admin of %s to run `ferry doctor`, which shows a stall or a freeze at that end", r.To)
@@ -245,19 +238,19 @@ func (v *visit) pair(e *PairEnd) {
 		return
 	}
 	// A worker sees a call once it is final, and its vote needs a block of its own.
-	patience := 2*leg(v.ledgers[e.Pair.Destination()]) + slack
-	key, mark := waitKey{StalledPair, e.Pair.String(), ""}, e.Head()
+	patience := 2*v.leg(e.Pair.Destination()) + slack
+	key, progress := waitKey{StalledPair, e.Pair.String()}, e.Head()
 	// When the head of a stalled pair is rolled back and the next call is held in turn, the stall goes on.
 	// A worker that is merely refusing calls looks the same, so its pair must have been stalled already.
-	if w, ok := v.waits[key]; ok && e.Inbound > 0 && e.Rollback == e.Inbound && (e.Hold == HoldNotReady || w.reported) {
-		mark = w.mark
+	before, lastRolledBack := v.waits[key], e.Inbound > 0 && e.Rollback == e.Inbound
+	if before != nil && lastRolledBack && (e.Hold == HoldNotReady || before.reported) {
+		progress = before.progress
 	}
 	// A young hold is watched, so that a look just after a stall began does not report health.
 	conclusive := v.Conclusive
-	_, late := v.overdue(key, mark, patience)
-	if w := v.waiting[key]; late || w.reported || e.HeldFor() >= patience {
-		w.reported = true
-		v.waiting[key], v.Conclusive = w, conclusive
+	w := v.watch(key, progress, patience)
+	if w.late || w.reported || e.HeldFor() >= patience {
+		w.reported, v.Conclusive = true, conclusive
 		v.add(hold(e))
 	}
 }

@@ -94,18 +94,25 @@ func TestDoctor(t *testing.T) {
 				{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}},
 			}
 		}, "process down a.relay0"},
+		"a dead relay comes before its effect": {func(s *inspect.Snapshot, second uint64) {
+			stop(s)
+			if second > 5 { // so that the route's wait ends before the relay's own
+				s.Relays = []inspect.Relay{{Name: "a.relay0", Own: true, Misses: []string{"a", "b"}}}
+			}
+		}, "process down a.relay0; neglected route a -> b"},
 		"worker gone": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n)}}
 		}, "stalled pair a/x -> b/y"},
 	} {
-		doctor := inspect.NewDoctor(&netfile.Network{Ledgers: []netfile.Ledger{
+		var doctor inspect.Doctor
+		network := &netfile.Network{Ledgers: []netfile.Ledger{
 			{Name: "a", BlockMS: 1000, EmptyBlocks: new(false)}, {Name: "b", BlockMS: 1000},
-		}})
+		}}
 		concluded := false
 		for second := uint64(1); second < 90; second++ {
 			s := healthy(second)
 			c.change(s, second)
-			diagnosis := doctor.Observe(s)
+			diagnosis := doctor.Observe(network, s)
 			var found []string
 			for _, f := range diagnosis.Findings {
 				found = append(found, fmt.Sprint(f.Kind, " ", f.Subject))

@@ -2,17 +2,17 @@ package inspect
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // Kind is a kind of problem.
 type Kind string
 
-// The kinds. Causes come before their effects in a diagnosis, in this order.
+// The kinds.
 const (
 	UnreachableLedger Kind = "unreachable ledger"
 	StuckHandler      Kind = "stuck handler"
@@ -30,9 +30,10 @@ const (
 	DoubleSigner      Kind = "double signer"
 )
 
+// kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
-	UnreachableLedger, StuckHandler, HaltedLedger, FrozenRoute, SuspendedRoute, UnregisteredPeer, NeglectedRoute,
-	FailingHandler, StalledPair, UnansweredRoute, FullRoute, ProcessDown, LostRedundancy, DoubleSigner,
+	StuckHandler, UnreachableLedger, HaltedLedger, ProcessDown, FrozenRoute, SuspendedRoute, UnregisteredPeer,
+	NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute, FullRoute, LostRedundancy, DoubleSigner,
 }
 
 // StopsLedger reports whether a problem of this kind leaves no route to or from its ledger working.
@@ -54,28 +55,54 @@ type Finding struct {
 }
 
 func routeFinding(kind Kind, r *Route, problem, next string) Finding {
-	return Finding{Kind: kind, Subject: r.From + " -> " + r.To, From: r.From, To: r.To, Problem: problem, Next: next}
+	return Finding{Kind: kind, Subject: r.String(), From: r.From, To: r.To, Problem: problem, Next: next}
+}
+
+func ledgerFinding(kind Kind, l *Ledger, problem, next string) Finding {
+	return Finding{Kind: kind, Subject: l.Name, From: l.Name, Problem: problem, Next: next}
+}
+
+// silentNodes names an own ledger's nodes that do not answer. If the ledger has stopped, they are the likely cause.
+func (l *Ledger) silentNodes() (names []string) {
+	for _, down := range l.Down {
+		if l.Own && down.Silent && down.Role == netfile.RoleLedger {
+			names = append(names, down.Name)
+		}
+	}
+	return names
 }
 
 func unreachable(l *Ledger, waiting uint64) Finding {
-	f := Finding{
-		Kind: UnreachableLedger, Subject: l.Name, From: l.Name,
-		Problem: fmt.Sprintf("it cannot be read from here: %q", l.Unreachable),
-		Next:    fmt.Sprintf("check the network path to it, and tell the admin of %s", l.Name),
-	}
+	f := ledgerFinding(UnreachableLedger, l, fmt.Sprintf("it cannot be read from here: %q", l.Unreachable),
+		fmt.Sprintf("check the network path to it, and tell the admin of %s", l.Name))
 	if waiting > 0 {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
-	if l.Refused {
+	switch silent := l.silentNodes(); {
+	case l.Refused:
 		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every "+
 			"earlier copy", l.Name)
-	} else if l.Own {
-		f.Next = "read its log and check the network path to it; if it is down, start it with `ferry up`"
-		if at := slices.IndexFunc(l.Down, func(d Down) bool { return d.Role == netfile.RoleLedger }); at >= 0 {
-			f.Next += " or `ferry ledger " + l.Down[at].Name + "`"
-		}
+	case len(silent) > 0:
+		f.Next = startAdvice(silent)
+	case l.Own:
+		f.Next = "its nodes run, so read their logs"
 	}
 	return f
+}
+
+func halted(l *Ledger, waited time.Duration) Finding {
+	f := ledgerFinding(HaltedLedger, l, fmt.Sprintf("it answers, but has stayed at height %d for %v", l.Height, waited),
+		"read its log and check its disk; on CometBFT, more than two thirds of the validators must run and reach "+
+			"each other")
+	if silent := l.silentNodes(); len(silent) > 0 {
+		f.Next = startAdvice(silent)
+	}
+	return f
+}
+
+func startAdvice(silent []string) string {
+	return fmt.Sprintf("no answer comes from %s: read the log and check the network path; start what is down with "+
+		"`ferry up` or `ferry ledger %s`", hint.Some(silent), silent[0])
 }
 
 func frozen(r *Route) Finding {

@@ -16,7 +16,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // ReadTimeout is how long a ledger has to answer before it counts as unreachable.
@@ -25,22 +24,17 @@ const ReadTimeout = 5 * time.Second
 // Inspector reads one network. It is safe for concurrent use, and keeps its connections until Close.
 type Inspector struct {
 	network *netfile.Network
-	admins  map[string]*admin.Admin
-	// probes reach each node and gateway by itself.
-	probes map[string]*rpc.Client
+	// Both are by ledger.
+	admins map[string]*admin.Admin
+	probes map[string][]probe
 }
 
 // ErrNoAdminKey says that the operator can read none of the ledgers in question.
 var ErrNoAdminKey = errors.New("no admin key")
 
-// Open loads the admin keys that are in layout. It does no network I/O.
-func Open(network *netfile.Network, layout netfile.Layout) (_ *Inspector, err error) {
-	in := &Inspector{network, map[string]*admin.Admin{}, map[string]*rpc.Client{}}
-	defer func() {
-		if err != nil {
-			in.Close()
-		}
-	}()
+// Open loads the admin keys that are in layout. Nothing is connected until it is first read.
+func Open(network *netfile.Network, layout netfile.Layout) (*Inspector, error) {
+	in := &Inspector{network, map[string]*admin.Admin{}, map[string][]probe{}}
 	for _, l := range admin.Held(network, layout) {
 		client, err := admin.Dial(network, layout, l)
 		if err != nil {
@@ -53,12 +47,13 @@ func Open(network *netfile.Network, layout netfile.Layout) (_ *Inspector, err er
 	}
 	for _, p := range network.Processes() {
 		// Another member's gateways are no business of ours, and may well be closed to us.
-		if p.Role == netfile.RoleLedger || p.Role == netfile.RoleGateway && in.admins[p.Ledger.Name] != nil {
-			probe, err := in.dialProbe(p)
+		ownGateway := p.Role == netfile.RoleGateway && in.admins[p.Ledger.Name] != nil
+		if p.Role == netfile.RoleLedger || ownGateway {
+			link, err := in.dial(p)
 			if err != nil {
 				return nil, err
 			}
-			in.probes[p.Name] = probe
+			in.probes[p.Ledger.Name] = append(in.probes[p.Ledger.Name], probe{p, link})
 		}
 	}
 	return in, nil
@@ -72,8 +67,10 @@ func (in *Inspector) Close() {
 	for _, client := range in.admins {
 		client.Close()
 	}
-	for _, probe := range in.probes {
-		probe.Close()
+	for _, probes := range in.probes {
+		for _, p := range probes {
+			p.link.Close()
+		}
 	}
 }
 
@@ -86,13 +83,4 @@ func explain(err error) string {
 		return failure.Message()
 	}
 	return err.Error()
-}
-
-// leg is the longest that a healthy ledger takes to put a transaction in a final block, with a margin.
-func leg(l *netfile.Ledger) time.Duration {
-	if !l.Traits().Simulated {
-		// A proposer that fails at its slot is waited for, and a node that has just started sits out two blocks.
-		return 4*l.Interval() + 3*time.Second
-	}
-	return 2*(l.Interval()+l.Jitter()) + l.Finality()
 }

@@ -2,6 +2,8 @@ package inspect
 
 import (
 	"context"
+	"errors"
+	"net"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -13,19 +15,22 @@ import (
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
-// probed is what one process said of itself.
-type probed struct {
-	// cause says why it does not serve, and is empty if it does.
-	cause string
-	// relays are those connected to a node of an own ledger.
-	relays []string
-	// stuck names the handler that has not returned on such a node, and stuckOrder would skip it.
-	stuck      string
-	stuckOrder []byte
+// probe reaches one node or gateway by itself.
+type probe struct {
+	netfile.Process
+	link *rpc.Client
 }
 
-// dialProbe links to an own node as its admin, and to anything else as a stranger.
-func (in *Inspector) dialProbe(p netfile.Process) (*rpc.Client, error) {
+// probed is what one process said of itself.
+type probed struct {
+	// Down has no cause if the process serves.
+	Down
+	// said is nil unless it is a node of an own ledger.
+	said *ledgerv1.RoutesResponse
+}
+
+// dial links to an own node as its admin, and to anything else as a stranger.
+func (in *Inspector) dial(p netfile.Process) (*rpc.Client, error) {
 	config := rpc.ClientConfig{Address: p.Address, Server: p.Key}
 	if p.Role == netfile.RoleGateway {
 		config.Options = []connecthttp.Option{connecthttp.WithGRPC()}
@@ -35,35 +40,34 @@ func (in *Inspector) dialProbe(p netfile.Process) (*rpc.Client, error) {
 	return rpc.NewClient(config)
 }
 
-// probe asks a process whether it serves. All that another member's node can show is that it refuses a stranger.
-func (in *Inspector) probe(ctx context.Context, p netfile.Process) probed {
-	client := in.probes[p.Name].Client
+// ask finds out whether the process serves. All that another member's node can show is that it refuses a stranger.
+func (p probe) ask(ctx context.Context) probed {
+	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Address}}
+	var err error
 	if p.Role == netfile.RoleGateway {
-		return probed{cause: probeGateway(ctx, client)}
+		err = askGateway(ctx, p.link.Client)
+	} else {
+		answer.said, err = ledgerv1connect.NewLedgerServiceClient(p.link.Client).Routes(ctx, &ledgerv1.RoutesRequest{})
+		answer.Cause = answer.said.GetCannotSubmit()
 	}
-	response, err := ledgerv1connect.NewLedgerServiceClient(client).Routes(ctx, &ledgerv1.RoutesRequest{})
 	if err != nil && !refused(err) {
-		return probed{cause: explain(err)}
+		_, unconnected := errors.AsType[net.Error](err)
+		answer.Cause, answer.Silent = explain(err), unconnected || ctx.Err() != nil
 	}
-	return probed{
-		cause: response.GetCannotSubmit(), relays: response.GetRelays(),
-		stuck: response.GetStuckHandler(), stuckOrder: response.GetStuckOrder(),
-	}
+	return answer
 }
 
-func probeGateway(ctx context.Context, client *connect.Client) (cause string) {
+func askGateway(ctx context.Context, client *connect.Client) error {
 	check := connect.Spec{StreamType: connect.StreamTypeUnary, Procedure: grpc_health_v1.Health_Check_FullMethodName}
 	var response grpc_health_v1.HealthCheckResponse
-	if err := client.CallUnary(ctx, check, &grpc_health_v1.HealthCheckRequest{}, &response); err != nil {
-		return explain(err)
+	err := client.CallUnary(ctx, check, &grpc_health_v1.HealthCheckRequest{}, &response)
+	if err == nil && response.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+		return errors.New("it runs, but cannot reach its ledger or is refused by it")
 	}
-	if response.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
-		return "it runs, but cannot reach its ledger or is refused by it"
-	}
-	return ""
+	return err
 }
 
 func refused(err error) bool {
 	code := connect.CodeOf(err)
-	return err != nil && (code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied)
+	return code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied
 }

@@ -44,12 +44,14 @@ func relaysOf(network *netfile.Network, readings []*reading) []Relay {
 	return relays
 }
 
-// relay reports a relay that is gone while others still carry its routes.
+// relay reports a relay that is gone. It gets time to come back, unless some route has waited too long already.
 func (v *visit) relay(r *Relay) {
 	if !r.Own || len(r.Misses) == 0 {
 		return
 	}
-	if _, late := v.overdue(waitKey{ProcessDown, r.Name, ""}, 0, reconnect+slack); late {
+	late := v.watch(waitKey{ProcessDown, r.Name}, 0, reconnect+slack).late
+	missed := slices.ContainsFunc(v.Findings, func(f Finding) bool { return f.Kind == NeglectedRoute })
+	if late || missed {
 		v.add(Finding{
 			Kind: ProcessDown, Subject: r.Name, From: r.Misses[0],
 			Problem: "it is not connected to " + hint.Some(r.Misses),

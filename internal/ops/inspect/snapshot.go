@@ -41,7 +41,7 @@ type Ledger struct {
 	Unreachable string `json:"unreachable,omitempty"`
 	// Refused says that it is unreachable because it does not know the admin key.
 	Refused bool `json:"refused,omitempty"`
-	// Down lists the nodes and gateways that do not serve.
+	// Down lists the nodes and gateways that do not serve, the silent first.
 	Down   []Down    `json:"down,omitempty"`
 	Height uint64    `json:"height,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
@@ -67,6 +67,8 @@ type Down struct {
 	Role    netfile.Role `json:"role"`
 	Address string       `json:"address"`
 	Cause   string       `json:"cause"`
+	// Silent says that it gave no answer at all. The others run, and may only be waiting for such a one.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // Window is the use of one backpressure limit (R8).
@@ -89,6 +91,8 @@ type Route struct {
 	Source      *RouteSource      `json:"source"`
 	Destination *RouteDestination `json:"destination"`
 }
+
+func (r *Route) String() string { return r.From + " -> " + r.To }
 
 // RouteSource is a route as its source sees it.
 type RouteSource struct {
@@ -172,12 +176,6 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	s := &Snapshot{
 		Network: in.network.Name, Taken: time.Now(), Ledgers: []Ledger{}, Routes: []Route{}, Held: []PairEnd{},
 	}
-	processes := map[string][]netfile.Process{}
-	for _, p := range in.network.Processes() {
-		if in.probes[p.Name] != nil {
-			processes[p.Ledger.Name] = append(processes[p.Ledger.Name], p)
-		}
-	}
 	var readings []*reading
 	var running sync.WaitGroup
 	for _, l := range in.network.Ledgers {
@@ -188,12 +186,13 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 				r.Unreachable = retired
 				continue
 			}
-			running.Go(func() { in.read(ctx, r, processes[l.Name]) })
+			running.Go(func() { in.read(ctx, r) })
 		}
 	}
 	running.Wait()
 	s.Relays = relaysOf(in.network, readings)
-	if s.merge(readings); len(ledgers) == 0 {
+	s.merge(readings)
+	if len(ledgers) == 0 {
 		s.dropRetired()
 	}
 	return s
@@ -213,11 +212,11 @@ func (s *Snapshot) dropRetired() {
 	})
 }
 
-func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.Process) {
-	answers := make([]probed, len(processes))
+func (in *Inspector) read(ctx context.Context, r *reading) {
+	answers := make([]probed, len(in.probes[r.Name]))
 	var requests errgroup.Group
-	for i, p := range processes {
-		requests.Go(func() error { answers[i] = in.probe(ctx, p); return nil })
+	for i, p := range in.probes[r.Name] {
+		requests.Go(func() error { answers[i] = p.ask(ctx); return nil })
 	}
 	if client := in.admins[r.Name]; client != nil {
 		requests.Go(func() (err error) { r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{}); return err })
@@ -228,20 +227,21 @@ func (in *Inspector) read(ctx context.Context, r *reading, processes []netfile.P
 		})
 	}
 	err := requests.Wait()
-	r.noteStuck(processes, answers)
-	answering := 0
-	for i, p := range processes {
-		r.relays = append(r.relays, answers[i].relays...)
-		if cause := answers[i].cause; cause != "" {
-			r.Down = append(r.Down, Down{p.Name, p.Role, p.Address, cause})
-		} else if p.Role == netfile.RoleLedger {
-			answering++
+	r.noteStuck(answers)
+	var silent, refusing []Down
+	for _, answer := range answers {
+		r.relays = append(r.relays, answer.said.GetRelays()...)
+		if answer.Silent {
+			silent = append(silent, answer.Down)
+		} else if answer.Cause != "" {
+			refusing = append(refusing, answer.Down)
 		}
 	}
+	r.Down = append(silent, refusing...)
 	if err != nil {
 		r.Unreachable, r.Refused = explain(err), refused(err)
-	} else if answering == 0 && !r.Own {
-		r.Unreachable = answers[0].cause
+	} else if !r.Own && len(r.Down) == len(answers) {
+		r.Unreachable = answers[0].Cause
 	}
 }
 
@@ -259,7 +259,9 @@ func (s *Snapshot) merge(readings []*reading) {
 			continue
 		}
 		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
-		r.Validators = validatorsOf(r.routes.Validators)
+		if seen := r.routes.Validators; seen != nil {
+			r.Validators = &Validators{seen.Total, seen.Signing, seen.IdleNodes, seen.DoubleSigners}
+		}
 		for _, status := range r.routes.Routes {
 			r.Saved += status.Saved
 			r.Unsettled += status.Saved - status.Settled

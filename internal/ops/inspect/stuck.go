@@ -5,21 +5,18 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
 // noteStuck records the run that most of the ledger's nodes are stuck in, if any are.
-func (l *Ledger) noteStuck(processes []netfile.Process, answers []probed) {
+func (l *Ledger) noteStuck(answers []probed) {
 	nodes := map[string][]string{}
-	for i, answer := range answers {
-		if answer.stuck == "" {
-			continue
-		}
-		nodes[answer.stuck] = append(nodes[answer.stuck], processes[i].Name)
-		if named := nodes[answer.stuck]; len(named) > len(l.StuckNodes) {
-			l.StuckHandler, l.StuckNodes, l.Skip = answer.stuck, named, skipCommand(answer.stuckOrder)
+	for _, answer := range answers {
+		run := answer.said.GetStuckHandler()
+		nodes[run] = append(nodes[run], answer.Name)
+		if run != "" && len(nodes[run]) > len(l.StuckNodes) {
+			l.StuckHandler, l.StuckNodes, l.Skip = run, nodes[run], skipCommand(answer.said.GetStuckOrder())
 		}
 	}
 }
@@ -51,12 +48,9 @@ func skipCommand(encoded []byte) string {
 }
 
 func stuck(l *Ledger, nodes int) Finding {
-	f := Finding{
-		Kind: StuckHandler, Subject: l.Name, From: l.Name,
-		Problem: fmt.Sprintf("this has not returned on %d of its %d nodes: %q", len(l.StuckNodes), nodes,
-			l.StuckHandler),
-		Next: "correct the contract, and restart every node with it; docs/runbook.md has the conditions",
-	}
+	f := ledgerFinding(StuckHandler, l,
+		fmt.Sprintf("this has not returned on %d of its %d nodes: %q", len(l.StuckNodes), nodes, l.StuckHandler),
+		"correct the contract, and restart every node with it; docs/runbook.md has the conditions")
 	if l.Skip != "" {
 		f.Next = fmt.Sprintf("wait if it is only slow, or skip it for this one call with `%s`", l.Skip)
 	}

@@ -2,16 +2,12 @@
 
 import { byId, element, named, show } from "./dom.js";
 import { drawMap } from "./map.js";
-import { get, messageOf, pause } from "./server.js";
+import { get, messageOf, pause, pollMs } from "./server.js";
 import { followTrace } from "./trace.js";
 import { choose, chosen, chosenMeasure } from "./view.js";
 import { moment, number, pairName, some } from "./words.js";
 
 /** @typedef {import("./words.js").Overview} Overview */
-
-// The server may finish one reading and make another before it answers, and each waits 5 s for a silent ledger.
-const patienceMs = 12_000;
-const retryMs = 2000;
 
 /** @type {Overview | undefined} */
 let overview;
@@ -93,6 +89,8 @@ function draw() {
   const unfollowed = overview?.unfollowed ? `Going on with the former network file and keys: ${overview.unfollowed}` : "";
   show(byId("notice"), new Text(failure ? `Not live. ${failure}` : unfollowed));
   if (!overview) return;
+  const relayIsGone = chosen("relay") !== "" && !overview.relays.some((relay) => relay.name === chosen("relay"));
+  if (relayIsGone) return choose({ relay: "" }, true);
   show(byId("network"), new Text(overview.network));
   show(byId("taken"), new Text(`Last read ${moment(overview.taken)}`));
   for (const panel of [drawTotals, drawFindings, drawHeld, drawRelays, drawMap]) panel(overview);
@@ -104,14 +102,12 @@ addEventListener("view", draw);
 addEventListener("view", followTrace);
 dispatchEvent(new Event("view"));
 
-// The server answers when it has a new reading, so it sets the pace.
-for (;;) {
+for (; ; await pause(pollMs)) {
   try {
-    overview = await get("api/overview", patienceMs);
+    overview = await get("api/overview");
     failure = "";
   } catch (error) {
     failure = messageOf(error);
   }
   draw();
-  if (failure) await pause(retryMs);
 }

@@ -1,13 +1,10 @@
 // The path of the call under the chosen key, read again for as long as it is chosen.
 
 import { byId, element, named, show } from "./dom.js";
-import { get, messageOf, pause } from "./server.js";
+import { get, messageOf, pause, pollMs } from "./server.js";
 import { choose, chosen } from "./view.js";
 import { moment, pairName } from "./words.js";
 
-const refreshMs = 2000;
-// A search reads a ledger up to four times in a row, and waits 5 s for each.
-const patienceMs = 22_000;
 const input = /** @type {HTMLInputElement} */ (byId("key"));
 
 /** The search in progress. One that has been replaced ends. */
@@ -29,17 +26,34 @@ function timeline({ service, call, steps = [], waits_for, next }) {
   });
   // Each value has a block to itself, so no mark of direction in an app's text can reach another.
   const rows = facts.flatMap(([name, value]) => (value ? [named(name, element("div", "", element("dt", "quiet", name), element("dd", "", value)))] : []));
-  const marks = steps.map(({ name, ledger, state }) => element("li", state, name, element("p", "quiet", ledger), element("p", "quiet", state)));
+  const undoneFrom = call.verdict === "rolled back" ? steps.findIndex((step) => step.name === "decided") : steps.length;
+  const marks = steps.map(({ name, ledger, state }, at) => {
+    const undone = state === "done" && at >= undoneFrom;
+    return element("li", undone ? "done undone" : state, name, element("p", "quiet", ledger), element("p", "quiet", undone ? "rolled back" : state));
+  });
   const made = named(`${service} ${call.key}`, element("div", "", element("dl", "facts", ...rows), element("ol", "steps", ...marks)));
   if (waits_for) made.append(element("p", "ticks", `Waits for ${waits_for}`), element("p", "quiet", `Next: ${next}`));
   return made;
 }
 
+/** @type {(key: string) => Promise<{traces: import("./words.js").Trace[] | null, unsearched?: string}>} */
+const lookUp = (key) => get(`api/trace?${new URLSearchParams({ key })}`);
+
+/**
+ * A pasted key often brings spaces and quotes along. A key may also really have them, so that comes first.
+ * @param {string} pasted
+ */
+async function lookUpPasted(pasted) {
+  const bare = pasted.trim().replace(/^["'`“‘](.+)["'`”’],?$/s, "$1");
+  if (bare === pasted || bare === "") return lookUp(pasted);
+  const exact = await lookUp(pasted).catch(() => undefined); // It may be too long for a key.
+  return exact?.traces?.length ? exact : lookUp(bare);
+}
+
 /** @param {string} key */
 async function find(key) {
   try {
-    /** @type {{traces: import("./words.js").Trace[] | null, unsearched?: string}} */
-    const { traces, unsearched } = await get(`api/trace?${new URLSearchParams({ key })}`, patienceMs);
+    const { traces, unsearched } = await lookUpPasted(key);
     const found = (traces ?? []).map(timeline);
     if (unsearched) return [...found, element("p", "bad", `A call with this key may be on a ledger that did not answer: ${unsearched}`)];
     return found.length > 0 ? found : [element("p", "", "No call on your ledgers has this key.")];
@@ -55,7 +69,7 @@ export async function followTrace() {
   input.value = key;
   if (!key) return show(byId("traces"));
   show(byId("traces"), element("p", "quiet", "Searching…"));
-  for (; search === mine; await pause(refreshMs)) {
+  for (; search === mine; await pause(pollMs)) {
     const found = await find(key);
     if (search === mine) show(byId("traces"), ...found);
   }
