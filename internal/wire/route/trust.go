@@ -100,13 +100,22 @@ func (v *Verifiers) CheckKind(kind string) error {
 	return nil
 }
 
+// ExpiresMs is the last time at which a root may be used, if it expires at all.
+func (v *Verifiers) ExpiresMs(root TrustRoot) (lastMs int64, expires bool) {
+	expirer, expires := v.kinds[root.Kind].(Expirer)
+	if !expires {
+		return 0, false
+	}
+	return expirer.ExpiresMs(root.Data), true
+}
+
 // CheckExpiry returns an error that wraps ErrProof if the root has expired at a time.
 func (v *Verifiers) CheckExpiry(root TrustRoot, nowMs int64) error {
-	expirer, expires := v.kinds[root.Kind].(Expirer)
-	if !expires || nowMs <= expirer.ExpiresMs(root.Data) {
+	lastMs, expires := v.ExpiresMs(root)
+	if !expires || nowMs <= lastMs {
 		return nil
 	}
-	at := time.UnixMilli(expirer.ExpiresMs(root.Data)).UTC().Format(time.RFC3339)
+	at := time.UnixMilli(lastMs).UTC().Format(time.RFC3339)
 	return fmt.Errorf("%w: the source's trust root expired at %s, and the destination's admin must trust it again",
 		ErrProof, at)
 }
