@@ -46,8 +46,8 @@ type Chain interface {
 
 // A Payer is a Chain whose transactions cost fees.
 type Payer interface {
-	// CanPay returns an error that says what to do, unless the adapter can afford the largest transaction.
-	CanPay(ctx context.Context) error
+	// Funds says how many of the largest transactions the adapter can pay for, and in words what its account holds.
+	Funds(ctx context.Context) (transactions float64, account string, err error)
 }
 
 // Progress says how far a node has come.

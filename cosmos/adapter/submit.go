@@ -56,11 +56,11 @@ func (c *Chain) Propose(ctx context.Context, proposal broker.Proposal, replaces 
 	return nil
 }
 
-// CanPay implements chain.Payer.
-func (c *Chain) CanPay(ctx context.Context) error {
+// Funds implements chain.Payer.
+func (c *Chain) Funds(ctx context.Context) (transactions float64, held string, err error) {
 	account, err := c.payer(ctx)
 	if err != nil {
-		return err
+		return 0, "", err
 	}
 	status, _ := c.latest()
 	gas := ferry.BytesGas(MaxTransactionBytes) + status.Params.TransactionStepGas

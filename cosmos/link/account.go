@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	stdmath "math"
+	"math/big"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -107,21 +109,23 @@ func (a *Account) Simulate(ctx context.Context, msg sdk.Msg) error {
 	return err
 }
 
-// Affords returns an error unless the account can pay for a transaction of this size whose messages need this gas.
-func (a *Account) Affords(ctx context.Context, gas uint64, size int) error {
+// Affords says for how many transactions of this gas and size the account can pay, and what it holds.
+func (a *Account) Affords(ctx context.Context, gas uint64, size int) (transactions float64, held string, err error) {
 	_, fee := a.price(gas, size)
+	transactions, held = stdmath.Inf(1), "the account "+a.Address
 	for _, coin := range fee {
-		held, err := banktypes.NewQueryClient(a.node.GRPC).SpendableBalanceByDenom(ctx,
+		spendable, err := banktypes.NewQueryClient(a.node.GRPC).SpendableBalanceByDenom(ctx,
 			&banktypes.QuerySpendableBalanceByDenomRequest{Address: a.Address, Denom: coin.Denom})
 		if err != nil {
-			return err
+			return 0, "", err
 		}
-		if held.Balance.IsLT(coin) {
-			return fmt.Errorf("the account %s has %s, and a fee can be %s: send it coins", a.Address,
-				held.Balance, coin)
+		share, _ := new(big.Rat).SetFrac(spendable.Balance.Amount.BigInt(), coin.Amount.BigInt()).Float64()
+		if share < transactions {
+			transactions = share
+			held = fmt.Sprintf("the account %s has %s, and a fee can be %s", a.Address, spendable.Balance, coin)
 		}
 	}
-	return nil
+	return transactions, held, nil
 }
 
 // price adds what the chain charges for any transaction to the messages' gas.

@@ -60,6 +60,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.process }} is nearly full, and its blocks refuse new calls."
 
+      - alert: FerryCallsBlocked
+        expr: ferry_ledger_troubles{kind=~"blocked_adapter|expired_trust_root"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} reports {{ $labels.kind }}, which has stopped calls."
+
+      - alert: FerryRunningOut
+        expr: ferry_ledger_troubles{kind=~"low_funds|expiring_trust_root|outdated_node"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} reports {{ $labels.kind }}, which will soon stop calls."
+
       - alert: FerryPeerFrozen
         expr: ferry_ledger_peer_frozen == 1
         labels: { severity: page }

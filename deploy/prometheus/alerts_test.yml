@@ -70,3 +70,23 @@ tests:
               summary: The disk of filling is filling, and it will soon refuse new calls.
       - eval_time: 45m
         alertname: FerryDiskLow
+
+  - name: low funds are a ticket, and an expired root is a page
+    interval: 1m
+    input_series:
+      - { series: 'ferry_ledger_troubles{process="bank.node0",kind="low_funds"}', values: 1+0x15 }
+      - { series: 'ferry_ledger_troubles{process="bank.node0",kind="blocked_adapter"}', values: 0+0x15 }
+      - { series: 'ferry_ledger_troubles{process="port.node0",kind="expired_trust_root"}', values: 1+0x15 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: FerryRunningOut
+        exp_alerts:
+          - exp_labels: { severity: ticket, process: bank.node0, kind: low_funds }
+            exp_annotations:
+              summary: bank.node0 reports low_funds, which will soon stop calls.
+      - eval_time: 15m
+        alertname: FerryCallsBlocked
+        exp_alerts:
+          - exp_labels: { severity: page, process: port.node0, kind: expired_trust_root }
+            exp_annotations:
+              summary: port.node0 reports expired_trust_root, which has stopped calls.

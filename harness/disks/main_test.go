@@ -13,15 +13,17 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// shortMarker is a file that makes its directory's disk report one MiB free.
-const shortMarker = "short-of-space"
+// shortMarker is a file that makes its directory's disk report one MiB free, and fillingMarker one GiB.
+const shortMarker, fillingMarker = "short-of-space", "filling"
 
 type markedDisk struct{ vfs.FS }
 
 func (d markedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := d.FS.GetDiskUsage(path)
-	if _, absent := os.Stat(filepath.Join(path, shortMarker)); absent == nil {
-		usage.AvailBytes = 1 << 20
+	for marker, free := range map[string]uint64{shortMarker: 1 << 20, fillingMarker: 1 << 30} {
+		if _, absent := os.Stat(filepath.Join(path, marker)); absent == nil {
+			usage.AvailBytes = free
+		}
 	}
 	return usage, err
 }

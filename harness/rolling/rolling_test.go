@@ -110,6 +110,9 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 		n.Expect("admin upgrade customs --at 1000000", 0, "from_height: 1000000")
 		n.Expect("admin upgrade customs --at 1000000", 0, "already so")
 		n.Expect("admin show customs", 0, "from block 1000000 "+nextRules)
+		n.launch("", "customs.node0")
+		n.Eventually("doctor", "outdated node: customs.node0", "in block 1000000, since it lacks "+nextRules)
+		n.install(next, "customs.node0")
 		n.Expect("admin upgrade customs --cancel", 0, "final at")
 
 		// The present build may come back, and runs up to the block that it cannot run.

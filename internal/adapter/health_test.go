@@ -57,7 +57,11 @@ func TestAnAdapterSaysWhyItsChainTakesNothing(t *testing.T) {
 			if ctx.Err() != nil {
 				t.Fatalf("the adapter never said %q", want)
 			}
-			if err == nil && routes.GetCannotSubmit() == want {
+			var said string
+			for _, trouble := range routes.GetTroubles() {
+				said += trouble.GetDetail()
+			}
+			if err == nil && said == want {
 				return
 			}
 		}

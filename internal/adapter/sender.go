@@ -38,6 +38,7 @@ type sender struct {
 	repeatAfter time.Duration
 	warned      time.Time
 	health      health
+	spending    spending
 }
 
 // An attempt is the moment at which something was given to the chain.

@@ -106,8 +106,9 @@ type Host struct {
 	started time.Time
 	counts  counts
 	// wasDiskLow is the last answer of diskLow, so that only a change is logged.
-	wasDiskLow atomic.Bool
-	validators atomic.Pointer[ledgerv1.Validators]
+	wasDiskLow    atomic.Bool
+	validators    atomic.Pointer[ledgerv1.Validators]
+	engineTrouble atomic.Pointer[ledgerv1.TroubleReport]
 
 	// Each has a lock of its own, so that publishing never waits for admission.
 	chain     chain

@@ -97,7 +97,9 @@ func (c collector) collectState(p reading, emit emitter) {
 	held := slices.ContainsFunc(c.ring.Keys(), func(key *envelope.Key) bool { return key.Public == p.key.Public })
 	emit("decryption_key_held", "1 while this node can open deliveries.", oneIf(held), nil)
 	collectHeld(p, emit)
-	for _, status := range p.Routes() {
+	routes := p.Routes()
+	collectTroubles(c.troubles(p, routes), emit)
+	for _, status := range routes {
 		peer := prometheus.Labels{"peer": status.GetPeer()}
 		oldest := 0.0
 		if cut := status.GetOldestUnackedUnixMs(); cut != 0 {

@@ -180,7 +180,6 @@ func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledger
 
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
-		cannotSubmit, _ := s.intake.cannotSubmit.Load().(string)
 		stuck, order := s.stuckRun(r.Publication)
 		routes := r.Routes()
 		for _, status := range routes {
@@ -189,7 +188,7 @@ func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1
 		return &ledgerv1.RoutesResponse{
 			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: routes,
 			StuckHandler: stuck, StuckOrder: order, Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
-			CannotSubmit: cannotSubmit,
+			Troubles: s.troubles(r, routes),
 		}, nil
 	})
 }

@@ -44,6 +44,11 @@ func TestTrustIsRenewedOrExpires(t *testing.T) {
 	if settled := load.settled(); settled != 1 {
 		t.Fatalf("%d calls are settled, so one passed under an expired root", settled)
 	}
+	n.await("doctor to name the root, and no relay", func() bool {
+		said := n.complaint("doctor")
+		return strings.HasPrefix(said, "expired trust root: bank -> port") && strings.Contains(said, "Found 1 problem") &&
+			strings.Contains(said, "`ferry admin peer trust port bank --root DATA`")
+	})
 
 	n.ferry("admin", "peer", "trust", "port", "bank", "--root", n.ferry("cosmos", "root", "bank"))
 	n.ferry("admin", "peer", "reseal", "bank", "port")

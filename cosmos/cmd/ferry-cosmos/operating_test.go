@@ -65,10 +65,19 @@ func TestAnAdapterOutOfCoinsIsNamedAndPassedOver(t *testing.T) {
 		held, err := banktypes.NewQueryClient(node.GRPC).Balance(n.ctx,
 			&banktypes.QueryBalanceRequest{Address: adapter.Address, Denom: sdk.DefaultBondDenom})
 		must(t, err)
+		// This pays for some of the largest transactions, but not for ten.
+		const low = 200_000
+		move(adapter, admin, held.Balance.Amount.Int64()-low)
+		n.await("doctor to warn of "+name, func() bool {
+			return strings.HasPrefix(n.complaint("doctor"), "low funds: "+name)
+		})
+		held, err = banktypes.NewQueryClient(node.GRPC).Balance(n.ctx,
+			&banktypes.QueryBalanceRequest{Address: adapter.Address, Denom: sdk.DefaultBondDenom})
+		must(t, err)
 		move(adapter, admin, held.Balance.Amount.Int64()-300)
 		n.await("doctor to name "+name, func() bool {
 			said := n.complaint("doctor")
-			return strings.Contains(said, name) && strings.Contains(said, adapter.Address)
+			return strings.HasPrefix(said, "blocked adapter: "+name) && strings.Contains(said, adapter.Address)
 		})
 		n.ferry("call", "bank/echo", "port/echo", name, "--wait", "2m")
 		move(admin, adapter, 1_000_000_000)

@@ -14,9 +14,8 @@ func (a *app) doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Name what is stuck and what to do about it",
-		Long: `Name each unreachable or halted ledger, frozen or neglected route, failing handler and stalled pair,
-with the next step. It watches for a few blocks to tell what is stuck from what is on its way, and exits 1
-if it finds anything.`,
+		Long: `Name whatever has stopped calls or soon will, causes first, each with the next step. It watches for
+a few blocks to tell what is stuck from what is on its way, and exits 1 if it finds anything.`,
 		Args: Arguments(0, 0),
 	}
 	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ *netfile.Network, _ []string) error {
@@ -24,8 +23,8 @@ if it finds anything.`,
 		if err != nil {
 			return err
 		}
-		if err := Print(cmd, diagnosis, func(w io.Writer) { writeDiagnosis(w, diagnosis, s) }); err != nil ||
-			len(diagnosis.Findings) == 0 {
+		err = Print(cmd, diagnosis, func(w io.Writer) { writeDiagnosis(w, diagnosis, s) })
+		if err != nil || len(diagnosis.Findings) == 0 {
 			return err
 		}
 		return ErrReported
@@ -35,7 +34,8 @@ if it finds anything.`,
 func writeDiagnosis(w io.Writer, diagnosis inspect.Diagnosis, s *inspect.Snapshot) {
 	seen := map[inspect.Kind]int{}
 	for i, f := range diagnosis.Findings {
-		if seen[f.Kind]++; seen[f.Kind] <= listed {
+		seen[f.Kind]++
+		if seen[f.Kind] <= listed {
 			fmt.Fprintf(w, "%s: %s\n  %s\n  next: %s\n\n", f.Kind, f.Subject, f.Problem, f.Next)
 		} else if i+1 == len(diagnosis.Findings) || diagnosis.Findings[i+1].Kind != f.Kind {
 			fmt.Fprintf(w, "%s: %d more, which --json lists\n\n", f.Kind, seen[f.Kind]-listed)

@@ -47,19 +47,19 @@ func (a *app) statusCommand() *cobra.Command {
 			}
 			ledgers = append(ledgers, name)
 		}
-		if len(args) == 2 && args[0] != ledgers[0] {
-			pair, err := in.Pair(cmd.Context(), inspect.Pair{From: args[0], To: args[1], Lane: *lane})
-			if err != nil {
-				return a.unread(err)
-			}
-			return Print(cmd, pair, func(w io.Writer) { writePair(w, pair) })
-		}
 		s := in.Snapshot(cmd.Context(), ledgers...)
 		if err := s.Readable(); err != nil {
 			return a.unread(err)
 		}
 		if len(args) == 0 {
 			return Print(cmd, s, func(w io.Writer) { writeNetwork(w, s) })
+		}
+		if args[0] != ledgers[0] {
+			pair, err := in.Pair(cmd.Context(), inspect.Pair{From: args[0], To: args[1], Lane: *lane}, s)
+			if err != nil {
+				return a.unread(err)
+			}
+			return Print(cmd, pair, func(w io.Writer) { writePair(w, pair) })
 		}
 		s.Routes = []inspect.Route{s.Route(args[0], args[1]), s.Route(args[1], args[0])}
 		s.Held = slices.DeleteFunc(s.Held, func(e inspect.PairEnd) bool {
@@ -92,6 +92,9 @@ func ledgerState(l *inspect.Ledger) string {
 	}
 	if seen := l.Validators; seen != nil && seen.Signing < seen.Total {
 		state += "; " + seen.Margin()
+	}
+	for _, trouble := range l.Troubles {
+		state += fmt.Sprintf("; %s: %s", trouble.Kind, trouble.Subject)
 	}
 	return state
 }

@@ -28,6 +28,7 @@ func serve(o *clitest.Operator, flags ...string) string {
 func serveProcess(o *clitest.Operator, flags ...string) (url string, server *os.Process) {
 	o.Helper()
 	cmd := o.Command(o.Context(), append([]string{"console"}, flags...)...)
+	cmd.Stderr = o.Output()
 	output, err := cmd.StdoutPipe()
 	o.Must(err)
 	o.Must(cmd.Start())

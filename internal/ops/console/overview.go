@@ -55,6 +55,9 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 	problems := map[[2]string]inspect.Kind{}
 	for _, finding := range slices.Backward(findings) {
 		problems[[2]string{finding.From, finding.To}] = finding.Kind
+		if finding.Kind == inspect.SuspendedRoute || finding.Kind == inspect.FrozenRoute {
+			problems[[2]string{finding.To, finding.From}] = finding.Kind
+		}
 		if finding.Kind.StopsLedger() {
 			o.Stopped[finding.From] = finding.Kind
 		}

@@ -68,7 +68,8 @@ func TestAChosenRelayHidesNoProblemAndIsDroppedWhenRemoved(t *testing.T) {
 	o.OK("admin", "peer", "suspend", "port", "customs")
 	page := browse(o, strings.Replace(serve(o), "#", "?relay=relay-1#", 1))
 	page.shows("findings", "suspended route: port -> customs")
-	page.holds(`document.querySelector("[aria-pressed=true]").innerText == "relay-1" && ` + red(routeOut))
+	page.holds(`document.querySelector("[aria-pressed=true]").innerText == "relay-1"`)
+	page.holds(red(routeOut) + "&&" + red(routeBack))
 
 	o.OK("admin", "relay", "remove", "relay-1")
 	page.awaits(`location.search == "" && !` + has("relays", "relay-1"))

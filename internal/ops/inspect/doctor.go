@@ -171,6 +171,14 @@ func (v *visit) ledger(l *Ledger) {
 		}
 	}
 	v.validators(l)
+	for _, trouble := range l.Troubles {
+		// A gateway takes a burst in its stride.
+		passing := trouble.Kind == OverloadedGateway &&
+			!v.watch(waitKey{OverloadedGateway, trouble.Subject}, 0, v.leg(l.Name)+slack).late
+		if !passing {
+			v.add(trouble)
+		}
+	}
 }
 
 func (v *visit) route(r *Route) {
@@ -192,6 +200,7 @@ func (v *visit) route(r *Route) {
 			"it clears as receipts arrive; look for a stalled pair or a neglected route between the two ledgers"))
 	}
 	switch {
+	case v.takesNothing(r.To, r.From):
 	case r.Destination == nil && destination.Read():
 		v.add(unregistered(r))
 	case r.Lag() > 0:
@@ -201,16 +210,20 @@ func (v *visit) route(r *Route) {
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
 					r.Destination.Pending, w.waited), relayAdvice(r)))
 		}
-	case r.Destination == nil && r.Source.Unanswered() > 0:
+	case r.Destination == nil && r.Source.Unanswered() > 0 && !v.takesNothing(r.From, r.To):
 		v.unanswered(r)
 	}
 }
 
+// takesNothing reports whether a ledger refuses all deliveries from a peer, for a reason that has its own finding.
+func (v *visit) takesNothing(ledger, peer string) bool {
+	end := v.snapshot.Route(peer, ledger).Destination
+	return end != nil && end.Frozen != "" || slices.ContainsFunc(v.snapshot.Ledger(ledger).Troubles,
+		func(f Finding) bool { return f.Kind == ExpiredRoot && f.From == peer })
+}
+
 // unanswered judges a route to another member's ledger, of which only receipts can be seen.
 func (v *visit) unanswered(r *Route) {
-	if back := v.snapshot.Route(r.To, r.From).Destination; back != nil && back.Frozen != "" {
-		return
-	}
 	patience := 2*v.leg(r.From) + v.leg(r.To) + slack
 	key := waitKey{UnansweredRoute, r.String()}
 	before, w := v.waits[key], v.watch(key, r.Source.Saved-r.Source.Unanswered(), patience)

@@ -28,12 +28,25 @@ const (
 	ProcessDown       Kind = "process down"
 	LostRedundancy    Kind = "lost redundancy"
 	DoubleSigner      Kind = "double signer"
+
+	// Processes report these of themselves.
+	FullDisk            Kind = "full disk"
+	BlockedAdapter      Kind = "blocked adapter"
+	ExpiredRoot         Kind = "expired trust root"
+	OverloadedGateway   Kind = "overloaded gateway"
+	OutdatedNode        Kind = "outdated node"
+	FillingDisk         Kind = "filling disk"
+	LowFunds            Kind = "low funds"
+	ExpiringRoot        Kind = "expiring trust root"
+	ExpiringCertificate Kind = "expiring certificate"
 )
 
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
-	StuckHandler, UnreachableLedger, HaltedLedger, ProcessDown, FrozenRoute, SuspendedRoute, UnregisteredPeer,
-	NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute, FullRoute, LostRedundancy, DoubleSigner,
+	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
+	SuspendedRoute, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute, FullRoute,
+	OverloadedGateway,
+	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
 }
 
 // StopsLedger reports whether a problem of this kind leaves no route to or from its ledger working.

@@ -70,17 +70,11 @@ type PairStatus struct {
 	Ledgers []Ledger `json:"ledgers"`
 }
 
-// Pair reads a pair's counters. It fails unless at least one end can be read.
-func (in *Inspector) Pair(ctx context.Context, pair Pair) (*PairStatus, error) {
-	return in.pair(ctx, pair, in.Snapshot(ctx, pair.Source(), pair.Destination()))
-}
-
-func (in *Inspector) pair(ctx context.Context, pair Pair, s *Snapshot) (status *PairStatus, err error) {
-	if err := s.Readable(); err != nil {
-		return nil, err
-	}
+// Pair reads a pair's counters on those of its ledgers that the snapshot has read.
+func (in *Inspector) Pair(ctx context.Context, pair Pair, s *Snapshot) (status *PairStatus, err error) {
 	status = &PairStatus{Pair: pair, Ledgers: s.Ledgers}
-	if status.Source, err = in.pairEnd(ctx, pair, s.Ledger(pair.Source())); err != nil {
+	status.Source, err = in.pairEnd(ctx, pair, s.Ledger(pair.Source()))
+	if err != nil {
 		return nil, err
 	}
 	status.Destination, err = in.pairEnd(ctx, pair, s.Ledger(pair.Destination()))

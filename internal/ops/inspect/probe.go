@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
@@ -26,7 +27,8 @@ type probed struct {
 	// Down has no cause if the process serves.
 	Down
 	// said is nil unless it is a node of an own ledger.
-	said *ledgerv1.RoutesResponse
+	said     *ledgerv1.RoutesResponse
+	troubles []*ledgerv1.TroubleReport
 }
 
 // dial links to an own node as its admin, and to anything else as a stranger.
@@ -45,10 +47,10 @@ func (p probe) ask(ctx context.Context) probed {
 	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Address}}
 	var err error
 	if p.Role == netfile.RoleGateway {
-		err = askGateway(ctx, p.link.Client)
+		answer.troubles, err = askGateway(ctx, p.link.Client)
 	} else {
 		answer.said, err = ledgerv1connect.NewLedgerServiceClient(p.link.Client).Routes(ctx, &ledgerv1.RoutesRequest{})
-		answer.Cause = answer.said.GetCannotSubmit()
+		answer.troubles = answer.said.GetTroubles()
 	}
 	if err != nil && !refused(err) {
 		_, unconnected := errors.AsType[net.Error](err)
@@ -57,14 +59,20 @@ func (p probe) ask(ctx context.Context) probed {
 	return answer
 }
 
-func askGateway(ctx context.Context, client *connect.Client) error {
+func askGateway(ctx context.Context, client *connect.Client) (troubles []*ledgerv1.TroubleReport, err error) {
+	ctx, call := connect.NewClientContext(ctx)
 	check := connect.Spec{StreamType: connect.StreamTypeUnary, Procedure: grpc_health_v1.Health_Check_FullMethodName}
 	var response grpc_health_v1.HealthCheckResponse
-	err := client.CallUnary(ctx, check, &grpc_health_v1.HealthCheckRequest{}, &response)
+	err = client.CallUnary(ctx, check, &grpc_health_v1.HealthCheckRequest{}, &response)
 	if err == nil && response.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
-		return errors.New("it runs, but cannot reach its ledger or is refused by it")
+		err = errors.New("it runs, but cannot reach its ledger or is refused by it")
 	}
-	return err
+	for _, encoded := range call.ResponseHeader().Values(rpc.TroubleHeader) {
+		if report := new(ledgerv1.TroubleReport); protojson.Unmarshal([]byte(encoded), report) == nil {
+			troubles = append(troubles, report)
+		}
+	}
+	return troubles, err
 }
 
 func refused(err error) bool {

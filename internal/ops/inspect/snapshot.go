@@ -54,6 +54,8 @@ type Ledger struct {
 	StuckHandler string   `json:"stuck_handler,omitempty"`
 	StuckNodes   []string `json:"stuck_nodes,omitempty"`
 	Skip         string   `json:"skip,omitempty"`
+	// Troubles are what its nodes and gateways say of themselves.
+	Troubles []Finding `json:"troubles,omitempty"`
 	// Validators is nil unless the ledger is replicated.
 	Validators *Validators `json:"validators,omitempty"`
 }
@@ -231,6 +233,7 @@ func (in *Inspector) read(ctx context.Context, r *reading) {
 	var silent, refusing []Down
 	for _, answer := range answers {
 		r.relays = append(r.relays, answer.said.GetRelays()...)
+		r.noteTroubles(answer)
 		if answer.Silent {
 			silent = append(silent, answer.Down)
 		} else if answer.Cause != "" {

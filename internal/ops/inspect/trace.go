@@ -56,11 +56,13 @@ func (in *Inspector) Trace(ctx context.Context, from, key string) ([]Trace, erro
 	for i, l := range in.network.Ledgers {
 		if in.admins[l.Name] != nil && (from == "" || l.Name == only) {
 			running.Go(func() {
-				if found[i], failures[i] = in.lookup(ctx, l.Name, service, key); failures[i] == nil {
-					failures[i] = in.follow(ctx, found[i])
+				var err error
+				found[i], err = in.lookup(ctx, l.Name, service, key)
+				for at := 0; at < len(found[i]) && err == nil; at++ {
+					err = in.follow(ctx, &found[i][at])
 				}
-				if failures[i] != nil {
-					failures[i] = fmt.Errorf("search ledger %s: %w", l.Name, failures[i])
+				if err != nil {
+					failures[i] = fmt.Errorf("search ledger %s: %w", l.Name, err)
 				}
 			})
 		}
@@ -90,8 +92,8 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 		}
 		for i, status := range response.Calls[:min(len(batch), len(response.Calls))] {
 			// An old dated key is forgotten at every service that never had it, which says nothing.
-			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND &&
-				(status.Stage != ferryv1.Stage_STAGE_FORGOTTEN || service != "") {
+			saysNothing := status.Stage == ferryv1.Stage_STAGE_FORGOTTEN && service == ""
+			if status.Stage != ferryv1.Stage_STAGE_NOT_FOUND && !saysNothing {
 				traces = append(traces, Trace{Service: ledger + "/" + batch[i].Service, Call: CallOf(status)})
 			}
 		}
@@ -99,36 +101,36 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 	return traces, nil
 }
 
-func (in *Inspector) follow(ctx context.Context, traces []Trace) error {
-	for i := range traces {
-		t := &traces[i]
-		if t.Call.Index == 0 {
-			continue
-		}
-		var s *Snapshot
-		var pair *PairStatus
-		if t.Call.Stage != "settled" {
-			var err error
-			s = in.Snapshot(ctx, t.Call.Pair.Source(), t.Call.Pair.Destination())
-			if pair, err = in.pair(ctx, t.Call.Pair, s); err != nil {
-				return err
-			}
-			if pair.Source == nil {
-				return fmt.Errorf("ledger %s stopped answering", t.Call.Pair.Source())
-			}
-		}
-		t.explain(pair, s)
+// follow adds the steps of a call that was saved.
+func (in *Inspector) follow(ctx context.Context, t *Trace) error {
+	if t.Call.Index == 0 {
+		return nil
 	}
-	return nil
-}
-
-// explain places the call by the counters of its pair. For a settled call it needs no arguments.
-func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
-	t.Steps = []Step{
+	steps := []Step{
 		{"saved", source, Done}, {"sealed", source, Done}, {"delivered", destination, Done},
 		{"decided", destination, Done}, {"receipt", source, Done}, {"settled", source, Done},
 	}
+	if t.Call.Stage == "settled" {
+		t.Steps = steps
+		return nil
+	}
+	s := in.Snapshot(ctx, source, destination)
+	pair, err := in.Pair(ctx, t.Call.Pair, s)
+	if err != nil {
+		return err
+	}
+	if pair.Source == nil {
+		return fmt.Errorf("ledger %s stopped answering", source)
+	}
+	t.Steps = steps
+	t.explain(pair, s)
+	return nil
+}
+
+// explain places an open call by the counters of its pair.
+func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
+	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
 	waitFrom := func(name string) {
 		for i := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Name == name }); i < len(t.Steps); i++ {
 			t.Steps[i].State = Waiting
@@ -136,7 +138,7 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 	}
 	index := t.Call.Index
 	switch {
-	case pair == nil || index <= pair.Source.Callback:
+	case index <= pair.Source.Callback:
 	case index <= pair.Source.Received:
 		waitFrom("settled")
 		t.waitOnPair(pair.Source, "room in a block of "+source+" to apply its outcome")

@@ -5,11 +5,12 @@
 package telemetry
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,12 +25,11 @@ type Server struct {
 	// Registry starts with the Go runtime's and the process's metrics.
 	Registry *prometheus.Registry
 
-	ready    atomic.Bool
-	reason   atomic.Pointer[string]
-	stuck    atomic.Pointer[string]
-	listener net.Listener
-	server   *http.Server
-	served   chan error
+	ready         atomic.Bool
+	reason, stuck atomic.Value
+	address       string
+	server        *http.Server
+	serving       sync.WaitGroup
 }
 
 // Start serves on address until Close. The server starts out not ready.
@@ -38,7 +38,7 @@ func Start(address string) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("serve metrics: %w", err)
 	}
-	s := &Server{Registry: prometheus.NewRegistry(), listener: listener, served: make(chan error, 1)}
+	s := &Server{Registry: prometheus.NewRegistry(), address: listener.Addr().String()}
 	s.Registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
@@ -46,48 +46,44 @@ func Start(address string) (*Server, error) {
 	mux.Handle("GET /metrics",
 		promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if run := s.stuck.Load(); run != nil && *run != "" {
-			http.Error(w, "not ready: a handler has not returned: "+*run, http.StatusServiceUnavailable)
-			return
-		}
-		if !s.ready.Load() {
-			text := "not ready"
-			if reason := s.reason.Load(); reason != nil && *reason != "" {
-				text += ": " + *reason
-			}
-			http.Error(w, text, http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	s.server, listener = listen.Pages(listener, mux)
-	go func() { s.served <- s.server.Serve(listener) }()
+	s.serving.Go(func() { _ = s.server.Serve(listener) }) // only Close ends it
 	return s, nil
 }
 
+func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	stuck, _ := s.stuck.Load().(string)
+	reason, _ := s.reason.Load().(string)
+	switch {
+	case stuck != "":
+		http.Error(w, "not ready: a handler has not returned: "+stuck, http.StatusServiceUnavailable)
+	case !s.ready.Load():
+		http.Error(w, strings.TrimSuffix("not ready: "+reason, ": "), http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
 // Address is the host and port that the server listens on.
-func (s *Server) Address() string { return s.listener.Addr().String() }
+func (s *Server) Address() string { return s.address }
 
 // SetReady sets the answer of /readyz.
 func (s *Server) SetReady(ready bool) { s.ready.Store(ready) }
 
 // SetReason adds to the answer of /readyz while the process is not ready.
-func (s *Server) SetReason(reason string) { s.reason.Store(&reason) }
+func (s *Server) SetReason(reason string) { s.reason.Store(reason) }
 
 // SetStuck makes /readyz fail and name a run of a handler, unless that is empty.
-func (s *Server) SetStuck(run string) { s.stuck.Store(&run) }
+func (s *Server) SetStuck(run string) { s.stuck.Store(run) }
 
 // Close stops the server.
 func (s *Server) Close() error {
-	_ = s.server.Close()
-	if err := <-s.served; !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	defer s.serving.Wait()
+	return s.server.Close()
 }

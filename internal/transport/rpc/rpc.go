@@ -15,6 +15,9 @@ import (
 // DefaultMaxMessageBytes holds the largest delivery several times over.
 const DefaultMaxMessageBytes = 32 << 20
 
+// TroubleHeader is on a gateway's health check, once for each ledgerv1.TroubleReport, as JSON.
+const TroubleHeader = "Ferry-Trouble"
+
 // These bounds are shared with package rpcserver.
 const (
 	// Every open request stream keeps a buffer of one frame.

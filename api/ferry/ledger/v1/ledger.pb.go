@@ -208,6 +208,82 @@ func (Section) EnumDescriptor() ([]byte, []int) {
 	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
+// Trouble is what only a process itself can know to be wrong.
+type Trouble int32
+
+const (
+	Trouble_TROUBLE_UNSPECIFIED Trouble = 0
+	// The disk is below its reserve, so the node's blocks refuse new calls.
+	Trouble_TROUBLE_FULL_DISK    Trouble = 1
+	Trouble_TROUBLE_FILLING_DISK Trouble = 2
+	// An adapter cannot pay its fees, or its chain keeps refusing it.
+	Trouble_TROUBLE_BLOCKED_ADAPTER Trouble = 3
+	Trouble_TROUBLE_LOW_FUNDS       Trouble = 4
+	// These two are of the trust root that the ledger holds for a peer.
+	Trouble_TROUBLE_EXPIRED_TRUST_ROOT  Trouble = 5
+	Trouble_TROUBLE_EXPIRING_TRUST_ROOT Trouble = 6
+	// The node's program lacks a version of the planned upgrade, and will stop there.
+	Trouble_TROUBLE_OUTDATED_NODE Trouble = 7
+	// The rest are a gateway's, which gives each as JSON in a `Ferry-Trouble` header of its health check.
+	Trouble_TROUBLE_OVERLOADED_GATEWAY   Trouble = 8
+	Trouble_TROUBLE_EXPIRING_CERTIFICATE Trouble = 9
+)
+
+// Enum value maps for Trouble.
+var (
+	Trouble_name = map[int32]string{
+		0: "TROUBLE_UNSPECIFIED",
+		1: "TROUBLE_FULL_DISK",
+		2: "TROUBLE_FILLING_DISK",
+		3: "TROUBLE_BLOCKED_ADAPTER",
+		4: "TROUBLE_LOW_FUNDS",
+		5: "TROUBLE_EXPIRED_TRUST_ROOT",
+		6: "TROUBLE_EXPIRING_TRUST_ROOT",
+		7: "TROUBLE_OUTDATED_NODE",
+		8: "TROUBLE_OVERLOADED_GATEWAY",
+		9: "TROUBLE_EXPIRING_CERTIFICATE",
+	}
+	Trouble_value = map[string]int32{
+		"TROUBLE_UNSPECIFIED":          0,
+		"TROUBLE_FULL_DISK":            1,
+		"TROUBLE_FILLING_DISK":         2,
+		"TROUBLE_BLOCKED_ADAPTER":      3,
+		"TROUBLE_LOW_FUNDS":            4,
+		"TROUBLE_EXPIRED_TRUST_ROOT":   5,
+		"TROUBLE_EXPIRING_TRUST_ROOT":  6,
+		"TROUBLE_OUTDATED_NODE":        7,
+		"TROUBLE_OVERLOADED_GATEWAY":   8,
+		"TROUBLE_EXPIRING_CERTIFICATE": 9,
+	}
+)
+
+func (x Trouble) Enum() *Trouble {
+	p := new(Trouble)
+	*p = x
+	return p
+}
+
+func (x Trouble) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trouble) Descriptor() protoreflect.EnumDescriptor {
+	return file_ferry_ledger_v1_ledger_proto_enumTypes[3].Descriptor()
+}
+
+func (Trouble) Type() protoreflect.EnumType {
+	return &file_ferry_ledger_v1_ledger_proto_enumTypes[3]
+}
+
+func (x Trouble) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trouble.Descriptor instead.
+func (Trouble) EnumDescriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
 // Watch sets a relay's interest in the route with one peer. The ledger answers with the present head or cursor.
 type Watch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2198,8 +2274,8 @@ type RoutesResponse struct {
 	Relays []string `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
 	// With `stuck_handler`: the order that would skip that run, unsigned. Empty if none can.
 	StuckOrder []byte `protobuf:"bytes,15,opt,name=stuck_order,json=stuckOrder,proto3" json:"stuck_order,omitempty"`
-	// Why the answering adapter cannot get transactions into its chain's blocks, if it cannot.
-	CannotSubmit  string `protobuf:"bytes,16,opt,name=cannot_submit,json=cannotSubmit,proto3" json:"cannot_submit,omitempty"`
+	// What the answering node knows to have stopped calls, or soon to.
+	Troubles      []*TroubleReport `protobuf:"bytes,17,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,9 +2359,70 @@ func (x *RoutesResponse) GetStuckOrder() []byte {
 	return nil
 }
 
-func (x *RoutesResponse) GetCannotSubmit() string {
+func (x *RoutesResponse) GetTroubles() []*TroubleReport {
 	if x != nil {
-		return x.CannotSubmit
+		return x.Troubles
+	}
+	return nil
+}
+
+type TroubleReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Trouble                `protobuf:"varint,1,opt,name=kind,proto3,enum=ferry.ledger.v1.Trouble" json:"kind,omitempty"`
+	// Set if only the route from this peer suffers.
+	Peer          string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TroubleReport) Reset() {
+	*x = TroubleReport{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TroubleReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TroubleReport) ProtoMessage() {}
+
+func (x *TroubleReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TroubleReport.ProtoReflect.Descriptor instead.
+func (*TroubleReport) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TroubleReport) GetKind() Trouble {
+	if x != nil {
+		return x.Kind
+	}
+	return Trouble_TROUBLE_UNSPECIFIED
+}
+
+func (x *TroubleReport) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *TroubleReport) GetDetail() string {
+	if x != nil {
+		return x.Detail
 	}
 	return ""
 }
@@ -2305,7 +2442,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2454,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2467,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -2372,7 +2509,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2521,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2534,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -2427,7 +2564,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2576,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2589,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -2497,7 +2634,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2646,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2659,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2566,7 +2703,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2715,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2728,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -2623,7 +2760,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2772,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2785,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type RegistryResponse struct {
@@ -2664,7 +2801,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2813,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2826,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2724,7 +2861,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2873,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2886,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2776,7 +2913,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2925,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2938,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2827,7 +2964,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2976,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2989,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -2875,7 +3012,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3024,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3037,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3093,7 +3230,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
-	"\rRoutesRequest\"\xb9\x02\n" +
+	"\rRoutesRequest\"\xd0\x02\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3105,8 +3242,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"validators\x12\x16\n" +
 	"\x06relays\x18\x06 \x03(\tR\x06relays\x12\x1f\n" +
 	"\vstuck_order\x18\x0f \x01(\fR\n" +
-	"stuckOrder\x12#\n" +
-	"\rcannot_submit\x18\x10 \x01(\tR\fcannotSubmit\"\x82\x01\n" +
+	"stuckOrder\x12:\n" +
+	"\btroubles\x18\x11 \x03(\v2\x1e.ferry.ledger.v1.TroubleReportR\btroubles\"i\n" +
+	"\rTroubleReport\x12,\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x18.ferry.ledger.v1.TroubleR\x04kind\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x82\x01\n" +
 	"\n" +
 	"Validators\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x18\n" +
@@ -3168,7 +3309,18 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a2\xf1\b\n" +
+	"\rSECTION_PROOF\x10\a*\xa5\x02\n" +
+	"\aTrouble\x12\x17\n" +
+	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
+	"\x14TROUBLE_FILLING_DISK\x10\x02\x12\x1b\n" +
+	"\x17TROUBLE_BLOCKED_ADAPTER\x10\x03\x12\x15\n" +
+	"\x11TROUBLE_LOW_FUNDS\x10\x04\x12\x1e\n" +
+	"\x1aTROUBLE_EXPIRED_TRUST_ROOT\x10\x05\x12\x1f\n" +
+	"\x1bTROUBLE_EXPIRING_TRUST_ROOT\x10\x06\x12\x19\n" +
+	"\x15TROUBLE_OUTDATED_NODE\x10\a\x12\x1e\n" +
+	"\x1aTROUBLE_OVERLOADED_GATEWAY\x10\b\x12 \n" +
+	"\x1cTROUBLE_EXPIRING_CERTIFICATE\x10\t2\xf1\b\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
@@ -3198,119 +3350,123 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ferry_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
 	(Section)(0),              // 2: ferry.ledger.v1.Section
-	(*Watch)(nil),             // 3: ferry.ledger.v1.Watch
-	(*CarryRequest)(nil),      // 4: ferry.ledger.v1.CarryRequest
-	(*CarryResponse)(nil),     // 5: ferry.ledger.v1.CarryResponse
-	(*Head)(nil),              // 6: ferry.ledger.v1.Head
-	(*Cursor)(nil),            // 7: ferry.ledger.v1.Cursor
-	(*ReadRouteRequest)(nil),  // 8: ferry.ledger.v1.ReadRouteRequest
-	(*ReadRouteResponse)(nil), // 9: ferry.ledger.v1.ReadRouteResponse
-	(*SurveyRequest)(nil),     // 10: ferry.ledger.v1.SurveyRequest
-	(*SurveyResponse)(nil),    // 11: ferry.ledger.v1.SurveyResponse
-	(*Brief)(nil),             // 12: ferry.ledger.v1.Brief
-	(*SubmitRequest)(nil),     // 13: ferry.ledger.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 14: ferry.ledger.v1.SubmitResponse
-	(*FollowRequest)(nil),     // 15: ferry.ledger.v1.FollowRequest
-	(*FollowResponse)(nil),    // 16: ferry.ledger.v1.FollowResponse
-	(*FindRequest)(nil),       // 17: ferry.ledger.v1.FindRequest
-	(*FindResponse)(nil),      // 18: ferry.ledger.v1.FindResponse
-	(*Block)(nil),             // 19: ferry.ledger.v1.Block
-	(*InfoRequest)(nil),       // 20: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 21: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 22: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 23: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 24: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 25: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 26: ferry.ledger.v1.PairsResponse
-	(*HeldRequest)(nil),       // 27: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 28: ferry.ledger.v1.HeldResponse
-	(*RoutesRequest)(nil),     // 29: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 30: ferry.ledger.v1.RoutesResponse
-	(*Validators)(nil),        // 31: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 32: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 33: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 34: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 35: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 36: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 37: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 38: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 39: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 40: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 41: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 42: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 43: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 44: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 45: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 46: ferry.v1.WaitingCall
+	(Trouble)(0),              // 3: ferry.ledger.v1.Trouble
+	(*Watch)(nil),             // 4: ferry.ledger.v1.Watch
+	(*CarryRequest)(nil),      // 5: ferry.ledger.v1.CarryRequest
+	(*CarryResponse)(nil),     // 6: ferry.ledger.v1.CarryResponse
+	(*Head)(nil),              // 7: ferry.ledger.v1.Head
+	(*Cursor)(nil),            // 8: ferry.ledger.v1.Cursor
+	(*ReadRouteRequest)(nil),  // 9: ferry.ledger.v1.ReadRouteRequest
+	(*ReadRouteResponse)(nil), // 10: ferry.ledger.v1.ReadRouteResponse
+	(*SurveyRequest)(nil),     // 11: ferry.ledger.v1.SurveyRequest
+	(*SurveyResponse)(nil),    // 12: ferry.ledger.v1.SurveyResponse
+	(*Brief)(nil),             // 13: ferry.ledger.v1.Brief
+	(*SubmitRequest)(nil),     // 14: ferry.ledger.v1.SubmitRequest
+	(*SubmitResponse)(nil),    // 15: ferry.ledger.v1.SubmitResponse
+	(*FollowRequest)(nil),     // 16: ferry.ledger.v1.FollowRequest
+	(*FollowResponse)(nil),    // 17: ferry.ledger.v1.FollowResponse
+	(*FindRequest)(nil),       // 18: ferry.ledger.v1.FindRequest
+	(*FindResponse)(nil),      // 19: ferry.ledger.v1.FindResponse
+	(*Block)(nil),             // 20: ferry.ledger.v1.Block
+	(*InfoRequest)(nil),       // 21: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),      // 22: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),           // 23: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),     // 24: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),    // 25: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),      // 26: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),     // 27: ferry.ledger.v1.PairsResponse
+	(*HeldRequest)(nil),       // 28: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 29: ferry.ledger.v1.HeldResponse
+	(*RoutesRequest)(nil),     // 30: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 31: ferry.ledger.v1.RoutesResponse
+	(*TroubleReport)(nil),     // 32: ferry.ledger.v1.TroubleReport
+	(*Validators)(nil),        // 33: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),      // 34: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),         // 35: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 36: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 37: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 38: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 39: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 40: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 41: ferry.ledger.v1.QueryResponse
+	(*EvidenceRequest)(nil),   // 42: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 43: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 44: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 45: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 46: ferry.v1.PairStatus
+	(*v1.RouteStatus)(nil),    // 47: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 48: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
-	3,  // 1: ferry.ledger.v1.CarryRequest.outgoing:type_name -> ferry.ledger.v1.Watch
-	3,  // 2: ferry.ledger.v1.CarryRequest.incoming:type_name -> ferry.ledger.v1.Watch
-	6,  // 3: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
-	7,  // 4: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	4,  // 1: ferry.ledger.v1.CarryRequest.outgoing:type_name -> ferry.ledger.v1.Watch
+	4,  // 2: ferry.ledger.v1.CarryRequest.incoming:type_name -> ferry.ledger.v1.Watch
+	7,  // 3: ferry.ledger.v1.CarryResponse.heads:type_name -> ferry.ledger.v1.Head
+	8,  // 4: ferry.ledger.v1.CarryResponse.cursors:type_name -> ferry.ledger.v1.Cursor
 	1,  // 5: ferry.ledger.v1.Cursor.admission:type_name -> ferry.ledger.v1.Admission
-	6,  // 6: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
-	6,  // 7: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
-	7,  // 8: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
-	12, // 9: ferry.ledger.v1.SurveyResponse.brief:type_name -> ferry.ledger.v1.Brief
+	7,  // 6: ferry.ledger.v1.ReadRouteResponse.head:type_name -> ferry.ledger.v1.Head
+	7,  // 7: ferry.ledger.v1.SurveyResponse.heads:type_name -> ferry.ledger.v1.Head
+	8,  // 8: ferry.ledger.v1.SurveyResponse.cursors:type_name -> ferry.ledger.v1.Cursor
+	13, // 9: ferry.ledger.v1.SurveyResponse.brief:type_name -> ferry.ledger.v1.Brief
 	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
-	19, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	42, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
-	22, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	43, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	42, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	44, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	44, // 18: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	45, // 19: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	31, // 20: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	33, // 21: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	42, // 22: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	35, // 23: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	44, // 24: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	46, // 25: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	4,  // 26: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	8,  // 27: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	10, // 28: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	20, // 29: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	13, // 30: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	15, // 31: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	17, // 32: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	23, // 33: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	25, // 34: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	27, // 35: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	29, // 36: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	32, // 37: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	36, // 38: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	38, // 39: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	40, // 40: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	5,  // 41: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	9,  // 42: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	11, // 43: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	21, // 44: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	14, // 45: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	16, // 46: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	18, // 47: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	24, // 48: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	26, // 49: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	28, // 50: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	30, // 51: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	34, // 52: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	37, // 53: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	39, // 54: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	41, // 55: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	41, // [41:56] is the sub-list for method output_type
-	26, // [26:41] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
+	44, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	23, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
+	45, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	44, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	46, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	46, // 18: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	47, // 19: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	33, // 20: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	32, // 21: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
+	3,  // 22: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
+	35, // 23: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	44, // 24: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	37, // 25: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	46, // 26: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	48, // 27: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	5,  // 28: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 29: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 30: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	21, // 31: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	14, // 32: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	16, // 33: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	18, // 34: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	24, // 35: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	26, // 36: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	28, // 37: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	30, // 38: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	34, // 39: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	38, // 40: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	40, // 41: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	42, // 42: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	6,  // 43: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 44: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 45: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	22, // 46: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	15, // 47: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	17, // 48: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	19, // 49: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	25, // 50: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	27, // 51: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	29, // 52: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	31, // 53: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	36, // 54: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	39, // 55: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	41, // 56: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	43, // 57: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -3323,8 +3479,8 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   39,
+			NumEnums:      4,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

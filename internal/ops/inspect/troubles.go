@@ -1,0 +1,40 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+// remedies has the next step for each trouble. LEDGER is the reporting process's own, and PEER the one that it names.
+var remedies = map[Kind]string{
+	FullDisk:    "grow the disk, and delete nothing in the data directory; the node then takes calls again",
+	FillingDisk: "grow the disk, or give the ledger an archive",
+	BlockedAdapter: "send coins to the account that it names, or compare the chain's limits with those in " +
+		"docs/cosmos.md",
+	LowFunds: "send coins to that account",
+	ExpiredRoot: "get the present root from the admin of PEER, run `ferry admin peer trust LEDGER PEER --root DATA`, " +
+		"and have that admin run `ferry admin peer reseal PEER LEDGER`",
+	ExpiringRoot:        "make sure that PEER runs and that a relay carries this route, which renews the root",
+	OutdatedNode:        "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
+	OverloadedGateway:   "see \"Overloaded ledger\" in docs/runbook.md",
+	ExpiringCertificate: "renew the file of its --certificate, which needs no restart",
+}
+
+// noteTroubles records what a process says of itself. Each node reports a route's trouble, which is recorded once.
+func (l *Ledger) noteTroubles(answer probed) {
+	for _, report := range answer.troubles {
+		f := Finding{Kind: Kind(words(report.Kind)), Subject: answer.Name, From: l.Name}
+		if netfile.CheckName(report.Peer) == nil {
+			f = routeFinding(f.Kind, &Route{From: report.Peer, To: l.Name}, "", "")
+		}
+		f.Problem = fmt.Sprintf("%s says: %.600q", answer.Name, report.Detail)
+		f.Next = strings.NewReplacer("LEDGER", l.Name, "PEER", f.From).Replace(remedies[f.Kind])
+		same := func(other Finding) bool { return other.Kind == f.Kind && other.Subject == f.Subject }
+		if f.Next != "" && !slices.ContainsFunc(l.Troubles, same) {
+			l.Troubles = append(l.Troubles, f)
+		}
+	}
+}
