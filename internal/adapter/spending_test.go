@@ -31,3 +31,15 @@ func TestFundsAreLowTwoDaysBeforeTheyEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaymentEndsTheWarningThatAWithdrawalBegan(t *testing.T) {
+	var spent spending
+	for second, step := range []struct {
+		balance float64
+		low     bool
+	}{{1e9, false}, {20, true}, {1000, false}} {
+		if spent.runsLow(funds{time.Unix(int64(second), 0), step.balance}) != step.low {
+			t.Errorf("at a balance of %v, want low = %t", step.balance, step.low)
+		}
+	}
+}
