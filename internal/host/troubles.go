@@ -86,7 +86,7 @@ func collectTroubles(reports []*ledgerv1.TroubleReport, emit emitter) {
 	for _, report := range reports {
 		counts[report.Kind]++
 	}
-	for kind := ledgerv1.Trouble_TROUBLE_FULL_DISK; kind <= ledgerv1.Trouble_TROUBLE_OUTDATED_NODE; kind++ {
+	for kind := ledgerv1.Trouble(1); int(kind) < len(ledgerv1.Trouble_name); kind++ {
 		emit("troubles", "What this node knows to have stopped calls, or soon to.", counts[kind],
 			prometheus.Labels{"kind": strings.ToLower(strings.TrimPrefix(kind.String(), "TROUBLE_"))})
 	}

@@ -46,7 +46,8 @@ func TestTrustIsRenewedOrExpires(t *testing.T) {
 	}
 	n.await("doctor to name the root, and no relay", func() bool {
 		said := n.complaint("doctor")
-		return strings.HasPrefix(said, "expired trust root: bank -> port") && strings.Contains(said, "Found 1 problem") &&
+		return strings.HasPrefix(said, "expired trust root: bank -> port") &&
+			strings.Contains(said, "Found 1 problem") &&
 			strings.Contains(said, "`ferry admin peer trust port bank --root DATA`")
 	})
 

@@ -136,7 +136,8 @@ func (b browser) nextReading() {
 // trace presses Enter, since a reading may move the button between the aiming of a click and its arrival.
 func (b browser) trace(key string) {
 	b.Helper()
-	b.do(chromedp.SetValue(chromedp.CSS("#key"), key), chromedp.Focus(chromedp.CSS("#key")), chromedp.KeyEvent(kb.Enter))
+	box := chromedp.CSS("#key")
+	b.do(chromedp.SetValue(box, key), chromedp.Focus(box), chromedp.KeyEvent(kb.Enter))
 }
 
 // A map of two ledgers has the route from the first to the second at its top right, and the route back at its bottom

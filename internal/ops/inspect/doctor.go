@@ -171,14 +171,7 @@ func (v *visit) ledger(l *Ledger) {
 		}
 	}
 	v.validators(l)
-	for _, trouble := range l.Troubles {
-		// A gateway takes a burst in its stride.
-		passing := trouble.Kind == OverloadedGateway &&
-			!v.watch(waitKey{OverloadedGateway, trouble.Subject}, 0, v.leg(l.Name)+slack).late
-		if !passing {
-			v.add(trouble)
-		}
-	}
+	v.Findings = append(v.Findings, l.Troubles...)
 }
 
 func (v *visit) route(r *Route) {

@@ -33,7 +33,6 @@ const (
 	FullDisk            Kind = "full disk"
 	BlockedAdapter      Kind = "blocked adapter"
 	ExpiredRoot         Kind = "expired trust root"
-	OverloadedGateway   Kind = "overloaded gateway"
 	OutdatedNode        Kind = "outdated node"
 	FillingDisk         Kind = "filling disk"
 	LowFunds            Kind = "low funds"
@@ -45,7 +44,6 @@ const (
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
 	SuspendedRoute, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute, FullRoute,
-	OverloadedGateway,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
 }
 

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
@@ -27,8 +26,9 @@ type probed struct {
 	// Down has no cause if the process serves.
 	Down
 	// said is nil unless it is a node of an own ledger.
-	said     *ledgerv1.RoutesResponse
-	troubles []*ledgerv1.TroubleReport
+	said *ledgerv1.RoutesResponse
+	// expiry is the end of a gateway's certificate, if that is near.
+	expiry string
 }
 
 // dial links to an own node as its admin, and to anything else as a stranger.
@@ -47,10 +47,9 @@ func (p probe) ask(ctx context.Context) probed {
 	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Address}}
 	var err error
 	if p.Role == netfile.RoleGateway {
-		answer.troubles, err = askGateway(ctx, p.link.Client)
+		answer.expiry, err = askGateway(ctx, p.link.Client)
 	} else {
 		answer.said, err = ledgerv1connect.NewLedgerServiceClient(p.link.Client).Routes(ctx, &ledgerv1.RoutesRequest{})
-		answer.troubles = answer.said.GetTroubles()
 	}
 	if err != nil && !refused(err) {
 		_, unconnected := errors.AsType[net.Error](err)
@@ -59,7 +58,7 @@ func (p probe) ask(ctx context.Context) probed {
 	return answer
 }
 
-func askGateway(ctx context.Context, client *connect.Client) (troubles []*ledgerv1.TroubleReport, err error) {
+func askGateway(ctx context.Context, client *connect.Client) (expiry string, err error) {
 	ctx, call := connect.NewClientContext(ctx)
 	check := connect.Spec{StreamType: connect.StreamTypeUnary, Procedure: grpc_health_v1.Health_Check_FullMethodName}
 	var response grpc_health_v1.HealthCheckResponse
@@ -67,12 +66,7 @@ func askGateway(ctx context.Context, client *connect.Client) (troubles []*ledger
 	if err == nil && response.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 		err = errors.New("it runs, but cannot reach its ledger or is refused by it")
 	}
-	for _, encoded := range call.ResponseHeader().Values(rpc.TroubleHeader) {
-		if report := new(ledgerv1.TroubleReport); protojson.Unmarshal([]byte(encoded), report) == nil {
-			troubles = append(troubles, report)
-		}
-	}
-	return troubles, err
+	return call.ResponseHeader().Get(rpc.ExpiryHeader), err
 }
 
 func refused(err error) bool {

@@ -17,15 +17,20 @@ var remedies = map[Kind]string{
 	LowFunds: "send coins to that account",
 	ExpiredRoot: "get the present root from the admin of PEER, run `ferry admin peer trust LEDGER PEER --root DATA`, " +
 		"and have that admin run `ferry admin peer reseal PEER LEDGER`",
-	ExpiringRoot:        "make sure that PEER runs and that a relay carries this route, which renews the root",
-	OutdatedNode:        "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
-	OverloadedGateway:   "see \"Overloaded ledger\" in docs/runbook.md",
-	ExpiringCertificate: "renew the file of its --certificate, which needs no restart",
+	ExpiringRoot: "make sure that PEER runs and that a relay carries this route, which renews the root",
+	OutdatedNode: "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
 }
 
 // noteTroubles records what a process says of itself. Each node reports a route's trouble, which is recorded once.
 func (l *Ledger) noteTroubles(answer probed) {
-	for _, report := range answer.troubles {
+	if answer.expiry != "" {
+		l.Troubles = append(l.Troubles, Finding{
+			Kind: ExpiringCertificate, Subject: answer.Name, From: l.Name,
+			Problem: fmt.Sprintf("browsers cannot call it after %.40q", answer.expiry),
+			Next:    "renew the file of its --certificate, which needs no restart",
+		})
+	}
+	for _, report := range answer.said.GetTroubles() {
 		f := Finding{Kind: Kind(words(report.Kind)), Subject: answer.Name, From: l.Name}
 		if netfile.CheckName(report.Peer) == nil {
 			f = routeFinding(f.Kind, &Route{From: report.Peer, To: l.Name}, "", "")

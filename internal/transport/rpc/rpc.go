@@ -15,8 +15,8 @@ import (
 // DefaultMaxMessageBytes holds the largest delivery several times over.
 const DefaultMaxMessageBytes = 32 << 20
 
-// TroubleHeader is on a gateway's health check, once for each ledgerv1.TroubleReport, as JSON.
-const TroubleHeader = "Ferry-Trouble"
+// ExpiryHeader is on a gateway's health check while its ordinary certificate is near or past its end, and says when.
+const ExpiryHeader = "Ferry-Certificate-Expires"
 
 // These bounds are shared with package rpcserver.
 const (

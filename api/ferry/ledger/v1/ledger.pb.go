@@ -208,7 +208,7 @@ func (Section) EnumDescriptor() ([]byte, []int) {
 	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
-// Trouble is what only a process itself can know to be wrong.
+// Trouble is what only a node itself can know to be wrong.
 type Trouble int32
 
 const (
@@ -224,9 +224,6 @@ const (
 	Trouble_TROUBLE_EXPIRING_TRUST_ROOT Trouble = 6
 	// The node's program lacks a version of the planned upgrade, and will stop there.
 	Trouble_TROUBLE_OUTDATED_NODE Trouble = 7
-	// The rest are a gateway's, which gives each as JSON in a `Ferry-Trouble` header of its health check.
-	Trouble_TROUBLE_OVERLOADED_GATEWAY   Trouble = 8
-	Trouble_TROUBLE_EXPIRING_CERTIFICATE Trouble = 9
 )
 
 // Enum value maps for Trouble.
@@ -240,20 +237,16 @@ var (
 		5: "TROUBLE_EXPIRED_TRUST_ROOT",
 		6: "TROUBLE_EXPIRING_TRUST_ROOT",
 		7: "TROUBLE_OUTDATED_NODE",
-		8: "TROUBLE_OVERLOADED_GATEWAY",
-		9: "TROUBLE_EXPIRING_CERTIFICATE",
 	}
 	Trouble_value = map[string]int32{
-		"TROUBLE_UNSPECIFIED":          0,
-		"TROUBLE_FULL_DISK":            1,
-		"TROUBLE_FILLING_DISK":         2,
-		"TROUBLE_BLOCKED_ADAPTER":      3,
-		"TROUBLE_LOW_FUNDS":            4,
-		"TROUBLE_EXPIRED_TRUST_ROOT":   5,
-		"TROUBLE_EXPIRING_TRUST_ROOT":  6,
-		"TROUBLE_OUTDATED_NODE":        7,
-		"TROUBLE_OVERLOADED_GATEWAY":   8,
-		"TROUBLE_EXPIRING_CERTIFICATE": 9,
+		"TROUBLE_UNSPECIFIED":         0,
+		"TROUBLE_FULL_DISK":           1,
+		"TROUBLE_FILLING_DISK":        2,
+		"TROUBLE_BLOCKED_ADAPTER":     3,
+		"TROUBLE_LOW_FUNDS":           4,
+		"TROUBLE_EXPIRED_TRUST_ROOT":  5,
+		"TROUBLE_EXPIRING_TRUST_ROOT": 6,
+		"TROUBLE_OUTDATED_NODE":       7,
 	}
 )
 
@@ -3309,7 +3302,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\xa5\x02\n" +
+	"\rSECTION_PROOF\x10\a*\xe3\x01\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -3318,9 +3311,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x11TROUBLE_LOW_FUNDS\x10\x04\x12\x1e\n" +
 	"\x1aTROUBLE_EXPIRED_TRUST_ROOT\x10\x05\x12\x1f\n" +
 	"\x1bTROUBLE_EXPIRING_TRUST_ROOT\x10\x06\x12\x19\n" +
-	"\x15TROUBLE_OUTDATED_NODE\x10\a\x12\x1e\n" +
-	"\x1aTROUBLE_OVERLOADED_GATEWAY\x10\b\x12 \n" +
-	"\x1cTROUBLE_EXPIRING_CERTIFICATE\x10\t2\xf1\b\n" +
+	"\x15TROUBLE_OUTDATED_NODE\x10\a2\xf1\b\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
