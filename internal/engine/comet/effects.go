@@ -29,7 +29,7 @@ func (n *node) perform(effect any) error {
 	case decide.Explain:
 		n.explain(e)
 	case decide.Ask:
-		n.broadcast(askMessage, e.Height, nil)
+		n.ask(e.Height)
 	case decide.Proof:
 		n.broadcast(attestationMessage, e.Height, e.Attestation)
 	case decide.Report:

@@ -24,7 +24,7 @@ const (
 	// signatureMessage has one validator's signature of an executed block, and attestationMessage a quorum's.
 	signatureMessage
 	attestationMessage
-	// askMessage has no body. It asks for whatever the peer has of that height.
+	// askMessage asks for whatever the peer has of that height, and lists what the sender has.
 	askMessage
 	// collectMessage follows a proposal whose proposer collects the votes and signatures. It has no body.
 	collectMessage
@@ -110,8 +110,8 @@ func (n *node) meet(p *peer, link *mesh.Link) {
 	p.link = link
 	n.metrics.peers.Inc()
 	if n.ballot != nil {
-		n.answer(p, n.chain.height())
-		n.answer(p, n.ballot.height)
+		n.answer(p, n.chain.height(), nil)
+		n.answer(p, n.ballot.height, nil)
 	}
 	if proof := n.core.Proof(); proof.Height > 0 {
 		p.send(attestationMessage, proof.Height, proof.Attestation)
@@ -139,7 +139,7 @@ func (n *node) receive(m message) error {
 		n.courier.CollectAt(m.peer, m.height)
 	case askMessage:
 		if n.ballot != nil {
-			n.answer(p, m.height)
+			n.answer(p, m.height, m.body)
 		}
 	case attestationMessage:
 		if m.height > max(n.chain.height(), n.core.Proof().Height) {

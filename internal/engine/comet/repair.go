@@ -1,11 +1,67 @@
 package comet
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-// answer sends a peer all that this node has of a height.
-func (n *node) answer(p *peer, height int64) {
+// A request lists what its sender has by fingerprints, of which no signer can make two alike. Otherwise each node of a
+// stalled set would be sent each vote of each round by every other, again and again.
+const fingerprintBytes, maxFingerprints = 16, 16 << 10
+
+func fingerprint(of []byte) string {
+	sum := sha256.Sum256(of)
+	return string(sum[:fingerprintBytes])
+}
+
+// A node keeps one proposal for each round, so the round names it.
+func proposalPrint(round int32) string { return fingerprint(fmt.Append(nil, round)) }
+
+// listing gives the fingerprints of proposals and votes, end to end.
+func listing(proposals map[int32]offer, votes []decide.Vote) (listed []byte) {
+	for round := range proposals {
+		listed = append(listed, proposalPrint(round)...)
+	}
+	for _, vote := range votes {
+		listed = append(listed, fingerprint(bft.EncodeVote(vote))...)
+	}
+	return listed[:min(len(listed), maxFingerprints*fingerprintBytes)]
+}
+
+// unlisted returns the proposals and votes that a listing lacks, as messages.
+func unlisted(listed []byte, proposals map[int32]offer, votes []decide.Vote) (lacking []message) {
+	has := map[string]bool{}
+	for one := range slices.Chunk(listed, fingerprintBytes) {
+		has[string(one)] = true
+	}
+	for round, offered := range proposals {
+		if !has[proposalPrint(round)] {
+			lacking = append(lacking, message{kind: proposalMessage, body: offered.encode()})
+		}
+	}
+	for _, vote := range votes {
+		if encoded := bft.EncodeVote(vote); !has[fingerprint(encoded)] {
+			lacking = append(lacking, message{kind: voteMessage, body: encoded})
+		}
+	}
+	return lacking
+}
+
+// ask has the peers send what this node lacks of a height.
+func (n *node) ask(height int64) {
+	var listed []byte
+	if height == n.ballot.height {
+		listed = listing(n.ballot.proposals, n.core.Votes().All())
+	}
+	n.broadcast(askMessage, height, listed)
+}
+
+// answer sends a peer all that this node has of a height, except what the peer has listed.
+func (n *node) answer(p *peer, height int64, listed []byte) {
 	if d := n.disk.recent.decision(height); d != nil {
 		p.send(decisionMessage, height, d.encode())
 	}
@@ -18,11 +74,8 @@ func (n *node) answer(p *peer, height int64) {
 		}
 	}
 	if b := n.ballot; height == b.height {
-		for _, offered := range b.proposals {
-			p.send(proposalMessage, height, offered.encode())
-		}
-		for _, vote := range n.core.Votes().All() {
-			p.send(voteMessage, height, bft.EncodeVote(vote))
+		for _, m := range unlisted(listed, b.proposals, n.core.Votes().All()) {
+			p.send(m.kind, height, m.body)
 		}
 		for _, vote := range n.courier.Piled() {
 			p.send(voteMessage, vote.Height, vote.Body)
