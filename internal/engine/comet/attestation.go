@@ -72,14 +72,18 @@ func (u *unattested) takeSignature(message []byte) (agrees bool, err error) {
 	}
 	if header == u.header {
 		u.agree(position, signature)
-	} else if u.dissenting[position] = true; 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
+		return true, nil
+	}
+	u.dissenting[position] = true
+	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
 		return false, fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
 	}
-	return header == u.header, nil
+	return false, nil
 }
 
 func (u *unattested) agree(position int, signature []byte) {
-	if u.agreeing[position] = signature; u.attestation == nil {
+	u.agreeing[position] = signature
+	if u.attestation == nil {
 		u.attestation = attest.Attest(u.root, u.header, u.agreeing)
 	}
 }

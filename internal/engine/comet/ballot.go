@@ -55,10 +55,10 @@ type offer struct {
 // newBallot follows a block with this stamp.
 func (n *node) newBallot(stamp time.Time) {
 	b := &ballot{
-		shared: &n.shared, height: n.chain.height() + 1, last: n.chain.last, unrunnable: n.chain.mayRunNext(),
-		rules: n.chain.rules(), beginsEpoch: n.chain.beginsEpoch(), proposals: map[int32]offer{},
-		gathered: map[hash]*content{},
+		shared: &n.shared, height: n.chain.height() + 1, last: n.chain.last, beginsEpoch: n.chain.beginsEpoch(),
+		proposals: map[int32]offer{}, gathered: map[hash]*content{},
 	}
+	b.rules, b.unrunnable = n.chain.next()
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1

@@ -199,22 +199,13 @@ func (c *chain) publish() error {
 	return nil
 }
 
-// mayRunNext fails if the next block needs rules or a contract that this program lacks.
-func (c *chain) mayRunNext() error {
+// next returns the rules in force after the last block. It fails if the next needs rules or a contract that this
+// program lacks.
+func (c *chain) next() (rules uint32, unrunnable error) {
 	if c.last == nil {
-		return nil
+		return c.cfg.Genesis.InForce().Rules, nil
 	}
-	state := c.disk.store.Tip()
+	state, broker := c.disk.store.Tip(), c.executor.broker
 	defer state.Release()
-	return c.executor.broker.MayRun(state, c.last.GetHeight()+1)
-}
-
-// rules are those in force after the last block.
-func (c *chain) rules() uint32 {
-	if c.last == nil {
-		return c.cfg.Genesis.InForce().Rules
-	}
-	state := c.disk.store.Tip()
-	defer state.Release()
-	return c.executor.broker.View(state).Registry().InForce().Rules
+	return broker.View(state).Registry().InForce().Rules, broker.MayRun(state, c.last.GetHeight()+1)
 }

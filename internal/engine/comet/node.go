@@ -174,8 +174,9 @@ func (n *node) serveClients() error {
 	n.host.Register(services)
 	n.catchup.Register(services)
 	if n.cfg.AllowFaults {
-		simv1connect.RegisterControlServiceHandler(services,
-			&faults{host: n.host, clock: n.clock, injector: n.injector})
+		simv1connect.RegisterControlServiceHandler(services, &fault.Control{
+			Host: n.host, Logger: n.cfg.Logger, Set: n.injector.Set, Skew: n.clock.setSkew,
+		})
 	}
 	return rpcserver.Serve(n.ctx, n.cfg.Listener, services,
 		rpcserver.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})

@@ -100,8 +100,9 @@ func (r *recent) load(file *recentFile, written []byte) error {
 	for len(written) >= headerBytes {
 		height, kind := int64(binary.BigEndian.Uint64(written)), written[8]
 		end := headerBytes + int(binary.BigEndian.Uint32(written[9:]))
-		if end+4 > len(written) || file.end > 0 && height != file.height ||
-			crc32.Checksum(written[:end], castagnoli) != binary.BigEndian.Uint32(written[end:]) {
+		torn := end+4 > len(written) ||
+			crc32.Checksum(written[:end], castagnoli) != binary.BigEndian.Uint32(written[end:])
+		if leftOver := file.end > 0 && height != file.height; torn || leftOver {
 			break
 		}
 		var err error
@@ -132,7 +133,8 @@ func (r *recent) loadContent(file *recentFile, height int64, record []byte, exte
 	for len(c.bodies) < len(c.txs) {
 		c.bodies = append(c.bodies, in.Bytes())
 	}
-	if r.at(height).contents[c.id] = c; c.partial {
+	r.at(height).contents[c.id] = c
+	if c.partial {
 		file.start = c
 	}
 	return in.Done()

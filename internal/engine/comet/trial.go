@@ -116,7 +116,8 @@ func (t *trial) run(ctx context.Context, x *execution, c *content) (*executed, e
 		case <-ctx.Done():
 		}
 		// A ballot ends as soon as it is decided, which may be with its last content still waiting here.
-		if c = t.latest.Load(); c.partial || t.abandoned.Load() {
+		c = t.latest.Load()
+		if c.partial || t.abandoned.Load() {
 			x.draft.Abandon()
 			return nil, errAbandoned
 		}

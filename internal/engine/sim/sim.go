@@ -130,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 func (c *chain) run(ctx context.Context) error {
 	services := connect.NewServer()
 	c.host.Register(services)
-	simv1connect.RegisterControlServiceHandler(services, &control{chain: c})
+	simv1connect.RegisterControlServiceHandler(services, newControl(c))
 
 	// It serves from the first, since a peer that starts at the same time asks it what it has seen.
 	group, ctx := errgroup.WithContext(ctx)

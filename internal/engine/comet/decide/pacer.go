@@ -3,6 +3,8 @@ package decide
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 // LedgerTime is this machine's, unless too many peers disagree with it. So wrong clocks on under a third of the nodes
 // change nothing, even on those nodes.
 func LedgerTime(own time.Time, peers []time.Time, nodes int) time.Time {
-	readings, faulty := append(peers, own), mayFail(nodes)
+	readings, faulty := append(peers, own), quorum.Faulty(nodes)
 	if faulty == 0 || len(readings) <= 2*faulty {
 		return own
 	}

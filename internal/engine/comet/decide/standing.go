@@ -1,6 +1,10 @@
 package decide
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+)
 
 // noTurn is that of a peer which stands for no other validator.
 const noTurn = -1
@@ -165,8 +169,6 @@ func (s *standing) isSearching() bool { return s.searching && !s.cleared && !s.i
 
 func overAThird(part, whole int) bool { return 3*part > whole }
 
-func mayFail(validators int) int { return (validators - 1) / 3 }
-
 func isConnected(p *peer) bool { return p.connected }
 
 func isSigning(p *peer) bool { return p.connected && p.Signing }
@@ -180,7 +182,7 @@ func (s *standing) quorumTestifies(test func(*Report) bool) bool {
 	passes := func(p *peer) bool { return p.testimony != nil && test(p.testimony) }
 	witnesses := s.count(func(p *peer) bool { return passes(p) && p.testimony.Witness })
 	if !s.forgetful() {
-		witnesses = min(s.count(passes), witnesses+mayFail(size))
+		witnesses = min(s.count(passes), witnesses+quorum.Faulty(size))
 	}
 	return 3*(s.selves()+witnesses) > 2*size
 }

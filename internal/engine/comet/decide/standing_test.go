@@ -185,13 +185,16 @@ func TestOnePeerCannotMakeAWorkingNodeCopyTheState(t *testing.T) {
 	for _, peer := range []string{"b", "c", "d"} {
 		s.hear(peer, from(peer, 9, true))
 	}
-	if s.hear("b", far("b", 25)); s.tooFarBehind() {
+	s.hear("b", far("b", 25))
+	if s.tooFarBehind() {
 		t.Error("one peer's word was enough")
 	}
-	if s.hear("c", far("c", 10)); s.tooFarBehind() {
+	s.hear("c", far("c", 10))
+	if s.tooFarBehind() {
 		t.Error("it copies the state, though a peer has its next block")
 	}
-	if s.hear("d", far("d", 11)); !s.tooFarBehind() {
+	s.hear("d", far("d", 11))
+	if !s.tooFarBehind() {
 		t.Error("one peer's offer holds it back")
 	}
 }
@@ -249,7 +252,8 @@ func TestOnlyOneOfFourMayBeABlockShortAndCountAsAWitness(t *testing.T) {
 		s := newStanding(len(peerNames), c.marked, 2)
 		s.advance(9, fourValidators, []Address{"a"})
 		s.hear("b", short("b"))
-		if s.hear("c", c.c); s.maySign(10, true) != c.want {
+		s.hear("c", c.c)
+		if s.maySign(10, true) != c.want {
 			t.Errorf("%+v", c)
 		}
 	}

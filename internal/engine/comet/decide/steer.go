@@ -1,6 +1,10 @@
 package decide
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+)
 
 // keyPoll is how soon a proposal whose new key this node does not back is looked at again.
 const keyPoll = 5 * time.Millisecond
@@ -109,7 +113,7 @@ func (n *Node) giveProposal() {
 	}
 	switch {
 	case p.NewKey && !backed:
-		n.do(CheckKey{Round: p.Round, Late: int(p.Round) > mayFail(len(b.Turns))})
+		n.do(CheckKey{Round: p.Round, Late: int(p.Round) > quorum.Faulty(len(b.Turns))})
 		n.wakeBy(n.facts.Now.Add(keyPoll))
 	case !here || !n.due(b.slot.Add(-n.cfg.Interval/4)):
 	case objection == nil || backed:
