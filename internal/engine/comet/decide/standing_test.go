@@ -258,3 +258,18 @@ func TestOnlyOneOfFourMayBeABlockShortAndCountAsAWitness(t *testing.T) {
 		}
 	}
 }
+
+// Every key has changed since its last block, so it goes by the nodes.
+func TestOverAThirdOfTheNodesMakeAWorkingNodeCopyTheState(t *testing.T) {
+	s := newStanding(len(peerNames), 0, 2)
+	s.advance(9, fourValidators, []Address{"a"})
+	for _, peer := range []string{"b", "c", "d"} {
+		s.hear(peer, from(peer, 9, true))
+	}
+	for i, peer := range []string{"b", "c"} {
+		s.hear(peer, Report{Height: 40, Oldest: 25, Keys: [][]byte{[]byte("new " + peer)}})
+		if s.tooFarBehind() != (i == 1) {
+			t.Errorf("with %d of four nodes past it, it copies: %v", i+1, s.tooFarBehind())
+		}
+	}
+}
