@@ -19,6 +19,7 @@ linters:
           deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
+            - tidewater.example/ferry/chain/cosmos
             - tidewater.example/ferry/contract
             - tidewater.example/ferry/internal/wire
         broker:
@@ -164,6 +165,10 @@ linters:
             - tidewater.example/ferry/internal/ops
             - tidewater.example/ferry/internal/gateway$
             - tidewater.example/ferry/internal/adapter$
+        cosmos:
+          list-mode: lax
+          files: ["${base-path}/cosmos/**", "!$test"]
+          deny: [{ pkg: "tidewater.example/ferry/internal", desc: "a chain's module uses only public packages" }]
         examples:
           list-mode: lax
           files: ["${base-path}/examples/**", "!$test", "!**/*test/*.go"]

@@ -14,10 +14,10 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/spf13/cobra"
 
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Command returns `ferry cosmos`, for node.Options.

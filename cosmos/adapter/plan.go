@@ -9,9 +9,9 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // askLimit bounds a command's wait for a chain's node.

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Block implements chain.Chain.

@@ -9,7 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	ics23 "github.com/cosmos/ics23/go"
 
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	attestation "tidewater.example/ferry/chain/cosmos"
 )
 
 // Anchor is an encoded attestation.Anchor, with the size of the log that it proves.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/internal/network/netfile"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // R22. An idle route outlives its first trust root. One that no relay carries for a whole trusting period

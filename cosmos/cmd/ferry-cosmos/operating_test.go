@@ -12,11 +12,11 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	"tidewater.example/ferry/broker"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/internal/network/netfile"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // echoes starts a chain and a simulated ledger that can call each other's echo, with one relay.

@@ -11,13 +11,13 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/adapter"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/example/stake"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/internal/network/netfile"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 var (

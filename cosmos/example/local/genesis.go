@@ -16,13 +16,13 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/adapter"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/app"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 const (

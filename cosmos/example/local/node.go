@@ -35,11 +35,11 @@ import (
 	"google.golang.org/grpc"
 
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/adapter"
 	"tidewater.example/ferry/cosmos/example/app"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 const (

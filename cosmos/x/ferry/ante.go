@@ -11,8 +11,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tidewater.example/ferry/broker"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // WrapAnteHandler returns the app's ante handler, followed by the module's admission.

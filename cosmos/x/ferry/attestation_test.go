@@ -19,12 +19,12 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tidewater.example/ferry/broker"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/network/identity"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 	"tidewater.example/ferry/internal/wire/route"
 )
 

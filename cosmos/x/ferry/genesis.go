@@ -8,8 +8,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // Join makes the chain a ledger, whose genesis is the registry in JSON. An upgrade handler may call it in

@@ -16,9 +16,9 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 const (

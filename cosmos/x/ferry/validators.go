@@ -12,7 +12,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"tidewater.example/ferry/broker"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
+	attestation "tidewater.example/ferry/chain/cosmos"
 )
 
 // Staking is the part of the staking keeper that the module reads.

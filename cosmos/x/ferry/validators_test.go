@@ -11,10 +11,10 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/x/ferry"
-	attestation "tidewater.example/ferry/internal/wire/attest/cosmos"
 )
 
 // R22: staking takes a key that is no point of the curve, and one that anybody can sign for.

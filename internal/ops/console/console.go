@@ -20,7 +20,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/listen"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 //go:embed page
@@ -57,8 +57,8 @@ func Start(
 	}))
 	mux.Handle("GET /api/trace", withToken(token, func(w http.ResponseWriter, r *http.Request) {
 		key := r.URL.Query().Get("key")
-		if key == "" || len(key) > txn.MaxKeyBytes {
-			http.Error(w, fmt.Sprintf("A key is 1 to %d bytes.", txn.MaxKeyBytes), http.StatusBadRequest)
+		if key == "" || len(key) > limit.KeyBytes {
+			http.Error(w, fmt.Sprintf("A key is 1 to %d bytes.", limit.KeyBytes), http.StatusBadRequest)
 			return
 		}
 		traces.answer(w, key, func() any { return source.trace(ctx, key) })

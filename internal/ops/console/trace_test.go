@@ -8,7 +8,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tidewater.example/ferry/internal/ops/cli/clitest"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 func TestATraceKeepsUpAndTellsAll(t *testing.T) {
@@ -33,7 +33,7 @@ func TestATraceKeepsUpAndTellsAll(t *testing.T) {
 
 func TestAPastedKeyIsFound(t *testing.T) {
 	o := clitest.Running(t)
-	longest := strings.Repeat("k", txn.MaxKeyBytes)
+	longest := strings.Repeat("k", limit.KeyBytes)
 	for _, key := range []string{"one", "two", `"two"`, "three", longest} {
 		o.OK("call", "port/echo", "customs/echo", "--key", key)
 	}

@@ -2,8 +2,8 @@
 package attest
 
 import (
+	"tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/internal/wire/attest/comet"
-	"tidewater.example/ferry/internal/wire/attest/cosmos"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )

@@ -1,6 +1,10 @@
 package route
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/limit"
+)
 
 // Join returns one delivery that brings the segments of two under the newer one's proof (R10), so that a ledger
 // checks one header for both. It is what the source itself gives a relay that reads those segments together.
@@ -12,7 +16,7 @@ func Join(older, newer *Delivery) []byte {
 	sameRoute := was.Network == now.Network && was.Source == now.Source && was.Destination == now.Destination
 	ackStands := now.Ack == was.Ack || now.Ack.Segment > was.Ack.Segment
 	// Any terms leave room for a delivery of this size.
-	small := older.Size+newer.Size <= MaxProofBytes && len(older.Bodies)+len(newer.Bodies) <= MaxDeliverySegments
+	small := older.Size+newer.Size <= limit.ProofBytes && len(older.Bodies)+len(newer.Bodies) <= limit.DeliverySegments
 	if !sameRoute || newer.Start != was.Head || !ackStands || !small {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -44,7 +45,7 @@ func TestR15JoinHidesNothingThatTheOlderSealSays(t *testing.T) {
 		"a gap":            {older, cut(t, head.Next(route.Hash{}), ack, call), false},
 		"a rotation":       {rotation, cut(t, rotation.Seal.Head, ack, call), false},
 		"altered segments": {altered, cut(t, head, ack, call), false},
-		"too many bytes":   {older, cut(t, head, ack, make([]byte, route.MaxProofBytes)), false},
+		"too many bytes":   {older, cut(t, head, ack, make([]byte, limit.ProofBytes)), false},
 	} {
 		encoded := route.Join(test.older, test.newer)
 		if (encoded != nil) != test.joins {

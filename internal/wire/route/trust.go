@@ -8,14 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
-)
-
-// Limits on proofs. They leave room for several hundred validators.
-const (
-	MaxRootBytes        = 32 << 10
-	MaxAttestationBytes = 60 << 10
-	// MaxProofBytes bounds what a delivery of one segment adds to that segment.
-	MaxProofBytes = 64 << 10
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // TrustRoot says whose attestations speak for a ledger. It expires only if its Verifier is an Expirer.
@@ -86,8 +79,8 @@ func (v *Verifiers) CheckRoot(root TrustRoot) error {
 	switch {
 	case !known:
 		return fmt.Errorf("unknown kind of trust root %.64q", root.Kind)
-	case len(root.Data) > MaxRootBytes:
-		return fmt.Errorf("trust root is over %d bytes", MaxRootBytes)
+	case len(root.Data) > limit.RootBytes:
+		return fmt.Errorf("trust root is over %d bytes", limit.RootBytes)
 	}
 	return verifier.CheckRoot(root.Data)
 }
@@ -135,7 +128,7 @@ func (v *Verifiers) Check(trusted TrustRoot, untrusted Proof) (Attested, error) 
 // Attested returns what an attestation proves, if the root made it.
 func (v *Verifiers) Attested(root TrustRoot, attestation []byte) (Attested, error) {
 	verifier, known := v.kinds[root.Kind]
-	if !known || len(attestation) > MaxAttestationBytes {
+	if !known || len(attestation) > limit.AttestationBytes {
 		return Attested{}, errors.New("unknown kind of trust root, or oversized attestation")
 	}
 	key := Credential{root, attestation}.digest()

@@ -1,4 +1,5 @@
-// Package cosmos checks the attestations of a Cosmos SDK chain that runs Ferry's module, as a light client would.
+// Package cosmos makes and checks the attestations of a Cosmos SDK chain that runs Ferry's module, as a light
+// client would.
 //
 // The module keeps a log of its blocks, and the log's head under one key of its store. An attestation has
 // three links: the chain's signed header, an ICS-23 proof from that header to the head, and the path from
