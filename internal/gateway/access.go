@@ -14,6 +14,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -37,10 +39,9 @@ type grant struct {
 	only string
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
-	// held is its part of the queue, whose mutex guards it.
-	held  usage
-	life  context.Context
-	close context.CancelCauseFunc
+	held              submit.Usage
+	life              context.Context
+	close             context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
 }
@@ -77,9 +78,9 @@ func (g *gateway) replace(r *registry.Registry) {
 	g.access.Store(next)
 	for hash, old := range before {
 		if t := next.grants[hash]; t == nil {
-			old.close(fail(final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has been revoked")))
+			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has been revoked")))
 		} else if t != old {
-			old.close(fail(unavailable("the token's services have changed; send the request again")))
+			old.close(cause.Error(cause.Unavailable("the token's services have changed; send the request again")))
 		}
 	}
 }
@@ -94,18 +95,18 @@ func (t *grant) covers(service string) bool { return t.all || t.services[service
 func (t *grant) service(name string) (string, *ferryv1.Failure) {
 	if name == "" {
 		if t.only == "" {
-			return "", invalid("name the service: the token does not have exactly one")
+			return "", cause.Invalid("name the service: the token does not have exactly one")
 		}
 		return t.only, nil
 	}
 	if ledger, service, qualified := strings.Cut(name, "/"); qualified {
 		if ledger != t.ledger {
-			return "", invalid("service %.140q is not on ledger %s, which this gateway serves", name, t.ledger)
+			return "", cause.Invalid("service %.140q is not on ledger %s, which this gateway serves", name, t.ledger)
 		}
 		name = service
 	}
 	if !t.covers(name) {
-		return "", final(ferryv1.Cause_CAUSE_NOT_PERMITTED, "the token does not cover service %.80q", name)
+		return "", cause.Final(ferryv1.Cause_CAUSE_NOT_PERMITTED, "the token does not cover service %.80q", name)
 	}
 	return name, nil
 }
@@ -117,7 +118,7 @@ func (g *gateway) registered(t *grant, name string) (service, contract string, f
 	}
 	contract, ok := g.access.Load().contracts[service]
 	if !ok {
-		return "", "", final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, service)
+		return "", "", cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, service)
 	}
 	return service, contract, nil
 }
@@ -141,13 +142,13 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		t, failure := g.authenticate(ctx)
 		if failure != nil {
-			return fail(failure)
+			return cause.Error(failure)
 		}
 		g.metrics.requests.Inc()
 		defer g.metrics.requests.Dec()
 		defer g.requests.giveBack(&t.requests, 1)
 		if !g.requests.take(&t.requests, 1) {
-			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
 		defer rpcserver.Hold(ctx)()
@@ -164,16 +165,16 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		case t.ended() != nil:
 			return t.ended()
 		case body.refused.Load():
-			return fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter, fmt.Sprintf(
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
 		case body.stalled.Load():
-			return fail(unavailable(rpcserver.ErrStalled.Error()))
+			return cause.Error(cause.Unavailable(rpcserver.ErrStalled.Error()))
 		case isRPC && !rpcErr.IsRemote() &&
 			(rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
-			return failWith(rpcErr.Code(), invalid("%.400s", rpcErr.Message()))
+			return cause.ErrorWithCode(rpcErr.Code(), cause.Invalid("%.400s", rpcErr.Message()))
 		default:
-			return fail(unavailable("the gateway is stopping, or has lost its ledger"))
+			return cause.Error(cause.Unavailable("the gateway is stopping, or has lost its ledger"))
 		}
 	}
 }
@@ -188,18 +189,18 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 	}
 	access := g.access.Load()
 	if access == nil {
-		return nil, unavailable("the gateway has not yet reached ledger " + g.name)
+		return nil, cause.Unavailable("the gateway has not yet reached ledger " + g.name)
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		// Not counted: this is how doctor and the console probe a gateway.
-		return nil, final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
+		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
 	}
 	t := access.grants[registry.Key(identity.HashToken(token))]
 	if t == nil {
 		g.metrics.badTokens.Inc()
-		return nil, final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)
+		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)
 	}
 	return t, nil
 }

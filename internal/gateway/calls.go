@@ -6,6 +6,8 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -14,10 +16,10 @@ import (
 func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.CallResponse, error) {
 	call := req.Call
 	if call == nil {
-		return nil, fail(invalid("the request has no call"))
+		return nil, cause.InvalidError("the request has no call")
 	}
 	entries := appendSends(nil, grantOf(ctx), call)
-	service, encoding := entries[0].op.Service, encodingOf(call.Text, call.Json)
+	service, encoding := entries[0].Op.Service, encodingOf(call.Text, call.Json)
 	call.Payload, call.Text, call.Json = nil, "", nil // As in CallBatch, and this wait may take days.
 	var outcome <-chan settled
 	if req.Wait {
@@ -25,13 +27,13 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		outcome, stop = g.waiters.watch(service, call.Key)
 		defer stop()
 	}
-	r := g.submit(ctx, entries...)[0]
-	if r.failure != nil {
-		return nil, failKey(r.failure, call.Key)
+	r := g.await(ctx, entries...)[0]
+	if r.Failure != nil {
+		return nil, cause.ErrorForKey(r.Failure, call.Key)
 	}
 	res := &ferryv1.CallResponse{
 		Pair:  &ferryv1.Pair{From: g.name + "/" + service, To: call.To, Lane: call.Lane},
-		Index: r.index, Height: r.height, Duplicate: r.code == event.Known,
+		Index: r.Index, Height: r.Height, Duplicate: r.Code == event.Known,
 	}
 	if !req.Wait {
 		return res, nil
@@ -39,14 +41,14 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 
 	res.Outcome = &ferryv1.Outcome{Pair: res.Pair}
 	unseen := func() error {
-		return failKey(retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, fmt.Sprintf(
+		return cause.ErrorForKey(cause.Retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, fmt.Sprintf(
 			"the call is saved as index %d, but the wait for its outcome was cut short; send it again unchanged",
-			r.index)), call.Key)
+			r.Index)), call.Key)
 	}
 	if res.Duplicate {
-		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: service, Key: call.Key}, r.height)
+		status, _, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: service, Key: call.Key}, r.Height)
 		if historyLost(failure) {
-			return nil, failKey(failure, call.Key)
+			return nil, cause.ErrorForKey(failure, call.Key)
 		} else if failure != nil {
 			return nil, unseen()
 		}
@@ -77,28 +79,28 @@ func historyLost(failure *ferryv1.Failure) bool {
 func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) (*ferryv1.CallBatchResponse, error) {
 	entries := appendSends(nil, grantOf(ctx), req.Calls...)
 	req.Calls = nil // Payloads count against the limits only as batches, so the wait must not keep them.
-	return &ferryv1.CallBatchResponse{Answers: answersOf(g.submit(ctx, entries...))}, nil
+	return &ferryv1.CallBatchResponse{Answers: answersOf(g.await(ctx, entries...))}, nil
 }
 
 // change submits a Withdraw or Cancel, and returns the call's record as of its block.
 func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string) (*ferryv1.CallStatus, uint64, error) {
-	e := entry{op: txn.Op{Kind: kind, Key: key}}
-	e.op.Service, e.failure = grantOf(ctx).service(service)
-	e.check(0)
-	r := g.submit(ctx, e)[0]
+	e := submit.Entry{Op: txn.Op{Kind: kind, Key: key}}
+	e.Op.Service, e.Failure = grantOf(ctx).service(service)
+	check(&e, 0)
+	r := g.await(ctx, e)[0]
 	// A repeated or late cancel is no error: the record tells how the call stands.
 	// Nor is a forgotten key, if the history has its call.
-	if r.failure != nil && r.code != event.TooLate && r.code != event.Forgotten {
-		return nil, 0, failKey(r.failure, key)
+	if r.Failure != nil && r.Code != event.TooLate && r.Code != event.Forgotten {
+		return nil, 0, cause.ErrorForKey(r.Failure, key)
 	}
-	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.op.Service, Key: key}, r.height)
+	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.Op.Service, Key: key}, r.Height)
 	if historyLost(failure) {
-		return nil, 0, failKey(failure, key)
+		return nil, 0, cause.ErrorForKey(failure, key)
 	} else if failure != nil {
-		return nil, 0, failKey(unanswered(failure.Message), key)
+		return nil, 0, cause.ErrorForKey(cause.Unanswered(failure.Message), key)
 	}
 	if status.Stage == ferryv1.Stage_STAGE_FORGOTTEN {
-		return nil, 0, failKey(forgotten(), key)
+		return nil, 0, cause.ErrorForKey(cause.Forgotten(), key)
 	}
 	return status, height, nil
 }

@@ -12,14 +12,17 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // callStream is one app's stream of calls.
 type callStream struct {
 	*gateway
 	stream ferryv1connect.GatewayServiceCallStreamServerStream
-	box    *mailbox
+	box    *submit.Mailbox
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
@@ -32,7 +35,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	if err := stream.Send(&ferryv1.CallStreamResponse{}); err != nil {
 		return err
 	}
-	s := &callStream{gateway: g, stream: stream, box: newMailbox(&grantOf(ctx).held), drained: make(chan struct{}, 1)}
+	s := &callStream{gateway: g, stream: stream, box: submit.NewMailbox(&grantOf(ctx).held), drained: wake.NewSignal()}
 	s.total.Store(-1)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.receive(running) })
@@ -45,37 +48,37 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	})
 	err := group.Wait()
 	if err != nil && ctx.Err() != nil && grantOf(ctx).ended() == nil {
-		return fail(unanswered("the gateway is stopping"))
+		return cause.Error(cause.Unanswered("the gateway is stopping"))
 	}
 	return err
 }
 
 func (s *callStream) receive(ctx context.Context) error {
 	t := grantOf(ctx)
-	var entries []entry
-	doze := dozer{queue: s.queue}
+	var entries []submit.Entry
+	var app habit
 	for position := uint64(0); ; {
 		req, err := s.stream.Receive()
 		if errors.Is(err, io.EOF) {
 			s.total.Store(int64(position))
-			s.box.signal()
+			s.box.Signal()
 			return nil
 		}
 		if err = errors.Join(t.ended(), err); err != nil {
 			return err
 		}
-		rpcserver.Doze(ctx, doze.received(time.Now(), req.WantPlan))
+		rpcserver.Doze(ctx, app.doze(time.Now(), req.WantPlan, s.submitter.AppHold))
 		if req.WantPlan {
 			s.wantPlan.Store(true)
-			s.box.signal()
+			s.box.Signal()
 		}
-		for calls := range slices.Chunk(req.Calls, maxBatchOps) {
+		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			entries = appendSends(entries[:0], t, calls...)
-			s.enqueue(s.box, position, entries)
+			s.submitter.Add(s.box, position, entries)
 			clear(entries)
 			position += uint64(len(calls))
 		}
-		for s.box.size() > maxUnsentAnswers {
+		for s.box.Size() > maxUnsentAnswers {
 			select {
 			case <-s.drained:
 			case <-ctx.Done():
@@ -85,40 +88,50 @@ func (s *callStream) receive(ctx context.Context) error {
 	}
 }
 
-// plan is empty while there is a backlog. A call that its app held would then find its block taken.
-func (s *callStream) plan() *ferryv1.Plan {
-	if s.submitter.backlogSince.Load() != nil {
-		return &ferryv1.Plan{}
+// eagerGap is the time between a stream's messages below which a doze gathers several.
+const eagerGap = rpcserver.LongestDoze / 2
+
+// habit is how a stream's app sends. If it sends each call at once, its connection dozes: it is left unread for as
+// long as the app could have held the calls. Waking for a message costs more than all else that is done for it.
+type habit struct {
+	last time.Time
+	// holds says that the app has asked for the plan, and so holds its calls itself.
+	holds bool
+}
+
+// doze notes a message, and returns how long the next ones can wait.
+func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Duration) time.Duration {
+	eager := now.Sub(h.last) < eagerGap
+	h.last, h.holds = now, h.holds || wantPlan
+	if h.holds || !eager {
+		return 0
 	}
-	return s.queue.tell()
+	return hold(now)
 }
 
 func (s *callStream) answer(ctx context.Context) error {
 	for answered := int64(0); answered != s.total.Load(); {
 		select {
-		case <-s.box.wake:
+		case <-s.box.Wake:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		if s.wantPlan.Swap(false) {
-			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.plan()}); err != nil {
+			if err := s.stream.Send(&ferryv1.CallStreamResponse{Plan: s.submitter.Plan()}); err != nil {
 				return err
 			}
 		}
-		for replies := s.box.take(); len(replies) > 0; {
+		for replies := s.box.Take(); len(replies) > 0; {
 			count := 0
 			for size := 0; count < len(replies) && size < responseBytes; count++ {
-				size += eventOverheadBytes + len(replies[count].failure.GetMessage())
+				size += eventOverheadBytes + len(replies[count].Failure.GetMessage())
 			}
 			if err := s.stream.Send(&ferryv1.CallStreamResponse{Answers: answersOf(replies[:count])}); err != nil {
 				return err
 			}
 			replies, answered = replies[count:], answered+int64(count)
 		}
-		select {
-		case s.drained <- struct{}{}:
-		default:
-		}
+		wake.Raise(s.drained)
 	}
 	return nil
 }

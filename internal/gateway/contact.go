@@ -41,7 +41,7 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 }
 
 // quietWait is how long the ledger may make no block before it is asked whether it is there.
-func (g *gateway) quietWait() time.Duration { return outageGrace + g.queue.limits.RetryAfter }
+func (g *gateway) quietWait() time.Duration { return outageGrace + g.limits.Interval }
 
 // setContact records why the ledger cannot be reached, or nil if it can.
 func (g *gateway) setContact(trouble error) {
@@ -50,10 +50,12 @@ func (g *gateway) setContact(trouble error) {
 	}
 	g.ready(trouble == nil)
 	if trouble == nil {
-		g.queue.setOutage(nil)
+		g.submitter.SetOutage(nil)
+		g.metrics.unreachable.Set(0)
 		g.log.Info("reached the ledger again", "ledger", g.name)
 		return
 	}
-	g.queue.setOutage(g.unreachable())
+	g.submitter.SetOutage(g.unreachable())
+	g.metrics.unreachable.Set(1)
 	g.log.Warn("cannot reach the ledger; refusing new calls", "ledger", g.name, "error", trouble)
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 )
 
 // bodyOf returns content that came in one of its three forms. Equal JSON values give equal bytes, so a
@@ -23,18 +24,18 @@ func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fa
 	case text == "" && value == nil:
 		return raw, nil
 	case len(raw) > 0 || text != "" && value != nil:
-		return nil, invalid("content may be given as bytes, as text or as json, but in only one form")
+		return nil, cause.Invalid("content may be given as bytes, as text or as json, but in only one form")
 	case value == nil:
 		return []byte(text), nil
 	}
 	if !finite(value) {
-		return nil, invalid("json: NaN and the infinities are not JSON numbers")
+		return nil, cause.Invalid("json: NaN and the infinities are not JSON numbers")
 	}
 	var body bytes.Buffer
 	encoder := json.NewEncoder(&body)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(value.AsInterface()); err != nil {
-		return nil, invalid("json: %v", err)
+		return nil, cause.Invalid("json: %v", err)
 	}
 	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
 }

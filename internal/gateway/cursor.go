@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 )
 
 // maxLagBlocks is how far the best node that answers may be behind a block which another has published.
@@ -25,9 +26,8 @@ func (g *gateway) mark(height uint64, timeMs int64) string {
 func (g *gateway) markPrefix() string { return g.network + "/" + g.name + "@" }
 
 func foreignCursor(format string, args ...any) error {
-	return fail(invalid("the cursor is not from this ledger's history: %s; if the ledger was made afresh, start "+
-		"with no cursor",
-		fmt.Sprintf(format, args...)))
+	return cause.InvalidError("the cursor is not from this ledger's history: %s; if the ledger was made afresh, "+
+		"start with no cursor", fmt.Sprintf(format, args...))
 }
 
 // resume returns the cursor at which a stream starts, once it is known to be from this history. Its
@@ -78,8 +78,8 @@ func (g *gateway) reach(ctx context.Context, height uint64, markMs int64) error 
 			if ctx.Err() != nil || errors.Is(err, errLost) {
 				return err
 			}
-			return fail(unavailable(fmt.Sprintf("the cursor has passed block %d, and this gateway has only "+
-				"seen block %d", height, tip)))
+			return cause.Error(cause.Unavailable(fmt.Sprintf("the cursor has passed block %d, and this gateway "+
+				"has only seen block %d", height, tip)))
 		}
 	}
 }

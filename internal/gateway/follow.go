@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -51,7 +52,7 @@ func (g *gateway) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	g.queue.fit(info.MaxBatchOps, info.MaxTransactionBytes)
+	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.feed.start(info.Height, info.TimeUnixMs, time.Duration(info.AgeMs)*time.Millisecond)
 	return g.loadRegistry(ctx, info.Height)
 }
@@ -99,7 +100,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		// The streams go before the answers: an outcome ends a call and an offer holds one up, but a saved call is
 		// on its way whenever its app hears so.
 		runtime.Gosched()
-		if err := g.submitter.settle(block, results); err != nil {
+		if err := g.submitter.Settle(block, results); err != nil {
 			return err
 		}
 		return g.waiters.wake(block)
@@ -124,7 +125,7 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 			}
 			return res, nil
 		case err == nil:
-			failure = unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,
+			failure = cause.Unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,
 				res.GetHeight(), minHeight))
 		case ledger.Refusal(err):
 			return res, readRefusal(err)
@@ -135,7 +136,7 @@ func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Con
 }
 
 func (g *gateway) unreachable() *ferryv1.Failure {
-	return unavailable("the gateway cannot reach ledger " + g.name)
+	return cause.Unavailable("the gateway cannot reach ledger " + g.name)
 }
 
 func readRefusal(err error) *ferryv1.Failure {
@@ -144,12 +145,12 @@ func readRefusal(err error) *ferryv1.Failure {
 	}
 	switch connect.CodeOf(err) {
 	case connect.CodeNotFound:
-		return final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err)
+		return cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err)
 	case connect.CodeFailedPrecondition:
-		return final(ferryv1.Cause_CAUSE_CONTRACT, "%v", err)
+		return cause.Final(ferryv1.Cause_CAUSE_CONTRACT, "%v", err)
 	case connect.CodePermissionDenied, connect.CodeUnauthenticated:
-		return unavailable("the ledger refuses this gateway")
+		return cause.Unavailable("the ledger refuses this gateway")
 	default:
-		return invalid("%v", err)
+		return cause.Invalid("%v", err)
 	}
 }

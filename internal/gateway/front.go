@@ -9,6 +9,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+
+	"tidewater.example/ferry/internal/gateway/cause"
 )
 
 const plainJSON = "application/json"
@@ -39,8 +41,8 @@ func front(services *connect.Server, next http.Handler) http.Handler {
 			refuse(w, http.StatusMethodNotAllowed, "send the request with POST")
 		case compression != "identity":
 			w.Header().Set("Grpc-Accept-Encoding", "identity")
-			_ = errorWriter.Write(w, r, failWith(connect.CodeUnimplemented,
-				invalid("the request is compressed with %.40q; send it uncompressed", compression)))
+			_ = errorWriter.Write(w, r, cause.ErrorWithCode(connect.CodeUnimplemented,
+				cause.Invalid("the request is compressed with %.40q; send it uncompressed", compression)))
 		case kind == connect.StreamTypeServer && contentType == plainJSON:
 			serveLines(services, w, r)
 		case kind == connect.StreamTypeBidi && (r.ProtoMajor < 2 || contentType == plainJSON):
@@ -74,7 +76,7 @@ func accepts(kind connect.StreamType, contentType string) bool {
 func refuse(w http.ResponseWriter, status int, message string) {
 	w.Header().Set("Content-Type", plainJSON)
 	w.WriteHeader(status)
-	writeErrorJSON(w, fail(invalid("%s", message)))
+	writeErrorJSON(w, cause.InvalidError("%s", message))
 }
 
 // writeErrorJSON adds an error to a response that has begun.

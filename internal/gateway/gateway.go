@@ -1,15 +1,7 @@
 // Package gateway is a ledger's stateless front door for apps and workers.
 //
-// It checks tokens against the ledger's registry, signs operations in batches, and turns finalized
-// blocks into answers and streams. Its invariants:
-//
-//   - "Saved" and "refused" come from a finalized block, or the refusal comes before anything is
-//     submitted. Every other end is "unknown".
-//   - A batch is signed once, with the next sequence of a random session, and only those bytes are ever
-//     resubmitted. So it runs at most once, and after all that the gateway signed before it.
-//   - What it holds is bounded in calls and bytes, and no service may hold more than is still free.
-//   - Tokens and services take turns for the ledger's room. One service's operations stay in order.
-//   - The goroutine that follows the ledger never waits for an app.
+// It checks tokens against the ledger's registry, hands operations to package submit, and turns finalized blocks into
+// answers and streams. The goroutine that follows the ledger never waits for an app.
 package gateway
 
 import (
@@ -30,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -50,7 +43,7 @@ type Config struct {
 	// Origins are the web sites whose pages may call the gateway.
 	Origins []string
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
-	Limits Limits
+	Limits submit.Limits
 	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
 	// hears true and at once false, so that a launcher need not wait for a ledger on another machine.
 	Ready   func(bool)
@@ -58,12 +51,16 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
+// LimitsFor sizes a gateway for its ledger's blocks.
+var LimitsFor = submit.LimitsFor
+
 // gateway implements the API.
 type gateway struct {
 	// life ends when the gateway stops.
 	life    context.Context
 	network string
 	name    string
+	limits  submit.Limits
 	ledger  *ledger.Client
 	log     *slog.Logger
 	metrics *metrics
@@ -73,8 +70,7 @@ type gateway struct {
 	started           chan struct{}
 	access            atomic.Pointer[access]
 	requests, uploads allowance
-	queue             *queue
-	submitter         *submitter
+	submitter         *submit.Submitter
 	feed              *feed
 	waiters           *waiters
 	lookups           *lookups
@@ -113,21 +109,24 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer client.Close()
 
+	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
 	g := &gateway{
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}), feed: newFeed(),
-		waiters: newWaiters(), lookups: newLookups(),
+		limits: cfg.Limits, waiters: newWaiters(), lookups: newLookups(),
 	}
 	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
 	standard := newStandard()
 	g.ready = func(ready bool) {
-		if standard.setServing(ready && g.access.Load() != nil); cfg.Ready != nil {
+		standard.setServing(ready && g.access.Load() != nil)
+		if cfg.Ready != nil {
 			cfg.Ready(ready)
 		}
 	}
-	g.queue = newQueue(cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second)))
-	g.metrics = newMetrics(g.queue, g.feed, cfg.Metrics)
-	g.submitter = newSubmitter(client, g.queue, txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, cfg.Key,
-		g.metrics, log)
+	g.metrics = newMetrics(g.feed, cfg.Metrics)
+	g.submitter = submit.New(submit.Config{
+		Ledger: client, Target: txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, Key: cfg.Key, Limits: cfg.Limits,
+		Logger: log, Metrics: cfg.Metrics,
+	})
 
 	services := connect.NewServer(g.admit, withHeartbeats)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
@@ -151,9 +150,9 @@ func Run(ctx context.Context, cfg Config) error {
 		close(g.started)
 		g.ready(true)
 		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.height())
-		group.Go(func() error { g.submitter.run(running); return nil })
-		group.Go(func() error { g.submitter.confirm(running, client.Forwarding()); return nil })
-		group.Go(func() error { client.KeepUp(running, g.submitter.prompt); return nil })
+		group.Go(func() error { g.submitter.Run(running); return nil })
+		group.Go(func() error { g.submitter.Confirm(running, client.Forwarding()); return nil })
+		group.Go(func() error { client.KeepUp(running, g.submitter.Prompt); return nil })
 		quiet := time.NewTimer(g.quietWait())
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })

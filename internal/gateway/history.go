@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 )
 
 // blocks passes finalized blocks from a height on to visit, until that fails or the request ends. Blocks
@@ -51,7 +52,7 @@ func (g *gateway) oldBlocks(
 	wanted.From, wanted.To = from, to
 	found, failure := read(ctx, g, to, g.ledger.Find, wanted)
 	if failure != nil {
-		return 0, fail(failure)
+		return 0, cause.Error(failure)
 	}
 	section := ledgerv1.Section_SECTION_OUTCOMES
 	if wanted.Incoming {
@@ -77,9 +78,9 @@ func (g *gateway) oldBlocks(
 func archiveFailure(err error) *ferryv1.Failure {
 	switch connect.CodeOf(err) {
 	case connect.CodeDataLoss:
-		return final(ferryv1.Cause_CAUSE_HISTORY_LOST, "%v", err)
+		return cause.Final(ferryv1.Cause_CAUSE_HISTORY_LOST, "%v", err)
 	case connect.CodeOutOfRange:
-		return retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, time.Second, err.Error())
+		return cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, time.Second, err.Error())
 	default:
 		return nil
 	}
@@ -92,7 +93,7 @@ func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error)
 	case reads <- struct{}{}:
 		return func() { <-reads }, nil
 	case <-time.After(readWait):
-		return nil, fail(retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.queue.limits.RetryAfter,
+		return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval,
 			"too many of the token's requests are reading old blocks"))
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -128,7 +129,7 @@ func (g *gateway) followOld(ctx context.Context, req *ledgerv1.FollowRequest, vi
 		return visit(res.Block)
 	})
 	if failure := archiveFailure(err); failure != nil {
-		return fail(failure)
+		return cause.Error(failure)
 	}
 	return err
 }

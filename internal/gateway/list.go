@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -41,7 +42,7 @@ type page struct {
 func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
 	p := &page{gateway: g, req: req, deadline: time.Now().Add(listTime)}
 	if failure := p.checkRequest(grantOf(ctx)); failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	var err error
 	if p.start, err = g.resume(ctx, req.Cursor); err != nil {
@@ -72,16 +73,16 @@ func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
 	p.peer, p.peerService, qualified = strings.Cut(req.Peer, "/")
 	switch {
 	case !route.ValidName(p.service):
-		return invalid("service %.80q: a name is %s", p.service, route.NameRule)
+		return cause.Invalid("service %.80q: a name is %s", p.service, route.NameRule)
 	case req.Peer != "" &&
 		(!route.ValidName(p.peer) || p.peer == p.name || qualified && !route.ValidName(p.peerService)):
-		return invalid("peer %.140q is neither another ledger nor its ledger/service", req.Peer)
+		return cause.Invalid("peer %.140q is neither another ledger nor its ledger/service", req.Peer)
 	case ferryv1.Verdict_name[int32(req.Verdict)] == "":
-		return invalid("there is no verdict %d", req.Verdict)
+		return cause.Invalid("there is no verdict %d", req.Verdict)
 	case req.SinceUnixMs < 0 || req.UntilUnixMs != 0 && req.UntilUnixMs < req.SinceUnixMs:
-		return invalid("since_unix_ms must be from 0 to until_unix_ms")
+		return cause.Invalid("since_unix_ms must be from 0 to until_unix_ms")
 	case req.Limit > maxListed:
-		return invalid("a limit of %d is over the %d calls that a page holds", req.Limit, maxListed)
+		return cause.Invalid("a limit of %d is over the %d calls that a page holds", req.Limit, maxListed)
 	}
 	return nil
 }

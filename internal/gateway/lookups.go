@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -58,7 +59,7 @@ func (g *gateway) lookup(
 		return nil, 0, r.failure
 	}
 	if len(r.res.Calls) != len(r.req.Calls) {
-		return nil, 0, unavailable("the ledger gave no record")
+		return nil, 0, cause.Unavailable("the ledger gave no record")
 	}
 	return r.res.Calls[place], r.res.Height, nil
 }

@@ -14,6 +14,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -54,7 +55,7 @@ func (g *gateway) Offers(
 ) error {
 	service, failure := g.worker(grantOf(ctx), req.Service)
 	if failure != nil {
-		return fail(failure)
+		return cause.Error(failure)
 	}
 	if err := stream.Send(&ferryv1.OffersResponse{}); err != nil {
 		return err
@@ -105,7 +106,7 @@ func (s *offerStream) pair(from caller) *offered {
 
 func (s *offerStream) room(o *offered) uint64 {
 	// When a round ends, the votes made ahead of it still take their room in blocks. This many take about one.
-	return o.room(uint64(max(s.queue.limits.Calls/8, maxRunOffers)), s.shift.paced())
+	return o.room(uint64(max(s.limits.Calls/8, maxRunOffers)), s.shift.paced())
 }
 
 // review queues a pair that has something to offer, and forgets one that has no undecided call.
@@ -187,7 +188,7 @@ func (s *offerStream) offer(ctx context.Context) error {
 		}
 		res, failure := read(ctx, s.gateway, s.height, s.ledger.Inbox, req)
 		if failure != nil {
-			return fail(failure)
+			return cause.Error(failure)
 		}
 		s.height = res.Height
 		for _, run := range s.take(res, reading) {
@@ -213,7 +214,7 @@ func (s *offerStream) list(ctx context.Context) error {
 	res, failure := read(ctx, s.gateway, s.height, s.ledger.Held,
 		&ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
 	if failure != nil {
-		return fail(failure)
+		return cause.Error(failure)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -259,7 +260,7 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	floor := txn.Floor{Holder: txn.Shift(res.Holder), Version: res.Version}
-	if !s.shift.follow(floor, res.Height, rand.Uint32(), s.queue.limits.voteBlocks()) {
+	if !s.shift.follow(floor, res.Height, rand.Uint32(), voteBlocks(s.limits)) {
 		for _, o := range s.pairs {
 			o.restart()
 			o.stale = true

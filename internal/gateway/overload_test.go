@@ -11,27 +11,29 @@ import (
 
 func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 	t.Parallel()
-	// Blocks so large that the fixed limits are never met.
+	// The fixed limits are those of 76 blocks, and are never met.
 	n, port := start(t, func(l *netfile.LedgerPlan) {
-		l.BlockSteps, l.Services = 200_000, append(l.Services, netfile.Service{Name: "bulk", Contract: "echo"})
+		l.BlockSteps, l.Services = 2000, append(l.Services, netfile.Service{Name: "bulk", Contract: "echo"})
 	})
 	stream, err := port.CallStream(n.Ctx)
 	n.Check(err)
 	const round = 1500
 	var refusal *ferryv1.Failure
-	// A round takes the ledger longer than a block should, and is more than the throttle lets in.
-	// The time goes on one run, since many slow ones would meet their service's limit first.
+	// A block holds little over a round, which takes the ledger far longer than a block should. Four rounds are sent
+	// for each response, so the queue grows. Slow runs past their service's limit get BACKPRESSURE.
 	for sent := 0; refusal == nil; sent++ {
-		calls := echoes(fmt.Sprint(sent, "-"), round)
-		for _, call := range calls {
+		calls := echoes(fmt.Sprint(sent, "-"), 4*round)
+		for i, call := range calls {
 			call.From = "bulk"
+			if i%(round/10) == 0 {
+				call.From, call.Payload = "desk", []byte("slow")
+			}
 		}
-		calls[0].From, calls[0].Payload = "desk", []byte("slow")
 		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 		res, err := stream.Receive()
 		n.Check(err)
 		for _, a := range res.Answers {
-			if a.Failure != nil {
+			if a.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL {
 				refusal = a.Failure
 			}
 		}

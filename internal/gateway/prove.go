@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/proof"
 	"tidewater.example/ferry/internal/wire/route"
@@ -23,12 +24,12 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 	case err != nil:
 		return nil, err
 	case unsettled(found.Call):
-		return nil, failKey(retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.queue.limits.RetryAfter,
+		return nil, cause.ErrorForKey(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, g.limits.Interval,
 			proof.ErrNotSettled.Error()), req.Key)
 	case found.Call.Stage == ferryv1.Stage_STAGE_FORGOTTEN:
-		return nil, failKey(forgotten(), req.Key)
+		return nil, cause.ErrorForKey(cause.Forgotten(), req.Key)
 	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
-		return nil, failKey(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
+		return nil, cause.ErrorForKey(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
 	}
 	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
 		exported, err := proof.Export(ctx, g.ledger, addressOf(found.Call.Pair.GetFrom()).Service, req.Key)
@@ -41,18 +42,19 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 
 func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
 	if req.Pair == nil || req.Index == 0 || req.Height == 0 || req.Service != "" || req.Key != "" || req.WithParent {
-		return nil, fail(invalid("name an outcome by its service and key, or else a verdict by only its pair, " +
-			"index and height"))
+		return nil, cause.InvalidError("name an outcome by its service and key, or else a verdict by only its " +
+			"pair, index and height")
 	}
 	pair, service, source, failure := g.ends(grantOf(ctx), req.Pair)
 	switch {
 	case failure != nil:
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	case source:
-		return nil, fail(invalid("a verdict is on its destination; ask a gateway of ledger %s, or give the call's key",
-			addressOf(pair.To).Ledger))
+		return nil, cause.InvalidError(
+			"a verdict is on its destination; ask a gateway of ledger %s, or give the call's key",
+			addressOf(pair.To).Ledger)
 	case req.Height > g.feed.height():
-		return nil, fail(unavailable(fmt.Sprintf("this gateway has not seen block %d yet", req.Height)))
+		return nil, cause.Error(cause.Unavailable(fmt.Sprintf("this gateway has not seen block %d", req.Height)))
 	}
 	caller := addressOf(pair.From)
 	call := event.Place{
@@ -77,10 +79,10 @@ func (g *gateway) export(
 	defer cancel()
 	exported, err := prove(ctx)
 	if errors.Is(err, proof.ErrNoVerdict) {
-		return nil, fail(final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err))
+		return nil, cause.Error(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err))
 	} else if err != nil {
 		// The block exists, so this is the failure of a node which is down or behind.
-		return nil, fail(cmp.Or(archiveFailure(err), unavailable(fmt.Sprintf("cannot read the proof: %v", err))))
+		return nil, cause.Error(cmp.Or(archiveFailure(err), cause.Unavailable("cannot read the proof: "+err.Error())))
 	}
 	encoded, err := json.MarshalIndent(exported, "", "  ")
 	return &ferryv1.ProveResponse{Proof: string(encoded)}, err

@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -26,8 +27,8 @@ func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, servic
 	}
 	if !route.ValidName(service) || !route.ValidName(remote.Ledger) || !route.ValidName(remote.Service) ||
 		remote.Ledger == g.name || full.Lane > math.MaxUint8 {
-		return nil, "", false,
-			invalid("a pair is a service of ledger %s, a ledger/service elsewhere, and a lane from 0 to 255", g.name)
+		return nil, "", false, cause.Invalid(
+			"a pair is a service of ledger %s, a ledger/service elsewhere, and a lane from 0 to 255", g.name)
 	}
 	*local = g.name + "/" + service
 	return full, service, local == &full.From, nil
@@ -38,17 +39,18 @@ func (g *gateway) refOf(
 ) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
 	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= txn.MaxKeyBytes {
 		if service, failure = t.service(req.Service); failure == nil && !route.ValidName(service) {
-			failure = invalid("service %.80q: a name is %s", service, route.NameRule)
+			failure = cause.Invalid("service %.80q: a name is %s", service, route.NameRule)
 		}
 		return &ledgerv1.CallRef{Service: service, Key: req.Key}, service, failure
 	}
 	if req.Pair == nil || req.Index == 0 || req.Key != "" {
 		return nil, "",
-			invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
+			cause.Invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
 	}
 	pair, service, source, failure := g.ends(t, req.Pair)
 	if failure == nil && !source {
-		failure = invalid("a call's record is on its source; ask a gateway of ledger %s", addressOf(pair.From).Ledger)
+		failure = cause.Invalid(
+			"a call's record is on its source; ask a gateway of ledger %s", addressOf(pair.From).Ledger)
 	}
 	return &ledgerv1.CallRef{Pair: pair, Index: req.Index}, service, failure
 }
@@ -61,7 +63,7 @@ func unsettled(call *ferryv1.CallStatus) bool {
 func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferryv1.LookupResponse, error) {
 	ref, service, failure := g.refOf(grantOf(ctx), req)
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	res := &ferryv1.LookupResponse{}
 	res.Call, res.Height, failure = g.lookup(ctx, ref, req.MinHeight)
@@ -85,7 +87,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 		}
 	}
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	res.Call.Result, res.Text, res.Json = render(res.Call.Result, req.Encoding)
 	return res, nil
@@ -94,18 +96,19 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 // Pairs implements the API.
 func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv1.PairsResponse, error) {
 	if len(req.Pairs) > maxPairsRead {
-		return nil, fail(invalid("%d pairs is over the limit of %d for one request", len(req.Pairs), maxPairsRead))
+		return nil, cause.InvalidError("%d pairs is over the limit of %d for one request",
+			len(req.Pairs), maxPairsRead)
 	}
 	pairs := make([]*ferryv1.Pair, len(req.Pairs))
 	for i, pair := range req.Pairs {
 		var failure *ferryv1.Failure
 		if pairs[i], _, _, failure = g.ends(grantOf(ctx), pair); failure != nil {
-			return nil, fail(failure)
+			return nil, cause.Error(failure)
 		}
 	}
 	res, failure := read(ctx, g, 0, g.ledger.Pairs, &ledgerv1.PairsRequest{Pairs: pairs})
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	return &ferryv1.PairsResponse{Height: res.Height, Pairs: res.Pairs}, nil
 }
@@ -114,21 +117,22 @@ func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv
 func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv1.QueryResponse, error) {
 	service, _, failure := g.registered(grantOf(ctx), req.Service)
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	input, failure := bodyOf(req.Input, req.Text, req.Json)
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	if len(input) > txn.MaxPayloadBytes {
-		return nil, fail(invalid("%d bytes is over the limit of %d for a query", len(input), txn.MaxPayloadBytes))
+		return nil, cause.InvalidError("%d bytes is over the limit of %d for a query",
+			len(input), txn.MaxPayloadBytes)
 	}
 	answer, failure := read(ctx, g, 0, g.query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
 	if failure != nil {
-		return nil, fail(failure)
+		return nil, cause.Error(failure)
 	}
 	if len(answer.Outputs) != 1 {
-		return nil, fail(unavailable("the ledger gave no output"))
+		return nil, cause.Error(cause.Unavailable("the ledger gave no output"))
 	}
 	res := &ferryv1.QueryResponse{Height: answer.Height}
 	res.Output, res.Text, res.Json = render(answer.Outputs[0], encodingOf(req.Text, req.Json))

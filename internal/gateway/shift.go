@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"time"
-
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -54,6 +53,6 @@ func (s *shift) follow(floor txn.Floor, height uint64, name uint32, maxQuietBloc
 }
 
 // voteBlocks is about how many blocks pass between a call's arrival and the block with its vote.
-func (l Limits) voteBlocks() uint64 {
-	return 2 + uint64(l.Finality/max(l.Interval, time.Millisecond))
+func voteBlocks(l submit.Limits) uint64 {
+	return 2 + uint64(l.Finality/l.Interval)
 }

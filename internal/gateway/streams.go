@@ -12,6 +12,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -144,7 +145,7 @@ func (g *gateway) Outcomes(
 		for _, name := range req.Services {
 			service, _, failure := g.registered(t, name)
 			if failure != nil {
-				return fail(failure)
+				return cause.Error(failure)
 			}
 			services[service] = true
 		}
@@ -153,7 +154,7 @@ func (g *gateway) Outcomes(
 	from := req.Cursor
 	if req.Live {
 		if from != nil {
-			return fail(invalid("give a cursor or live, not both"))
+			return cause.InvalidError("give a cursor or live, not both")
 		}
 		height, timeMs := g.feed.tip()
 		from = &ferryv1.Cursor{Height: height + 1, Mark: g.mark(height, timeMs)}
@@ -192,7 +193,7 @@ func (g *gateway) Verdicts(
 ) error {
 	service, failure := g.worker(grantOf(ctx), req.Service)
 	if failure != nil {
-		return fail(failure)
+		return cause.Error(failure)
 	}
 	var items slab[struct {
 		decision ferryv1.Decision

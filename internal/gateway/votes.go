@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -18,7 +20,7 @@ const workerContract = "worker"
 func (g *gateway) worker(t *grant, name string) (string, *ferryv1.Failure) {
 	service, contract, failure := g.registered(t, name)
 	if failure == nil && contract != workerContract {
-		failure = invalid("service %s runs contract %q, not %q", service, contract, workerContract)
+		failure = cause.Invalid("service %s runs contract %q, not %q", service, contract, workerContract)
 	}
 	return service, failure
 }
@@ -68,26 +70,27 @@ func (o *offering) answered(service string, ballot *ferryv1.Ballot) {
 
 // Vote implements the API.
 func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
-	var entries []entry
-	maxOpBytes := g.queue.maxOpBytes()
+	var entries []submit.Entry
+	maxOpBytes := g.submitter.MaxOpBytes()
 	for _, ballot := range req.Ballots {
 		service, failure := g.worker(grantOf(ctx), ballot.Pair.GetTo())
 		if failure != nil {
-			return nil, fail(failure)
+			return nil, cause.Error(failure)
 		}
 		if len(entries)+len(ballot.Votes) > maxRequestItems {
-			return nil, fail(invalid("the request has over %d votes", maxRequestItems))
+			return nil, cause.InvalidError("the request has over %d votes", maxRequestItems)
 		}
 		entries = slices.Grow(entries, len(ballot.Votes))
 		for _, vote := range ballot.Votes {
-			e := entry{op: txn.Op{
+			e := submit.Entry{Op: txn.Op{
 				Kind: txn.Vote, Service: service, Peer: addressOf(ballot.Pair.GetFrom()),
 				Index: vote.Index, Round: ballot.Round, Accept: !vote.Refuse,
 			}}
-			e.op.Body, e.failure = bodyOf(vote.Result, vote.Text, vote.Json)
-			shorten(&e.op, maxOpBytes)
-			if e.check(ballot.Pair.GetLane()); e.failure != nil {
-				return nil, fail(invalid("vote for index %d: %s", vote.Index, e.failure.Message))
+			e.Op.Body, e.Failure = bodyOf(vote.Result, vote.Text, vote.Json)
+			shorten(&e.Op, maxOpBytes)
+			check(&e, ballot.Pair.GetLane())
+			if e.Failure != nil {
+				return nil, cause.InvalidError("vote for index %d: %s", vote.Index, e.Failure.Message)
 			}
 			entries = append(entries, e)
 		}
@@ -97,17 +100,17 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 	// Votes that found no room follow those that did. A worker can only send the whole request again, and
 	// one that is larger than its share would then never end.
 	for len(entries) > 0 {
-		var left []entry
-		for i, r := range g.submit(ctx, entries...) {
+		var left []submit.Entry
+		for i, r := range g.await(ctx, entries...) {
 			switch {
-			case r.code == event.TooLate || r.code == event.NotFound:
+			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void++
-			case r.failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
+			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
 				left = append(left, entries[i])
-			case r.failure != nil:
-				return nil, fail(r.failure)
+			case r.Failure != nil:
+				return nil, cause.Error(r.Failure)
 			}
-			res.Height = max(res.Height, r.height)
+			res.Height = max(res.Height, r.Height)
 		}
 		entries = left
 	}

@@ -1,4 +1,4 @@
-package gateway
+package submit
 
 import "time"
 
@@ -6,13 +6,14 @@ import "time"
 // is signed can never be passed. The window therefore holds little more than the next block will take,
 // and the rest waits in the backlog, where a quiet service can get ahead.
 //
-// It counts weight: an operation's bytes, or a step's part of a block's bytes if that is more. Only the
-// submitter uses it.
+// It counts weight: an operation's bytes, or a step's part of a block's bytes if that is more.
 type window struct {
 	// block is the weight that a block holds, and least the smallest that the window gets.
 	block, least int
-	// interval is the ledger's. Without one the window is always open.
-	interval time.Duration
+	// interval is the ledger's, and busy how long it worked on its last block.
+	interval, busy time.Duration
+	// patience is how long a batch may wait before the ledger is overdue.
+	patience time.Duration
 
 	size int
 	// backlogged counts the blocks in a row that have left a backlog.
@@ -23,67 +24,60 @@ type window struct {
 	// lastPassedOver says that it left a batch that had come in good time.
 	lastPassedOver bool
 	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
-	waiting       []offer
+	waiting       []signedBatch
 	first         uint64
 	weight, bytes int
 }
 
-// offer is what the window remembers of a batch.
-type offer struct {
+// signedBatch is what the window remembers of a batch.
+type signedBatch struct {
 	weight, bytes int
 	aim
 }
 
-// aim is when a batch was signed, and the next planned cut at that time, if one was known.
-type aim struct{ signed, cut time.Time }
-
-// slack is how long before its cut the batch was signed.
-func (a aim) slack() time.Duration { return max(a.cut.Sub(a.signed), 0) }
-
-// before reports whether a was meant for an earlier block than other.
-func (a aim) before(other aim, interval time.Duration) bool {
-	return !a.cut.IsZero() && other.cut.Sub(a.cut) > interval/2
-}
-
 func newWindow(limits Limits) window {
 	return window{
-		block: limits.BlockBytes, least: min(limits.BlockBytes/8, maxBatchOps*limits.stepBytes()),
-		interval: limits.Interval, size: limits.BlockBytes, first: 1,
+		block: limits.BlockBytes, least: min(limits.BlockBytes/8, MaxBatchOps*limits.stepBytes()),
+		interval: limits.Interval, patience: limits.Interval + limits.lateAfter(), size: limits.BlockBytes, first: 1,
 	}
 }
 
-// room returns the weight that may be signed now. While there is a backlog the window opens gradually,
-// until a quarter of the interval before the cut, so that a quiet call is not behind a whole block's flood.
-// busy is how long the ledger works on a block: one that is seldom idle does not keep to its plan.
-func (w *window) room(now aim, backlog bool, busy time.Duration) int {
-	if w.interval == 0 {
-		return maxHeldBytes
+// room returns the weight that may be signed now, and that for services which have no backlog.
+func (w *window) room(now aim, backlog bool) (room, passing int) {
+	size, extra := w.size, w.block/passingParts
+	// An overdue ledger may have paused, or be overloaded, which only its next blocks can show. Until then calls
+	// stay unsigned, so that they can still be refused.
+	if len(w.waiting) > 0 && now.signed.Sub(w.waiting[0].signed) > w.patience {
+		size, extra = min(size, overdueBlocks*w.lastTaken), min(extra, w.lastTaken/2)
 	}
+	// While there is a backlog the window opens gradually, until a quarter of the interval before the cut, so that a
+	// quiet call is not behind a whole block's flood. A ledger that is seldom idle does not keep to its plan.
 	open := 1.0
-	if backlog && busy < w.interval/3 {
+	if backlog && w.busy < w.interval/3 {
 		open = min(1, float64(w.interval-now.slack())/float64(w.interval)*4/3)
 	}
-	return int(float64(w.size)*open) - w.weight
+	return int(float64(size)*open) - w.weight, size + extra - w.weight
 }
 
-func (w *window) add(o offer) {
+func (w *window) add(o signedBatch) {
 	w.waiting, w.weight, w.bytes = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes
 }
 
 // ran notes that blocks have run the batches before a sequence, and fits the window to what they took.
-func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Duration) {
+func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
 	taken := 0
 	for ; w.first < sequence && len(w.waiting) > 0; w.first++ {
 		o := w.waiting[0]
 		w.waiting, w.bytes, taken = w.waiting[1:], w.bytes-o.bytes, taken+o.weight
 	}
 	w.weight -= taken
-	if taken == 0 || w.interval == 0 {
+	if taken == 0 {
 		return
 	}
 	// A busy or slow ledger cuts a block about when the last has run, so the batches of two must be waiting.
 	blocks := 1
-	if slow := now.Sub(w.lastRan) > w.interval*4/3; backlog && !w.lastRan.IsZero() && (slow || busy > w.interval*2/3) {
+	behindPlan := now.Sub(w.lastRan) > w.interval*4/3 || w.busy > w.interval*2/3
+	if backlog && !w.lastRan.IsZero() && behindPlan {
 		blocks = mempoolBlocks
 	}
 	w.lastRan = now
@@ -93,7 +87,7 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Dur
 		size = min(size, max(blocks*w.block/sourceSteps, w.size+blocks*w.block/growthParts))
 	}
 	// With no backlog, a single crowded block is no reason to hold calls back: the next may take them all.
-	passedOver := w.passedOver(now, backlog, busy)
+	passedOver := w.passedOver(now, backlog)
 	if passedOver && (backlog || w.lastPassedOver) {
 		// One block that gave way to receipts says little about the next.
 		usual := max(taken, min(w.lastTaken, w.block/sourceSteps)*3/4)
@@ -102,24 +96,22 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool, busy time.Dur
 	w.lastTaken, w.lastPassedOver = taken, passedOver
 	w.size = min(size, blocks*w.block)
 	// A flood's receipts will soon take half of each block, or the whole of one, and nothing warns of it.
-	if w.backlogged++; !backlog {
+	w.backlogged++
+	if !backlog {
 		w.backlogged = 0
 	} else if w.backlogged <= onsetBlocks {
 		w.size = min(w.size, blocks*w.block/sourceSteps-w.block/passingParts)
 	}
 }
 
-// passingRoom is the weight that may be signed now for services that have no backlog.
-func (w *window) passingRoom() int { return w.size + w.block/passingParts - w.weight }
-
 // passedOver reports whether the block that has just run left a batch that had come in good time.
-func (w *window) passedOver(now time.Time, backlog bool, busy time.Duration) bool {
+func (w *window) passedOver(now time.Time, backlog bool) bool {
 	if len(w.waiting) == 0 {
 		return false
 	}
 	left := w.waiting[0].aim
 	switch age := now.Sub(left.signed); {
-	case age > w.interval*3/2+busy:
+	case age > w.interval*3/2+w.busy:
 		return true
 	case left.cut.IsZero():
 		// With no plan, a backlog is signed as soon as the block before has run.

@@ -1,4 +1,4 @@
-package gateway
+package submit
 
 import (
 	"context"
@@ -14,10 +14,10 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-func sends(service string, count, payloadBytes int) []entry {
-	entries := make([]entry, count)
+func sends(service string, count, payloadBytes int) []Entry {
+	entries := make([]Entry, count)
 	for i := range entries {
-		entries[i].op = txn.Op{
+		entries[i].Op = txn.Op{
 			Kind: txn.Send, Service: service, Key: "k", Peer: contract.Address{Ledger: "b", Service: "s"},
 			Body: make([]byte, payloadBytes),
 		}
@@ -25,34 +25,34 @@ func sends(service string, count, payloadBytes int) []entry {
 	return entries
 }
 
-func testQueue(limits Limits) *queue {
-	q := newQueue(limits)
-	q.fit(maxBatchOps, maxBatchBytes)
-	return q
+func newSubmitter(ledger Mempool, limits Limits) *Submitter {
+	s := New(Config{Ledger: ledger, Key: identity.NewKey(), Limits: limits, Logger: slog.New(slog.DiscardHandler)})
+	s.Fit(MaxBatchOps, maxBatchBytes)
+	return s
 }
 
 func TestEachServiceGetsHalfOfWhatIsFreeR8(t *testing.T) {
-	size := sends("a", 1, 1000)[0].op.MaxSize()
+	size := sends("a", 1, 1000)[0].Op.MaxSize()
 	for name, limits := range map[string]Limits{
 		"calls": {Calls: 64, Bytes: 1 << 30}, "bytes": {Calls: 1 << 20, Bytes: 64 * size},
 	} {
-		q, box := testQueue(limits), newMailbox(new(usage))
+		s, box := newSubmitter(nil, limits), NewMailbox(new(Usage))
 		for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 0} {
-			if got := 100 - q.add(newMailbox(new(usage)), 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
+			if got := 100 - s.Add(NewMailbox(new(Usage)), 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
 				t.Errorf("%s: service %d got %d, want %d", name, i, got, want)
 			}
 		}
-		q.release(q.tickets)
-		if held, _ := q.state(); held != (usage{}) || q.add(box, 0, sends("a", 32, 1000)) != 0 {
+		s.fail(s.queue.holding.tickets, s.admission.full, s.metrics.unknown)
+		if held := s.admission.held; held != (Usage{}) || s.Add(box, 0, sends("a", 32, 1000)) != 0 {
 			t.Errorf("%s: %+v is held after every answer", name, held)
 		}
 	}
 }
 
 func TestAServiceLeavesRoomForOthersOfItsTokenR8(t *testing.T) {
-	q, box := testQueue(Limits{Calls: 64, Bytes: 1 << 30}), newMailbox(new(usage))
+	s, box := newSubmitter(nil, Limits{Calls: 64, Bytes: 1 << 30}), NewMailbox(new(Usage))
 	for i, want := range []int{32, 16, 8, 0} {
-		if got := 100 - q.add(box, 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
+		if got := 100 - s.Add(box, 0, sends(string(rune('a'+i)), 100, 1000)); got != want {
 			t.Errorf("service %d got %d, want %d", i, got, want)
 		}
 	}
@@ -95,17 +95,16 @@ func (l *plannedLedger) SubmitWithin(
 	}
 	cut := time.Second - now%time.Second
 	return &ledgerv1.SubmitResponse{
-		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, NextSequence: l.next,
+		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, NextSequence: l.next, WaitingSequence: l.next,
 		CutsInUs: []int64{cut.Microseconds(), (cut + time.Second).Microseconds()},
 	}, nil
 }
 
-func runSubmitter(t *testing.T, l *plannedLedger) *queue {
+func runSubmitter(t *testing.T, l *plannedLedger) *Submitter {
 	l.start, l.next, l.sessions = time.Now(), 1, map[txn.Session]bool{}
-	q := testQueue(Limits{Calls: 1 << 20, Bytes: 1 << 30})
-	go newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
-		slog.New(slog.DiscardHandler)).run(t.Context())
-	return q
+	s := newSubmitter(l, LimitsFor(1<<20, 1<<30, time.Second, 0))
+	go s.Run(t.Context())
+	return s
 }
 
 func TestHoldingCostsNoCallItsBlock(t *testing.T) {
@@ -113,11 +112,11 @@ func TestHoldingCostsNoCallItsBlock(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const blocks, gap = 5, 1200 * time.Microsecond
 			l := &plannedLedger{delay: delay}
-			q, box := runSubmitter(t, l), newMailbox(new(usage))
+			s, box := runSubmitter(t, l), NewMailbox(new(Usage))
 			var sent []time.Duration
 			for ; time.Since(l.start) < blocks*time.Second; time.Sleep(gap) {
 				sent = append(sent, time.Since(l.start))
-				q.add(box, 0, sends("a", 1, 100))
+				s.Add(box, 0, sends("a", 1, 100))
 			}
 			time.Sleep(2*time.Second + gap)
 			synctest.Wait()
@@ -140,15 +139,15 @@ func TestHoldingCostsNoCallItsBlock(t *testing.T) {
 func TestRejectedSessionLeavesItsCallsUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &plannedLedger{reject: true}
-		q := runSubmitter(t, l)
+		s := runSubmitter(t, l)
 		for range 2 {
-			box := newMailbox(new(usage))
-			q.add(box, 0, sends("a", 1, 100))
-			if r := box.collect(t.Context(), 1)[0]; r.fate() != ferryv1.Fate_FATE_UNKNOWN {
+			box := NewMailbox(new(Usage))
+			s.Add(box, 0, sends("a", 1, 100))
+			if r := box.Collect(t.Context(), 1)[0]; r.Fate() != ferryv1.Fate_FATE_UNKNOWN {
 				t.Errorf("reply %+v", r)
 			}
 		}
-		if held, _ := q.state(); held.calls != 0 || len(l.sessions) != 2 {
+		if held := s.admission.held; held.calls != 0 || len(l.sessions) != 2 {
 			t.Errorf("%d calls are held, after %d sessions", held.calls, len(l.sessions))
 		}
 	})
@@ -156,16 +155,13 @@ func TestRejectedSessionLeavesItsCallsUnknown(t *testing.T) {
 
 func TestANodeIsShunnedWhenBlocksPassWithoutTheBatchesThatItTook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &plannedLedger{start: time.Now(), next: 1, sessions: map[txn.Session]bool{}}
-		q := testQueue(Limits{Calls: 1 << 20, Bytes: 1 << 30, BlockBytes: 1 << 20, Interval: time.Second})
-		s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
-			slog.New(slog.DiscardHandler))
-		go s.run(t.Context())
-		q.add(newMailbox(new(usage)), 0, sends("a", 1, 100))
+		l := &plannedLedger{}
+		s := runSubmitter(t, l)
+		s.Add(NewMailbox(new(Usage)), 0, sends("a", 1, 100))
 		// The first may be a faulty proposer's.
 		for height, want := range []int{0, 1} {
 			time.Sleep(time.Second)
-			if err := s.settle(&ledgerv1.Block{Height: uint64(height + 1)}, nil); err != nil {
+			if err := s.Settle(&ledgerv1.Block{Height: uint64(height + 1)}, nil); err != nil {
 				t.Fatal(err)
 			}
 			if synctest.Wait(); l.shuns != want {

@@ -1,4 +1,5 @@
-package gateway
+// Package cause words the failures that a gateway tells its apps: what went wrong, and whether to try again.
+package cause
 
 import (
 	"cmp"
@@ -84,59 +85,69 @@ var refusals = map[event.Code]struct {
 	},
 }
 
-func refusalOf(result *event.Result) *ferryv1.Failure {
+// OfRefusal explains a refusal in a block.
+func OfRefusal(result *event.Result) *ferryv1.Failure {
 	meaning := refusals[result.Code]
 	// A contract's error text may be any bytes, and one bad string would spoil a whole response.
 	message := strings.Clone(strings.ToValidUTF8(cmp.Or(result.Detail, meaning.text), "\uFFFD"))
 	if result.RetryAfter > 0 {
-		return retryable(meaning.cause, result.RetryAfter, message)
+		return Retryable(meaning.cause, result.RetryAfter, message)
 	}
 	return &ferryv1.Failure{Cause: meaning.cause, Retry: meaning.retry, Message: message}
 }
 
-func final(cause ferryv1.Cause, format string, args ...any) *ferryv1.Failure {
+// Final is a failure that no retry mends.
+func Final(cause ferryv1.Cause, format string, args ...any) *ferryv1.Failure {
 	return &ferryv1.Failure{
 		Cause: cause, Retry: ferryv1.Retry_RETRY_NEVER,
 		Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "\uFFFD"),
 	}
 }
 
-func invalid(format string, args ...any) *ferryv1.Failure {
-	return final(ferryv1.Cause_CAUSE_INVALID, format, args...)
+// Invalid is for a bad request.
+func Invalid(format string, args ...any) *ferryv1.Failure {
+	return Final(ferryv1.Cause_CAUSE_INVALID, format, args...)
 }
 
-func retryable(cause ferryv1.Cause, after time.Duration, message string) *ferryv1.Failure {
+// Retryable is a failure after which the same key may be sent again.
+func Retryable(cause ferryv1.Cause, after time.Duration, message string) *ferryv1.Failure {
 	return &ferryv1.Failure{
 		Cause: cause, Retry: ferryv1.Retry_RETRY_SAME_KEY, RetryAfterMs: uint32(after.Milliseconds()), Message: message,
 	}
 }
 
-func unavailable(message string) *ferryv1.Failure {
-	return retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, 100*time.Millisecond, message)
+// Unavailable is for what another gateway may be able to do.
+func Unavailable(message string) *ferryv1.Failure {
+	return Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, 100*time.Millisecond, message)
 }
 
-// forgotten is for a key that neither the ledger's state nor its history has.
-func forgotten() *ferryv1.Failure {
-	return final(ferryv1.Cause_CAUSE_FORGOTTEN,
+// Forgotten is for a key that neither the ledger's state nor its history has.
+func Forgotten() *ferryv1.Failure {
+	return Final(ferryv1.Cause_CAUSE_FORGOTTEN,
 		"unknown: the key is older than the ledger's key window, and no outcome near its date has it")
 }
 
-func unanswered(why string) *ferryv1.Failure {
-	return retryable(ferryv1.Cause_CAUSE_UNANSWERED,
+// Unanswered is for an operation whose fate is unknown.
+func Unanswered(why string) *ferryv1.Failure {
+	return Retryable(ferryv1.Cause_CAUSE_UNANSWERED,
 		0, "unknown: "+why+"; it may still take effect, so send it again unchanged")
 }
 
-// fail is a failure as an RPC error.
-func fail(failure *ferryv1.Failure) error { return failWith(codes[failure.Cause], failure) }
+// Error is a failure as an RPC error.
+func Error(failure *ferryv1.Failure) error { return ErrorWithCode(codes[failure.Cause], failure) }
 
-func failWith(code connect.Code, failure *ferryv1.Failure) error {
+// InvalidError is Invalid as an RPC error.
+func InvalidError(format string, args ...any) error { return Error(Invalid(format, args...)) }
+
+// ErrorWithCode is Error under another code than the cause's own.
+func ErrorWithCode(code connect.Code, failure *ferryv1.Failure) error {
 	detail, _ := connectproto.NewErrorDetail(failure) // Without a detail the error still has its code.
 	return connect.NewError(code, failure.Message).WithDetail(detail)
 }
 
-// failKey is fail for a request about one key. Failures may be shared, so it changes a copy.
-func failKey(failure *ferryv1.Failure, key string) error {
+// ErrorForKey is Error for a request about one key. Failures may be shared, so it changes a copy.
+func ErrorForKey(failure *ferryv1.Failure, key string) error {
 	failure = proto.CloneOf(failure)
 	failure.Key = fmt.Sprintf("%.128s", key)
-	return fail(failure)
+	return Error(failure)
 }

@@ -1,4 +1,4 @@
-package gateway
+package submit
 
 import (
 	"context"
@@ -21,27 +21,26 @@ func transferTime(bytes int) time.Duration {
 }
 
 // handedOver has the latest batches confirmed, if a failure would show in time for their block.
-func (s *submitter) handedOver() {
-	now := s.queue.aimNow()
-	wait := nodePatience + 2*s.queue.lead() + s.roundTrip + transferTime(s.window.bytes)
-	if wait < now.slack() {
+func (s *Submitter) handedOver(now time.Time) {
+	wait := nodePatience + 2*s.queue.plan.Lead + s.roundTrip + transferTime(s.queue.window.bytes)
+	if wait < s.queue.aim(now).slack() {
 		select {
-		case s.taken <- handover{s.session, s.next, now.signed, wait}:
+		case s.taken <- handover{s.session.id, s.session.next, now, wait}:
 		default:
 		}
 	}
 }
 
-// confirm leaves a node that takes batches but is cut off from the other validators. Its blocks would
+// Confirm leaves a node that takes batches but is cut off from the other validators. Its blocks would
 // show that only once the batches had missed one.
-func (s *submitter) confirm(ctx context.Context, forwarding *ledger.Forwarding) {
+func (s *Submitter) Confirm(ctx context.Context, forwarding *ledger.Forwarding) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case h := <-s.taken:
 			if forwarding.Check(ctx, h.session, h.end, h.at, h.wait) {
-				s.prompt()
+				s.Prompt()
 			}
 		}
 	}

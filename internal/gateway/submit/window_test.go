@@ -1,8 +1,8 @@
-package gateway
+package submit
 
 import (
+	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"strconv"
 	"sync"
@@ -11,7 +11,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/network/identity"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -23,6 +23,8 @@ type slotLedger struct {
 	capacity                   int
 	forwarding, busy, finality time.Duration
 	unplanned                  bool
+	// blockSteps is what the gateway is told that a block holds, or modelSteps.
+	blockSteps int
 	// roundTrip, if set, is the blocks after which a call's receipt takes a step of the capacity too.
 	roundTrip int
 	// ran counts the calls of each block, and receipts those that wait. gaveWay says that they had the whole of the
@@ -41,6 +43,8 @@ type slotLedger struct {
 	// late has, for each service, how many blocks after its first possible one each call ran.
 	// lateAtFirst is the same for the blocks in which the gateway learns.
 	late, lateAtFirst map[string][]int
+	// longestWait is from a call's sending to its block.
+	longestWait time.Duration
 }
 
 type arrival struct {
@@ -76,7 +80,7 @@ func (l *slotLedger) SubmitWithin(
 }
 
 // block makes one. A call's timeout is the time at which its app sent it.
-func (l *slotLedger) block(height int, s *submitter) {
+func (l *slotLedger) block(height int, s *Submitter) {
 	l.mu.Lock()
 	var results []byte
 	taken, room := 0, l.room(height)
@@ -86,6 +90,7 @@ func (l *slotLedger) block(height int, s *submitter) {
 		}
 		l.ran[height] += len(a.Ops)
 		for _, op := range a.Ops {
+			l.longestWait = max(l.longestWait, time.Since(l.start)-op.Timeout)
 			l.late[op.Service] = append(l.late[op.Service], height-1-int((op.Timeout+l.forwarding)/time.Second))
 		}
 		answer := event.BatchResult{Session: a.Session, Sequence: a.Sequence, Results: make([]event.Result, len(a.Ops))}
@@ -101,8 +106,7 @@ func (l *slotLedger) block(height int, s *submitter) {
 	l.pool, l.waiting = l.pool[taken:], l.waiting+uint64(taken)
 	l.mu.Unlock()
 	time.AfterFunc(l.finality, func() {
-		_ = s.settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds(), StepsPerS: 1 << 20},
-			results)
+		_ = s.Settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds()}, results)
 	})
 }
 
@@ -121,22 +125,21 @@ func (l *slotLedger) room(height int) int {
 }
 
 // run offers load at each millisecond.
-func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick int, send func(*mailbox, string, int))) {
+func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick int, send func(*Mailbox, string, int))) {
 	l.start, l.waiting, l.late, l.ran = time.Now(), 1, map[string][]int{}, map[int]int{}
-	q := newQueue(LimitsFor(modelSteps, modelSteps<<10, time.Second, l.finality))
-	q.fit(modelSteps/20, maxBatchBytes)
-	s := newSubmitter(l, q, txn.Target{}, identity.NewKey(), newMetrics(q, newFeed(), nil),
-		slog.New(slog.DiscardHandler))
+	steps := cmp.Or(l.blockSteps, modelSteps)
+	s := newSubmitter(l, LimitsFor(steps, steps<<10, time.Second, l.finality))
+	s.Fit(modelSteps/20, maxBatchBytes)
 	ctx, stop := context.WithCancel(t.Context())
-	go s.run(ctx)
+	go s.Run(ctx)
 	go func() {
 		for tick := 0; ctx.Err() == nil; tick++ {
-			load(tick, func(box *mailbox, service string, count int) {
+			load(tick, func(box *Mailbox, service string, count int) {
 				entries := sends(service, count, 1)
 				for i := range entries {
-					entries[i].op.Timeout = time.Since(l.start) + time.Millisecond
+					entries[i].Op.Timeout = time.Since(l.start) + time.Millisecond
 				}
-				q.add(box, 0, entries)
+				s.Add(box, 0, entries)
 			})
 			time.Sleep(time.Millisecond)
 		}
@@ -166,12 +169,12 @@ func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const blocks = 12
-				flooder, other := newMailbox(new(usage)), newMailbox(new(usage))
+				flooder, other := NewMailbox(new(Usage)), NewMailbox(new(Usage))
 				// A flood begins by filling the window, which is a whole block until the ledger has taken less.
 				// Blocks take batches whole, which may waste a quarter of them. What the sibling sent in that
 				// time takes as long again to drain, since it sends half of its equal part at most.
 				onset := modelSteps*4/3/l.capacity + 1
-				l.run(t, 2*onset+1, blocks, func(tick int, send func(*mailbox, string, int)) {
+				l.run(t, 2*onset+1, blocks, func(tick int, send func(*Mailbox, string, int)) {
 					send(flooder, string(rune('a'+tick%8)), 4)
 					if tick%50 == 0 {
 						send(flooder, "sibling", 1)
@@ -207,8 +210,8 @@ func TestAFloodsFirstReceiptsCostAQuietServiceOneBlockAtMostR9(t *testing.T) {
 		for _, startTick := range []int{0, 300, 700} {
 			synctest.Test(t, func(t *testing.T) {
 				l := &slotLedger{capacity: modelSteps, busy: 50 * time.Millisecond, roundTrip: roundTrip}
-				flooder, other := newMailbox(new(usage)), newMailbox(new(usage))
-				l.run(t, 0, 20, func(tick int, send func(*mailbox, string, int)) {
+				flooder, other := NewMailbox(new(Usage)), NewMailbox(new(Usage))
+				l.run(t, 0, 20, func(tick int, send func(*Mailbox, string, int)) {
 					if tick >= startTick {
 						send(flooder, "flood", 4)
 					}
@@ -235,8 +238,8 @@ func TestOneCrowdedBlockDelaysOnlyTheCallsThatItLeaves(t *testing.T) {
 					capacity: modelSteps, busy: 20 * time.Millisecond, finality: 500 * time.Millisecond,
 					crowded: map[int]int{8: room},
 				}
-				box := newMailbox(new(usage))
-				l.run(t, 5, 15, func(tick int, send func(*mailbox, string, int)) {
+				box := NewMailbox(new(Usage))
+				l.run(t, 5, 15, func(tick int, send func(*Mailbox, string, int)) {
 					if tick%5 == 0 {
 						send(box, "steady", perBlock/200)
 					}
@@ -258,8 +261,8 @@ func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
 		0, 15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			l, box := &slotLedger{capacity: modelSteps, forwarding: forwarding}, newMailbox(new(usage))
-			l.run(t, 10, 20, func(_ int, send func(*mailbox, string, int)) { send(box, "a", 1) })
+			l, box := &slotLedger{capacity: modelSteps, forwarding: forwarding}, NewMailbox(new(Usage))
+			l.run(t, 10, 20, func(_ int, send func(*Mailbox, string, int)) { send(box, "a", 1) })
 			missed := 0
 			for _, late := range l.late["a"] {
 				missed += max(late, 0)
@@ -274,18 +277,19 @@ func TestTheLeadGrowsToTheWayToTheProposer(t *testing.T) {
 
 func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 	var b backlog
-	push := func(box *mailbox, service string, count, weight int) {
-		share := new(usage)
+	push := func(box *Mailbox, service string, count, weight int) {
+		share := new(Usage)
 		for i := range count {
-			b.push([]txn.Op{{Service: service, Index: uint64(i)}},
-				[]ticket{{box: box, share: share, weight: weight}}, 0)
+			b.push(line{[]txn.Op{{Service: service, Index: uint64(i)}},
+				[]ticket{{box: box, service: share, weight: weight}}}, 0)
 		}
 	}
-	many, one := newMailbox(new(usage)), newMailbox(new(usage))
+	many, one := NewMailbox(new(Usage)), NewMailbox(new(Usage))
 	push(many, "small", 1000, 1)
 	push(many, "large", 1000, 10)
 	push(one, "alone", 1000, 1)
-	ops, tickets := b.pull(nil, nil, 800, 4)
+	pulled := b.pull(line{}, 800, 4)
+	ops, tickets := pulled.ops, pulled.tickets
 	got, next := map[string]int{}, map[string]uint64{}
 	for i, op := range ops {
 		if op.Index != next[op.Service] {
@@ -298,18 +302,42 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
 		}
 	}
-	if rest, _ := b.pull(nil, nil, 1<<30, 4); len(ops)+len(rest) != 3000 || b.weight != 0 ||
+	if rest := b.pull(line{}, 1<<30, 4).ops; len(ops)+len(rest) != 3000 || b.weight != 0 ||
 		len(b.tokens.byUsage) != 0 {
 		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
 	}
 }
 
 func TestATokenOfManyServicesLeavesRoomForOthersR8(t *testing.T) {
-	q, flooder := testQueue(Limits{Calls: 8000, Bytes: 1 << 30}), newMailbox(new(usage))
+	s, flooder := newSubmitter(nil, Limits{Calls: 8000, Bytes: 1 << 30}), NewMailbox(new(Usage))
 	for i := range 8000 {
-		q.add(flooder, 0, sends(string(rune('a'+i)), 1, 1))
+		s.Add(flooder, 0, sends(string(rune('a'+i)), 1, 1))
 	}
-	if refused := q.add(newMailbox(new(usage)), 0, sends("quiet", 400, 1)); refused > 0 {
+	if refused := s.Add(NewMailbox(new(Usage)), 0, sends("quiet", 400, 1)); refused > 0 {
 		t.Errorf("%d calls of another token were refused", refused)
 	}
+}
+
+// The gateway cannot know of an overload before blocks have shown it, and by then it has admitted too much.
+func TestCallsThatCameBeforeAnOverloadWasKnownAreRefusedUnsignedR8(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Its blocks take 3 s, and it is offered three times what they hold.
+		const room, offered = 1000, 30_000
+		l := &slotLedger{capacity: room, busy: 3 * time.Second, blockSteps: 50 * modelSteps}
+		box := NewMailbox(new(Usage))
+		l.run(t, 0, 15, func(tick int, send func(*Mailbox, string, int)) {
+			if tick < offered {
+				send(box, "flood", 1)
+			}
+		})
+		saved, replies := l.late["flood"], box.Take()
+		if l.longestWait >= 10*time.Second || len(saved) < 8*room || len(replies) != offered {
+			t.Errorf("%d of %d calls were answered, and %d saved, after up to %v", len(replies), offered,
+				len(saved), l.longestWait)
+		}
+		refused := slices.DeleteFunc(replies, func(r Reply) bool { return r.Fate() != ferryv1.Fate_FATE_REFUSED })
+		if len(refused)+len(saved) != offered {
+			t.Errorf("of %d calls, %d were refused and %d ran", offered, len(refused), len(saved))
+		}
+	})
 }

@@ -1,0 +1,184 @@
+package submit
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Usage is what a token or a service holds of the limits. Only its Submitter touches it.
+type Usage struct{ calls, bytes int }
+
+// ticket is what is remembered of an admitted operation until its block.
+type ticket struct {
+	box      *Mailbox
+	position uint64
+	service  *Usage
+	// peer is nil unless it is a call.
+	peer *peerFlow
+	// size is its most bytes in a batch, and weight what it counts for in the window.
+	size, weight int
+}
+
+// admission alone decides whether the gateway takes an operation.
+type admission struct {
+	limits Limits
+	// outage is the refusal to give while the ledger cannot be reached.
+	outage *ferryv1.Failure
+	// held counts operations from admission until their block, and services does so for each.
+	held     Usage
+	services map[string]*Usage
+	// ledger is the flow of the held operations, and peers has that of the calls to each other ledger.
+	ledger flow
+	peers  map[string]*peerFlow
+	// refusals spares a flood the making of one for each call. It lasts for a block.
+	refusals map[*flow]*ferryv1.Failure
+	full     *ferryv1.Failure
+}
+
+func newAdmission(limits Limits) admission {
+	return admission{
+		limits: limits, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
+		refusals: map[*flow]*ferryv1.Failure{},
+		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
+			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
+			limits.Calls, limits.Bytes)),
+	}
+}
+
+// entryOf returns a map's entry, which it makes if need be. The name may be part of a large request.
+func entryOf[T any](entries map[string]*T, name string) *T {
+	entry := entries[name]
+	if entry == nil {
+		entry = new(T)
+		entries[strings.Clone(name)] = entry
+	}
+	return entry
+}
+
+// admit returns a ticket, which is owed a release, or else a refusal.
+func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Time) (ticket, *ferryv1.Failure) {
+	a.forgetIdle()
+	size := op.MaxSize()
+	t := ticket{box: box, service: entryOf(a.services, op.Service), size: size, weight: max(size, a.limits.stepBytes())}
+	// Votes, cancels and withdrawals finish work that ledgers have, so no overload refuses them.
+	if op.Kind == txn.Send {
+		t.peer = entryOf(a.peers, op.Peer.Ledger)
+	}
+	switch {
+	case a.outage != nil:
+		return t, a.outage
+	case size > maxOpBytes:
+		return t, cause.Invalid("%d bytes is more than a transaction of this ledger holds", size)
+	case !a.hasRoom(t):
+		return t, a.full
+	case t.peer != nil && a.ledger.refuses(t.service, now):
+		return t, a.refusal(&a.ledger, "")
+	case t.peer != nil && t.peer.refuses(t.service, now):
+		return t, a.refusal(&t.peer.flow, op.Peer.Ledger)
+	}
+	for _, u := range [...]*Usage{t.service, box.token, &a.held} {
+		u.calls, u.bytes = u.calls+1, u.bytes+size
+	}
+	a.ledger.open++
+	if t.peer != nil {
+		t.peer.open++
+	}
+	return t, nil
+}
+
+// forgetIdle bounds the entries that are kept to spare an allocation for most calls, whatever names apps send.
+func (a *admission) forgetIdle() {
+	if len(a.services)+len(a.peers) > 2*a.held.calls+maxIdleNames {
+		maps.DeleteFunc(a.services, func(_ string, u *Usage) bool { return u.calls == 0 })
+		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.open == 0 && p.usual == 0 })
+	}
+}
+
+// hasRoom lets a service hold no more than is free. One that floods gets half, two get a third each, and
+// there is always room for a service that holds little.
+// A token of many services meets a bound of its own first, so that other tokens have room too.
+func (a *admission) hasRoom(t ticket) bool {
+	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
+	return t.service.calls+1 <= left(a.limits.Calls-a.held.calls, t.box.token.calls) &&
+		t.service.bytes+t.size <= left(a.limits.Bytes-a.held.bytes, t.box.token.bytes)
+}
+
+// refusal explains the limit of a peer's flow, or with no peer that of the ledger's.
+func (a *admission) refusal(f *flow, peer string) *ferryv1.Failure {
+	switch {
+	case a.refusals[f] != nil:
+	case peer == "":
+		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, a.limits.Interval, fmt.Sprintf(
+			"the ledger is overloaded: the limit is %d calls until their block", f.delay.limit))
+	default:
+		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, a.limits.Interval, fmt.Sprintf(
+			"%s is answering more slowly than it is called: the limit is %d calls on their way", peer, f.delay.limit))
+	}
+	return a.refusals[f]
+}
+
+// release frees an answered operation's room.
+func (a *admission) release(t ticket, r *Reply, now time.Time) {
+	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
+		u.calls, u.bytes = u.calls-1, u.bytes-t.size
+	}
+	a.ledger.open--
+	switch {
+	case t.peer == nil:
+	case r.Code == event.Saved:
+		t.peer.save(r.Height, now)
+	default:
+		t.peer.open--
+	}
+}
+
+// surplus counts the held operations that came before the ledger was known to be overloaded, and would wait too long.
+func (a *admission) surplus(now time.Time) int {
+	limit := a.ledger.limit(now)
+	if limit == 0 {
+		return 0
+	}
+	return a.ledger.open - limit*3/2
+}
+
+// observe learns from a block that has answered some operations, and left others that have waited so long.
+func (a *admission) observe(block *ledgerv1.Block, answered int, waited time.Duration, now time.Time) error {
+	clear(a.refusals)
+	if answered > 0 {
+		// A ledger whose blocks are far apart needs the next one's calls waiting while it runs one.
+		spacing := max(a.limits.Interval, min(now.Sub(a.ledger.moved), longestSpacing))
+		a.ledger.advance(now, answered, spacing+a.limits.Finality, waited-a.limits.Finality, a.limits)
+	}
+	var moved []*peerFlow
+	for outcome, err := range event.Outcomes(block.Outcomes) {
+		if err != nil {
+			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
+		}
+		// A call that ran out of time has waited for its own pair.
+		timedOut := outcome.Reason == contract.Expired || outcome.Reason == contract.Stalled
+		p := a.peers[outcome.Peer]
+		if p == nil || timedOut || outcome.SavedHeight < p.reached {
+			continue
+		}
+		if p.ended == 0 {
+			moved = append(moved, p)
+		}
+		if outcome.SavedHeight > p.reached {
+			p.reached, p.ended = outcome.SavedHeight, 0
+		}
+		p.ended++
+	}
+	for _, p := range moved {
+		p.arrive(now, a.limits)
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package submit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// capacity is the calls that the short part of a model carries in a second.
+const capacity = 200
+
+// model takes calls from an admission through their own ledger and a peer, in a time of its own, with blocks of 1 s.
+type model struct {
+	*testing.T
+	admission
+	box    *Mailbox
+	now    time.Time
+	height uint64
+	// blockRoom and peerRoom are the calls that the ledger saves in a block, and that the peer answers.
+	blockRoom, peerRoom int
+	// way is the least time to an outcome.
+	way time.Duration
+	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
+	held, sent, stuck []modelCall
+	stalling          bool
+
+	// These are since the last reset.
+	refused  map[string]int
+	refusal  *ferryv1.Failure
+	settled  int
+	slowest  time.Duration
+	mostHeld int
+}
+
+type modelCall struct {
+	ticket
+	op              *txn.Op
+	admitted, saved time.Time
+	height          uint64
+}
+
+func newModel(t *testing.T) *model {
+	m := &model{
+		T: t, admission: newAdmission(LimitsFor(1<<20, 1<<28, time.Second, 0)), box: NewMailbox(new(Usage)),
+		now: time.Now(), blockRoom: 10 * capacity, peerRoom: 10 * capacity, way: 2 * time.Second,
+	}
+	m.reset()
+	return m
+}
+
+func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
+
+func (m *model) offer(service, peer string, count int) {
+	op := &txn.Op{Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer}}
+	for range count {
+		t, failure := m.admit(op, m.box, maxBatchBytes, m.now)
+		if failure != nil {
+			m.refused[service]++
+			m.refusal = failure
+			continue
+		}
+		m.held = append(m.held, modelCall{ticket: t, op: op, admitted: m.now})
+	}
+	m.mostHeld = max(m.mostHeld, len(m.held))
+}
+
+// block ends a second.
+func (m *model) block() {
+	m.now, m.height = m.now.Add(time.Second), m.height+1
+	block := &ledgerv1.Block{Height: m.height}
+	if !m.stalling {
+		m.sent, m.stuck = append(m.stuck, m.sent...), nil
+	}
+	for room := m.peerRoom; room > 0 && len(m.sent) > 0 && m.now.Sub(m.sent[0].saved) >= m.way; m.sent = m.sent[1:] {
+		call := m.sent[0]
+		if m.stalling && call.op.Service == "hot" {
+			m.stuck = append(m.stuck, call)
+			continue
+		}
+		outcome := event.Outcome{Place: event.Place{Peer: call.op.Peer.Ledger}, SavedHeight: call.height}
+		block.Outcomes = outcome.AppendTo(block.Outcomes)
+		room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
+	}
+	saved := min(len(m.held), m.blockRoom)
+	for _, call := range m.held[:saved] {
+		m.release(call.ticket, &Reply{Code: event.Saved, Height: m.height}, m.now)
+		call.saved, call.height = m.now, m.height
+		m.sent = append(m.sent, call)
+	}
+	m.held = m.held[saved:]
+	var waited time.Duration
+	if len(m.held) > 0 {
+		waited = m.now.Sub(m.held[0].admitted)
+	}
+	if err := m.observe(block, saved, waited, m.now); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *model) run(seconds, rate int) {
+	for range seconds {
+		m.offer("busy", "bank", rate)
+		m.block()
+	}
+}
+
+// lateness is how much longer than an empty model's the slowest call took.
+func (m *model) lateness() time.Duration { return m.slowest - time.Second - m.way }
+
+var shortages = map[string]func(m *model, room int){
+	"the ledger": func(m *model, room int) { m.blockRoom = room },
+	"the peer":   func(m *model, room int) { m.peerRoom = room },
+}
+
+func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
+	for name, shorten := range shortages {
+		// The thin route has a few calls in a block.
+		for _, room := range []int{capacity, 3} {
+			for _, rate := range []int{room*11/10 + 1, room * 2, room * 10} {
+				m := newModel(t)
+				shorten(m, room)
+				m.run(10, room/2)
+				m.run(90, rate)
+				if rate <= 2*room && m.lateness() >= 10*time.Second {
+					t.Errorf("as %s was offered %d for its %d, a call was %v late", name, rate, room, m.lateness())
+				}
+				m.reset()
+				m.run(100, rate)
+				if m.settled < 100*room*99/100 || m.lateness() > 4*time.Second || m.mostHeld > 4*room+leastLimit {
+					t.Errorf("%s, offered %d for its %d, settled %d up to %v late, and %d were held", name, rate, room,
+						m.settled/100, m.lateness(), m.mostHeld)
+				}
+				m.run(10, room/3)
+				if limit := m.ledger.limit(m.now) + m.peers["bank"].limit(m.now); limit != 0 {
+					t.Errorf("after %s was offered %d for its %d, the limit stayed at %d", name, rate, room, limit)
+				}
+			}
+		}
+	}
+}
+
+func TestALimitOpensSoonAfterItsShortageEnds(t *testing.T) {
+	for name, shorten := range shortages {
+		m := newModel(t)
+		shorten(m, capacity)
+		m.run(10, capacity/2)
+		m.run(60, 3*capacity)
+		shorten(m, 10*capacity)
+		m.run(8, 3*capacity)
+		m.reset()
+		m.run(30, 3*capacity)
+		if len(m.refused) > 0 {
+			t.Errorf("%s had room again, and the refusals went on: %v", name, m.refused)
+		}
+	}
+}
+
+func TestWhatTheNetworkCanAbsorbIsNotRefusedP5(t *testing.T) {
+	const rate = capacity / 5
+	for where, shorten := range shortages {
+		outage := func(seconds int) func(*model) {
+			return func(m *model) {
+				shorten(m, 0)
+				m.run(seconds, rate)
+				shorten(m, capacity)
+			}
+		}
+		for name, disturb := range map[string]func(*model){
+			"nearly its capacity": func(m *model) { m.run(60, capacity*95/100) },
+			"a burst":             func(m *model) { m.run(1, 10*capacity) },
+			"a pause":             outage(4),
+			"a long pause":        outage(10),
+			"a partition":         outage(600),
+			"a busy neighbour": func(m *model) {
+				for range 10 {
+					outage(3)(m)
+					m.run(1, rate)
+				}
+			},
+			"a backlog of outcomes": func(m *model) {
+				shorten(m, capacity/4)
+				m.run(5, rate)
+				shorten(m, capacity)
+			},
+			"a longer way": func(m *model) { m.way += 8 * time.Second },
+			"a stalled pair": func(m *model) {
+				m.stalling = true
+				for range 60 {
+					m.offer("hot", "bank", 2*rate)
+					m.run(1, rate)
+				}
+				m.stalling = false
+			},
+		} {
+			m := newModel(t)
+			shorten(m, capacity)
+			m.run(10, rate)
+			disturb(m)
+			m.run(200, rate)
+			if len(m.refused) > 0 || m.lateness() > 0 && len(m.sent) > 11*rate {
+				t.Errorf("%s at %s: %v were refused, and %d are open", name, where, m.refused, len(m.sent))
+			}
+		}
+	}
+}
+
+func TestAnOverloadedPeerThatIsCutOffHasItsWholeWindowAgainR8(t *testing.T) {
+	m := newModel(t)
+	m.peerRoom = capacity
+	m.run(30, 2*capacity)
+	m.peerRoom = 0
+	m.run(20, capacity)
+	m.reset()
+	m.run(60, capacity)
+	if len(m.refused) > 0 {
+		t.Errorf("%v were refused", m.refused)
+	}
+}
+
+func TestLateBlocksOfAnIdleLedgerSetNoLimit(t *testing.T) {
+	m := newModel(t)
+	for late := range time.Duration(30) {
+		m.now = m.now.Add(time.Second)
+		if err := m.observe(&ledgerv1.Block{}, 1, late*time.Second, m.now); err != nil || m.ledger.limit(m.now) != 0 {
+			t.Fatalf("a wait of %d s set the limit to %d: %v", late, m.ledger.limit(m.now), err)
+		}
+	}
+}
+
+func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
+	for name, want := range map[string]*ferryv1.Failure{
+		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 700 calls"},
+		"the peer":   {Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Message: "bank is answering more slowly"},
+	} {
+		m := newModel(t)
+		shortages[name](m, capacity)
+		m.run(10, capacity/2)
+		for range 60 {
+			m.offer("busy", "bank", 2*capacity)
+			m.offer("quiet", "bank", capacity/10)
+			m.block()
+		}
+		m.offer("busy", "bank", 2*capacity)
+		f := m.refusal
+		if f.Cause != want.Cause || f.RetryAfterMs != 1000 || !strings.Contains(f.Message, want.Message) {
+			t.Errorf("the refusal for %s is %v", name, f)
+		}
+		if m.refused["quiet"] > 0 {
+			t.Errorf("%s refused %d calls of the quiet service", name, m.refused["quiet"])
+		}
+		cancel := &txn.Op{Kind: txn.Cancel, Service: "busy", Key: "k"}
+		if _, failure := m.admit(cancel, m.box, maxBatchBytes, m.now); failure != nil {
+			t.Errorf("%s refused a cancel: %v", name, failure)
+		}
+		m.reset()
+		m.offer("busy", "insurer", capacity)
+		if name == "the peer" && len(m.refused) > 0 {
+			t.Errorf("%v were refused for another peer", m.refused)
+		}
+	}
+}

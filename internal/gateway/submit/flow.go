@@ -1,0 +1,168 @@
+package submit
+
+import (
+	"math"
+	"time"
+)
+
+// A flow is the calls in one stretch of their way, which they leave in the order of entry. It finds out from their
+// progress alone that the stretch is overloaded, whatever is short there. See journal/refusing-early.md.
+//
+// An outage makes calls late too. But nothing leaves during one, and afterwards the queue shrinks. So a flow is
+// overloaded only if its queue grows while late calls leave it. It is then limited to the calls that will leave, at
+// their recent pace, in the usual time and a little more. That little keeps the stretch at work.
+type flow struct {
+	// open counts the calls in it.
+	open int
+	// moved is when some last left, and stay how long they may take under a limit.
+	moved time.Time
+	stay  time.Duration
+	// delay is nil while calls are prompt.
+	delay *delay
+}
+
+// A delay lasts from a flow's first late call until calls are prompt and none is being refused.
+type delay struct {
+	// shortest is the fewest calls that were open.
+	shortest int
+	// left and seconds give the pace, and offered counts each service's calls. All fade over a stay.
+	left, seconds float64
+	offered       map[*Usage]float64
+	// limit is zero until the queue has grown.
+	limit   int
+	refused time.Time
+}
+
+// advance notes that calls have left, after the usual time and so much more.
+func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, limits Limits) {
+	since := now.Sub(f.moved)
+	if f.isSilent(now) {
+		f.delay = nil
+	}
+	f.moved, f.stay = now, usual+max(toleratedWait, limits.Interval*3/2)
+	late := excess > max(limits.lateAfter(), usual/3)
+	drained := excess < leastBlock
+	d := f.delay
+	switch {
+	case d == nil && late:
+		f.delay = &delay{shortest: f.open, offered: map[*Usage]float64{}}
+	case d == nil:
+	case !drained || now.Sub(d.refused) < f.stay:
+		d.fade(math.Exp(-since.Seconds() / f.stay.Seconds()))
+		d.left, d.seconds, d.shortest = d.left+float64(left), d.seconds+since.Seconds(), min(d.shortest, f.open)
+		grown := f.open > d.shortest+max(d.shortest/growthToLimit, leastLimit)
+		if d.limit > 0 || late && grown {
+			d.setLimit(f.stay, drained)
+		}
+	default:
+		f.delay = nil
+	}
+}
+
+func (d *delay) fade(kept float64) {
+	d.left, d.seconds = kept*d.left, kept*d.seconds
+	for service := range d.offered {
+		d.offered[service] *= kept
+		if d.offered[service] < 0.5 {
+			delete(d.offered, service)
+		}
+	}
+}
+
+// setLimit opens faster than the pace would once the queue is gone, since the limit is then what sets the pace.
+func (d *delay) setLimit(stay time.Duration, drained bool) {
+	paced := max(leastLimit, int(d.left/max(d.seconds, 0.001)*stay.Seconds()))
+	if drained {
+		paced = max(paced, d.limit+d.limit/4)
+	}
+	d.limit = paced
+}
+
+// isSilent says that the flow is cut off or stalled, which is no overload.
+func (f *flow) isSilent(now time.Time) bool { return now.Sub(f.moved) > silentStays*f.stay }
+
+// limit returns the most calls that may be open, or zero if there is no limit.
+func (f *flow) limit(now time.Time) int {
+	if f.delay == nil || f.isSilent(now) {
+		return 0
+	}
+	return f.delay.limit
+}
+
+// refuses counts a service's call, and reports whether it is one too many. At the limit a service may still
+// have most of an equal part, so those that flood are the ones refused.
+func (f *flow) refuses(service *Usage, now time.Time) bool {
+	d := f.delay
+	if d == nil {
+		return false
+	}
+	d.offered[service]++
+	limit := f.limit(now)
+	if limit == 0 || f.open < limit {
+		return false
+	}
+	equalPart := float64(limit) / float64(len(d.offered))
+	if d.offered[service] <= equalPart*3/4 {
+		return false
+	}
+	d.refused = now
+	return true
+}
+
+// A peerFlow is the calls to one peer, from admission until their outcome or that of any call from a later block.
+// A route carries in order, so the earlier ones have then arrived too. If they are still open, it is for their own
+// pair's sake, which must not count against others (P5). The ledger holds those pairs back itself (R8).
+type peerFlow struct {
+	flow
+	// saved has the open calls that are saved, oldest first.
+	saved []savedCalls
+	// usual is the time from a call's block to its outcome's, or zero before the first.
+	usual time.Duration
+	// reached is the last block that has saved a call with an outcome, and ended counts that block's new outcomes.
+	reached uint64
+	ended   int
+}
+
+type savedCalls struct {
+	height uint64
+	at     time.Time
+	count  int
+}
+
+func (p *peerFlow) save(height uint64, now time.Time) {
+	if len(p.saved) == 0 || p.saved[len(p.saved)-1].height != height {
+		p.saved = append(p.saved, savedCalls{height: height, at: now})
+	}
+	p.saved[len(p.saved)-1].count++
+}
+
+// arrive lets out the calls that are known to have arrived.
+func (p *peerFlow) arrive(now time.Time, limits Limits) {
+	var left int
+	var age time.Duration
+	for len(p.saved) > 0 && p.saved[0].height <= p.reached {
+		first := &p.saved[0]
+		age = now.Sub(first.at)
+		if first.height == p.reached && first.count > p.ended {
+			left, first.count = left+p.ended, first.count-p.ended
+			break
+		}
+		left, p.saved = left+first.count, p.saved[1:]
+	}
+	p.ended = 0
+	if left == 0 {
+		return
+	}
+	p.open -= left
+	// Under a limit calls wait behind each other, which must not pass for distance. The least limit has no queue.
+	queued := p.limit(now) > leastLimit
+	switch {
+	case p.usual == 0:
+		p.usual = age
+	case age < p.usual:
+		p.usual -= (p.usual - age) / usualFallParts
+	case !queued:
+		p.usual += min(age-p.usual, toleratedWait) / usualRiseParts
+	}
+	p.advance(now, left, limits.saving()+p.usual, age-p.usual, limits)
+}

@@ -1,0 +1,120 @@
+package submit
+
+import "time"
+
+// Limits bounds the operations that a gateway holds between accepting them and their finalized block.
+type Limits struct {
+	Calls, Bytes int
+	// BlockSteps and BlockBytes are a block's capacity.
+	BlockSteps, BlockBytes int
+	// Interval and Finality are the ledger's. A refusal for want of room advises a wait of one interval.
+	Interval, Finality time.Duration
+}
+
+// LimitsFor sizes a gateway for a ledger's block capacity, block interval and finality delay. It holds
+// what the blocks that await finality can take, and a few blocks more. A longer queue would not be
+// served faster: it would only keep a flood's calls waiting for longer.
+func LimitsFor(blockSteps, blockBytes int, interval, finality time.Duration) Limits {
+	interval = max(interval, time.Millisecond)
+	// Fast blocks are small ones, so the margin is also counted in time.
+	blocks := int((finality + max(spareBlocks*interval, spareTime) + interval - 1) / interval)
+	return Limits{
+		Calls: min(blockSteps*blocks, maxHeldCalls), Bytes: min(max(blockBytes*blocks, leastHeldBytes), maxHeldBytes),
+		BlockSteps: blockSteps, BlockBytes: blockBytes, Interval: interval, Finality: finality,
+	}
+}
+
+// stepBytes is one step's part of a block's bytes.
+func (l Limits) stepBytes() int { return max(1, l.BlockBytes/max(1, l.BlockSteps)) }
+
+// saving is the longest that a ledger which is on time takes to answer.
+func (l Limits) saving() time.Duration { return l.Interval + l.Finality }
+
+// lateAfter is the delay that no sound ledger causes. Where blocks fall can cost a call one of them at any time.
+func (l Limits) lateAfter() time.Duration { return max(l.Interval, leastBlock) + leastBlock/2 }
+
+// Admission.
+const (
+	spareBlocks = 6
+	spareTime   = 3 * time.Second
+	// One service may hold half: at least an app's largest request, and at most 3 s of calls at 170,000 a second,
+	// or its pair's whole window of bytes.
+	leastHeldBytes = 16 << 20
+	maxHeldCalls   = 1 << 20
+	maxHeldBytes   = 256 << 20
+	// A token, however many services it has, leaves free one part in so many.
+	tokenParts   = 8
+	maxIdleNames = 1 << 16
+
+	// toleratedWait is the queue that an overloaded flow keeps.
+	toleratedWait = 2500 * time.Millisecond
+	// longestSpacing bounds what slow blocks add to that.
+	longestSpacing = 4 * time.Second
+	// leastBlock stands in for a shorter interval, which one sync could fill.
+	leastBlock = time.Second
+	// A late flow is limited once it has grown by one part in so many, and by leastLimit, below which no limit goes.
+	growthToLimit = 4
+	leastLimit    = 4
+	// A flow that nothing has left for so many stays has no limit.
+	silentStays = 3
+	// A peer's usual time falls by this part of the difference with each block, and rises by this.
+	usualFallParts, usualRiseParts = 4, 64
+)
+
+// The queue.
+const (
+	// guard is how long before a cut the gateway stops holding calls. It covers signing, the node's checks and a
+	// late wake-up. linger is the hold when the next cut is not known.
+	guard  = 5 * time.Millisecond
+	linger = 2 * time.Millisecond
+	// leadStep is the most by which one late batch raises a lead of zero. It may have been a pause.
+	leadStep = 2 * time.Millisecond
+	// The lead loses one part in leadDecay with each block.
+	leadDecay = 16
+	// leadGap spaces the batches within a long lead, most of which miss the cut in any case.
+	leadGap = 4 * time.Millisecond
+
+	// sourceSteps is what a call takes on its own ledger: it is saved, and its outcome applied.
+	sourceSteps = 2
+	// mempoolBlocks is how many blocks of a gateway's batches a ledger keeps waiting.
+	mempoolBlocks = 2
+	// An overdue ledger has this many times its last block waiting: one that runs, and room for the next to double.
+	overdueBlocks = 3
+	// While there is a backlog, the window holds this many batches at least.
+	windowBatches = 16
+	// turnSteps is how many small operations a service or token has in one turn of the backlog.
+	turnSteps = 8
+	// Services that have no backlog may exceed the window by this part of a block. One takes at most this part of
+	// their room at a time.
+	passingParts, passerParts = 16, 4
+	// Past half of a block, the window of a backlog grows by this part of one.
+	growthParts = 8
+	// onsetBlocks is about a round trip: the time until a flood's receipts show how much of a block is left for it.
+	onsetBlocks = 4
+	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
+	pollsPerBlock = 10
+)
+
+// The session.
+const (
+	// MaxBatchOps is small because a block takes batches whole. At this size a signature costs under 0.1 µs a call.
+	MaxBatchOps      = 1024
+	maxBatchBytes    = 1 << 20
+	maxSubmitBytes   = 4 << 20
+	maxSubmitBatches = 256
+
+	// stallWait is the longest that batches wait for an overdue block before another node is tried.
+	stallWait = 10 * time.Second
+	// For a submission, and for passing it on, a node has nodePatience, more if that has lately been slow, and time
+	// for the bytes at nodeBytesPerSecond.
+	nodePatience       = 50 * time.Millisecond
+	nodeBytesPerSecond = 4 << 20
+
+	// Pauses after a failed submission double between these bounds.
+	firstRetry = 2 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+	// With nothing new to submit, the gateway asks whether its batches are still in the mempool after
+	// pauses that double between these bounds.
+	firstProbe = 250 * time.Millisecond
+	lastProbe  = time.Second
+)
