@@ -23,6 +23,7 @@ const (
 // budget keeps a block to the steps that this node can execute in about an interval. Otherwise a block
 // that runs long leaves a larger one to follow, and so on, until blocks take tens of seconds and gigabytes.
 // With it the excess waits in the mempool, and deliveries, which come first, go ahead of new calls.
+// See journal/overload.md.
 type budget struct {
 	mu sync.Mutex
 	// steps is zero while blocks are quick.

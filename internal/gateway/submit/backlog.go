@@ -8,7 +8,7 @@ import (
 
 // backlog holds the operations for which the ledger has no room yet. Tokens take turns, and within a
 // token its services do, so a flood waits only behind itself. Each service's operations stay in order.
-// Its zero value is empty.
+// Its zero value is empty. See journal/gateway-turns.md.
 type backlog struct {
 	tokens turns[turns[line]]
 	// weight is that of all its operations.

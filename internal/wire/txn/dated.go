@@ -12,6 +12,7 @@ import (
 )
 
 // A dated key is DatedKeyPrefix, Unix seconds in decimal, a dot, and anything that makes it unique (R7).
+// See journal/forgetting.md.
 const (
 	DatedKeyPrefix = BrokerKeyPrefix + "t"
 
