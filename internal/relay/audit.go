@@ -139,7 +139,7 @@ func (l *link) skew() time.Duration {
 }
 
 func (l *link) auditIfRested(now time.Duration) {
-	if now >= l.mayAuditAt && l.audit() {
+	if now >= l.mayAuditAt && l.mayInquire(now) && l.audit() {
 		l.mayAuditAt = now + auditRest + sweepStrains*l.relay.strained(now)
 	}
 }
@@ -161,6 +161,7 @@ func (l *link) audit() bool {
 			l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
 				"node", l.client.Node().Name, "fault", fault)
 			l.client.Shun()
+			l.relay.inquiries.reward()
 		}
 	})
 	return true

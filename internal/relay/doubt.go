@@ -23,7 +23,8 @@ func (l *link) doubt() {
 	}
 	now, allowedAt := l.relay.now(), l.mayDoubtAt.Load()
 	rest := min(sweep.Period(l.relay.view.Load().roster.Len()), maxDoubtRest)
-	if int64(now) >= allowedAt && l.mayDoubtAt.CompareAndSwap(allowedAt, int64(now+rest)) {
+	rested := int64(now) >= allowedAt
+	if rested && l.mayInquire(now) && l.mayDoubtAt.CompareAndSwap(allowedAt, int64(now+rest)) {
 		l.relay.metrics.comparisons.Inc()
 		l.client.Compare()
 	}

@@ -41,6 +41,8 @@ type link struct {
 	delay delay
 	// mayDoubtAt is when the nodes may next be compared.
 	mayDoubtAt atomic.Int64
+	// inquiredAt is when all the nodes were last asked anything, or zero.
+	inquiredAt atomic.Int64
 	// sweptHeight is the height of its node at this relay's last sweep.
 	sweptHeight atomic.Uint64
 	auditing    atomic.Bool

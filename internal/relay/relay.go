@@ -78,8 +78,9 @@ type relay struct {
 	// prompts names each ledger that asks for one. Its receiver never blocks.
 	prompts chan string
 	// doubts are those of the last sweep to end.
-	doubts atomic.Pointer[sweep.Doubts]
-	strain strain
+	doubts    atomic.Pointer[sweep.Doubts]
+	strain    strain
+	inquiries inquiries
 	// lateness is shared by all routes. Its lock is the last that anyone takes.
 	lateness struct {
 		sync.Mutex

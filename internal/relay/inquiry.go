@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"sync"
+	"time"
+)
+
+// An inquiry, which is an audit or a comparison, opens a connection to every node of a ledger. On starved machines
+// every link gives a reason for one, and the handshakes then cost more than the carrying. So a relay has a budget.
+const (
+	// The budget holds leastInquiries and one more for every linksPerInquiry, which covers the loss of several hosts.
+	leastInquiries, linksPerInquiry = 8, 8
+	inquiryEvery                    = 4 * time.Second
+	// rewardInquiries are earned by catching a liar: its own, and those at the other ends of its routes.
+	rewardInquiries = 4
+)
+
+// inquiries is the budget. The zero value is whole.
+type inquiries struct {
+	mu sync.Mutex
+	// wholeAt is when it will be again.
+	wholeAt time.Duration
+}
+
+func (b *inquiries) spend(now time.Duration, links int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	after := max(b.wholeAt, now) + inquiryEvery
+	if after-now > time.Duration(leastInquiries+links/linksPerInquiry)*inquiryEvery {
+		return false
+	}
+	b.wholeAt = after
+	return true
+}
+
+func (b *inquiries) reward() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wholeAt -= rewardInquiries * inquiryEvery
+}
+
+// mayInquire spends nothing if there are no other nodes, or the last inquiry's connections are still open.
+func (l *link) mayInquire(now time.Duration) bool {
+	last := time.Duration(l.inquiredAt.Load())
+	free := len(l.nodes) == 1 || last != 0 && now-last < ping
+	if !free && !l.relay.inquiries.spend(now, len(l.relay.view.Load().links)) {
+		return false
+	}
+	l.inquiredAt.Store(int64(now))
+	return true
+}

@@ -1,0 +1,36 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+func TestTroubleOnEveryLinkOpensFewConnections(t *testing.T) {
+	r, v := new(relay), &view{links: map[string]*link{}}
+	for i := range 200 {
+		v.links[fmt.Sprint(i)] = &link{relay: r, nodes: make([]ledger.Node, 4)}
+	}
+	r.view.Store(v)
+	check := func(when string, now time.Duration, want int) {
+		t.Helper()
+		got := 0
+		for _, l := range v.links {
+			if l.mayInquire(now) {
+				got++
+			}
+		}
+		if got != want {
+			t.Errorf("%s, %d links may ask all their nodes, want %d", when, got, want)
+		}
+	}
+	const whole = leastInquiries + 200/linksPerInquiry
+	check("at first", time.Second, whole)
+	check("while their connections are open", 2*time.Second, whole)
+	check("a little later", time.Second+inquiryEvery, whole+1)
+	r.inquiries.reward()
+	check("after a liar is caught", time.Second+inquiryEvery, whole+1+rewardInquiries)
+	check("after a calm hour", time.Hour, whole)
+}
