@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -29,6 +30,8 @@ type carry struct {
 	outbox *outbox
 	// outgoing and incoming are the peers that it watches.
 	outgoing, incoming map[string]bool
+	// dozes says that the parking has the stream's switch.
+	dozes bool
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -123,6 +126,10 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 	if err := c.watch(request.GetIncoming(), c.incoming, c.watchIncoming); err != nil {
 		return err
 	}
+	if request.GetTacit() && !c.dozes && c.holdInterval() > 0 {
+		c.dozes = true
+		c.parking.enlist(c.outbox, rpcserver.Dozer(c.stream.ctx))
+	}
 	relay := c.chain.latest.Load().roles.relays[c.stream.key]
 	from := origin{client: true, carrier: relay, submitter: c.outbox, tacit: request.GetTacit()}
 	for _, raw := range request.GetDeliveries() {
@@ -170,6 +177,7 @@ func (h *Host) watchIncoming(box *outbox, watch *ledgerv1.Watch) {
 }
 
 func (c *carry) unwatch() {
+	c.parking.dismiss(c.outbox)
 	for peer := range c.outgoing {
 		c.feed.watch(c.outbox, &ledgerv1.Watch{Peer: peer})
 	}

@@ -8,19 +8,24 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// steadyDeliveries is how many in a row one relay must have brought alone before its next is held. So relays
+// that take a route over, or race for it, see each other at once.
+const steadyDeliveries = 2
+
+// A pace is when the other nodes get a small delivery that this one accepts. The zero value is at the next release.
+type pace uint8
+
 const (
-	// A block's parts may be cut from cutAhead and aheadWork times the last block's execution before its slot.
-	cutAhead  = 30 * time.Millisecond
-	aheadWork = 5
-	// steadyDeliveries is how many in a row one relay must have brought alone before its next is held. So relays
-	// that take a route over, or race for it, see each other at once.
-	steadyDeliveries = 2
+	_ pace = iota
+	// withThisRelease is for what was parked, and atOnce for a tacit delivery that came too late for that.
+	withThisRelease
+	atOnce
 )
 
 // holdInterval is the interval of this ledger's timetable, or zero if its nodes hold nothing.
 func (h *Host) holdInterval() time.Duration {
 	latest := h.chain.latest.Load()
-	if h.config.Gossip == nil || h.config.Cuts == nil || latest == nil ||
+	if h.config.GossipLag == nil || h.config.Cuts == nil || latest == nil ||
 		latest.roles.registry.Versions.Rules < hold.Rules {
 		return 0
 	}
@@ -31,24 +36,25 @@ func (h *Host) holdInterval() time.Duration {
 // intake's lock. Batches never wait, because their gateway has held them already.
 func (h *Host) gossipWithin(c *mempool.Candidate, from origin) time.Duration {
 	switch {
-	case from.released:
+	case from.pace == withThisRelease:
 		return h.config.GossipLag() + unparkTime
-	case c.Offered == 0:
+	case from.pace == atOnce, c.Offered == 0, !h.mayHold(c.Peer, from.carrier, len(c.Raw())):
 		return 0
 	}
-	return h.holdFor(c.Peer, from.carrier, len(c.Raw()))
+	lag := h.config.GossipLag()
+	return lag + h.timetable().Wait(0, lag)
 }
 
-// holdFor is the same for a delivery of some size that a relay brings now.
-func (h *Host) holdFor(peer, carrier string, bytes int) time.Duration {
-	interval, last := h.holdInterval(), h.intake.carriers[peer]
-	if interval == 0 || bytes >= hold.MaxBytes || last.name != carrier || last.alone < steadyDeliveries {
-		return 0
-	}
+// mayHold reports whether a delivery of some size that a relay brings may wait. It needs the intake's lock.
+func (h *Host) mayHold(peer, carrier string, bytes int) bool {
+	last := h.intake.carriers[peer]
+	return h.holdInterval() > 0 && bytes < hold.MaxBytes && last.name == carrier && last.alone >= steadyDeliveries
+}
+
+// timetable counts from now.
+func (h *Host) timetable() hold.Timetable {
 	now := time.Now()
-	cut := h.config.Cuts(now)[0].Sub(now)
-	work := time.Duration(h.chain.latest.Load().block.GetBusyUs()) * time.Microsecond
-	return min(hold.Timetable{Cut: cut, Interval: interval}.Release(0), cut-cutAhead-aheadWork*work)
+	return hold.Timetable{Cut: h.config.Cuts(now)[0].Sub(now), Interval: h.holdInterval()}
 }
 
 // carrier is the last relay to move a route.

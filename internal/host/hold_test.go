@@ -90,27 +90,42 @@ func TestATacitDeliveryIsAnsweredOnlyIfItIsNotAccepted(t *testing.T) {
 	}
 }
 
-func TestParkedDeliveriesAreAdmittedInOrderAndRefusedAloud(t *testing.T) {
+func TestParkedDeliveriesAreAdmittedInOrder(t *testing.T) {
 	f := newFixture(t)
-	holds, stream := f.gossiping(), f.watch(f.relay)
-	send := func(tacit bool, envelope []byte) {
-		f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{envelope}, Tacit: tacit}))
+	holds, stream := f.gossipingWithCutIn(time.Hour), f.watch(f.relay)
+	send := func(tacit bool, keys ...string) {
+		request := &ledgerv1.CarryRequest{Tacit: tacit}
+		for _, key := range keys {
+			request.Deliveries = append(request.Deliveries, f.call("echo", key))
+		}
+		f.must(stream.Send(request))
 	}
-	for i, key := range []string{"a", "b", "c", "d", "e"} {
-		send(i == 2 || i == 3, f.call("echo", key))
-	}
+	f.Host.OpenParking()
+	send(false, "a", "b")
+	send(true, "c", "d")
+	send(false, "e")
 	if _, answers := f.news(stream); len(answers) != 3 || answers[2].GetPending() != 5 {
 		t.Fatalf("the answers are %v", answers)
 	}
-	// The two tacit ones are one delivery, which the last drives out of the parking.
-	for i, want := range []time.Duration{0, 0, 600, 600} {
-		if got := <-holds; got != want*time.Millisecond {
-			t.Errorf("delivery %d may wait for %v, want %d ms", i+1, got, want)
+	// The two tacit ones are one delivery.
+	for i, held := range []bool{false, false, true, true} {
+		if got := <-holds; (got > 0) != held {
+			t.Errorf("delivery %d may wait for %v", i+1, got)
 		}
 	}
+}
 
+func TestWhatWaitsForAReleaseIsPassedOnOrRefusedAloudWithNoOtherRequest(t *testing.T) {
+	f := newFixture(t)
+	holds, stream := f.gossipingWithCutIn(500*time.Millisecond), f.watch(f.relay)
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", key)}, Tacit: true}))
+		if within := <-holds; within > 5*time.Millisecond {
+			t.Errorf("after its release, delivery %s may wait for %v more", key, within)
+		}
+	}
 	f.call("echo", "lost")
-	send(true, f.call("echo", "after a gap"))
+	f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "after a gap")}, Tacit: true}))
 	response, err := stream.Receive()
 	f.must(err)
 	if got := response.GetCursors(); len(got) != 1 || got[0].GetAdmission() != ledgerv1.Admission_ADMISSION_GAP {
@@ -139,6 +154,7 @@ func TestR10ParkedDeliveriesShareAHeaderUnlessThatWouldHideARotationOrAFork(t *t
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.gossipingWithCutIn(time.Hour)
+			f.Host.OpenParking()
 			stream := f.watch(f.relay)
 			f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "a"), f.call("echo", "b")}})
 			older, newer := test.tacit(f)

@@ -156,6 +156,7 @@ func New(config Config) (*Host, error) {
 			arrived: make(chan struct{}, 1),
 		},
 		streams:   streams{open: map[*stream]struct{}{}},
+		parking:   parking{enlisted: wake.NewSignal(), dozers: map[*outbox]func(bool){}},
 		prompter:  prompter{replicated: config.Gossip != nil},
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},
 		announcer: announcer{boxes: map[*outbox]struct{}{}},
@@ -176,6 +177,7 @@ func New(config Config) (*Host, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
 	h.sightings = sighting.Open(config.Sightings, config.Logger)
+	h.readers.Go(func() { h.releaseForEver(ctx) })
 	h.readers.Go(func() { h.sightings.Run(ctx) })
 	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
@@ -230,7 +232,6 @@ func (h *Host) Close() {
 	h.SetServing(false)
 	h.stopRing()
 	h.readers.Wait()
-	h.unpark()
 	h.Unload()
 	h.history.Close()
 }

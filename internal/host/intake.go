@@ -159,8 +159,7 @@ type origin struct {
 	// submitter, if set, is owed an answer, unless tacit is set and the answer would only say "accepted".
 	submitter *outbox
 	tacit     bool
-	// released says that it has waited for its release already.
-	released bool
+	pace      pace
 }
 
 func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {

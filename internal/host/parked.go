@@ -3,25 +3,28 @@ package host
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/hold"
 	"tidewater.example/ferry/internal/wire/route"
 )
-
-// unparkTime is allowed for admitting what is parked. It leaves as one run at the end of that time.
-const unparkTime = 5 * time.Millisecond
 
 // parking is the tacit deliveries that wait for the next release before they are even checked. Nobody awaits their
 // answers, and this node too checks many headers faster than one. A route has one at most: a later delivery is
 // joined to it. See journal/route-blocks.md.
 type parking struct {
+	// enlisted is raised when dozers gains a stream.
+	enlisted wake.Signal
+
 	// mu is held while they are admitted, so that no later delivery passes them.
-	mu      sync.Mutex
+	mu sync.Mutex
+	// open says that a release is to come.
+	open    bool
 	waiting []parked
 	bytes   int
-	alarm   *time.Timer
+	// dozers has the switch of each stream that brings tacit deliveries.
+	dozers map[*outbox]func(on bool)
 }
 
 type parked struct {
@@ -32,34 +35,33 @@ type parked struct {
 
 // deliver takes a relay's delivery, which it may park.
 func (h *Host) deliver(next parked) {
-	wait := h.parkingTime(next)
-	if wait <= 0 {
-		h.unparkRoute(next.peer)
-		h.admitDelivery(next)
-		return
+	if next.from.tacit {
+		if h.park(next) {
+			return
+		}
+		next.from.pace = atOnce
 	}
+	h.unparkRoute(next.peer)
+	h.admitDelivery(next)
+}
+
+func (h *Host) park(next parked) bool {
 	p := &h.parking
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var mayWait bool
+	h.intake.with(func(*mempool.Pool) { mayWait = h.mayHold(next.peer, next.from.carrier, len(next.raw)) })
+	if !p.open || !mayWait {
+		return false
+	}
 	if older, found := p.take(next.peer); found {
 		next = h.join(older, next)
-	}
-	if p.alarm == nil {
-		p.alarm = time.AfterFunc(wait, h.unpark)
 	}
 	p.waiting, p.bytes = append(p.waiting, next), p.bytes+len(next.raw)
 	if p.bytes >= hold.MaxRunBytes || len(p.waiting) >= hold.MaxRun {
 		h.admitParked()
 	}
-}
-
-func (h *Host) parkingTime(d parked) time.Duration {
-	if !d.from.tacit || h.config.GossipLag == nil {
-		return 0
-	}
-	var within time.Duration
-	h.intake.with(func(*mempool.Pool) { within = h.holdFor(d.peer, d.from.carrier, len(d.raw)) })
-	return within - h.config.GossipLag() - unparkTime
+	return true
 }
 
 // join returns one delivery for both, or admits the older and returns the newer.
@@ -96,29 +98,19 @@ func (h *Host) unparkRoute(peer string) {
 	}
 }
 
-func (h *Host) unpark() {
-	h.parking.mu.Lock()
-	defer h.parking.mu.Unlock()
-	h.admitParked()
-}
-
 // admitParked needs the parking's lock.
 func (h *Host) admitParked() {
 	p := &h.parking
-	if p.alarm == nil {
-		return
-	}
-	p.alarm.Stop()
 	raws := make([][]byte, len(p.waiting))
 	for i, d := range p.waiting {
 		raws[i] = d.raw
 	}
 	h.CheckTogether(raws)
 	for _, d := range p.waiting {
-		d.from.released = true
+		d.from.pace = withThisRelease
 		h.admitDelivery(d)
 	}
-	p.waiting, p.bytes, p.alarm = nil, 0, nil
+	p.waiting, p.bytes = nil, 0
 }
 
 func (h *Host) admitDelivery(d parked) {

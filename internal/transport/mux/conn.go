@@ -40,6 +40,8 @@ type conn struct {
 	// out is the frames that wait for the socket, or nil. room is closed when the writer takes them.
 	out  []byte
 	room chan struct{}
+	// mayDoze says that the peer has had a patient message, and urgent that out has something else.
+	mayDoze, urgent bool
 }
 
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
@@ -117,6 +119,7 @@ func (c *conn) endIfUnused() bool {
 // queue adds a frame, under the lock. It goes out at the next flush.
 func (c *conn) queue(call uint32, k kind, body []byte) {
 	c.out = append(header{uint32(len(body)), call, k}.append(grow(c.out, headerBytes+len(body))), body...)
+	c.urgent = true
 }
 
 func (c *conn) flush() { wake.Raise(c.queued) }
@@ -148,11 +151,11 @@ func (c *conn) write() error {
 		case <-c.queued:
 		}
 		c.mu.Lock()
-		out := c.out
+		out, padded := c.out, c.mayDoze && c.urgent
 		if c.room != nil {
 			close(c.room)
 		}
-		c.out, c.room = nil, nil
+		c.out, c.room, c.urgent = nil, nil, false
 		c.mu.Unlock()
 		if out == nil {
 			continue
@@ -161,6 +164,12 @@ func (c *conn) write() error {
 			return err
 		}
 		pool.Put(out)
+		if !padded {
+			continue
+		}
+		if _, err := c.socket.Write(padding); err != nil {
+			return err
+		}
 	}
 }
 

@@ -153,6 +153,11 @@ func (s *stream) encode(message proto.Message) error {
 		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
 	}
 	c.out, s.credit = out, s.credit-length-messageCharge
+	if patient, able := message.(Patient); able && patient.GetTacit() {
+		c.mayDoze = true
+	} else {
+		c.urgent = true
+	}
 	return nil
 }
 

@@ -7,7 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"tidewater.example/ferry/internal/transport/listen"
+	"tidewater.example/ferry/internal/transport/mux"
 )
 
 const (
@@ -26,6 +29,22 @@ const (
 // messages wake the server once. It is for the handler of a stream whose messages are in no hurry, and
 // does nothing while the connection has other work.
 func Doze(ctx context.Context, longest time.Duration) { dozerOf(ctx).doze(min(longest, LongestDoze)) }
+
+// Dozer returns a switch for the connection of a stream that has brought a mux.Patient message. While it is on, such
+// messages wait in the kernel. It does nothing over HTTP, whose clients cannot wake a server.
+func Dozer(ctx context.Context) func(on bool) {
+	call, _ := connect.CallInfoForServerContext(ctx)
+	conn := dozerOf(ctx)
+	return func(on bool) {
+		switch {
+		case conn == nil || call.Protocol != mux.Protocol:
+		case on:
+			conn.wakeAt(mux.WakeBytes)
+		default:
+			conn.wakeAt(1)
+		}
+	}
+}
 
 // dozingConn is a server's connection. Only doze and requested accept a nil one.
 type dozingConn struct {

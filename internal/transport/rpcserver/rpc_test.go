@@ -59,7 +59,7 @@ func (f *fixture) must(err error) {
 
 func (f *fixture) serve() {
 	services := connect.NewServer()
-	services.Register(connect.Method{Spec: whoAmI,
+	services.Register(dozy, connect.Method{Spec: whoAmI,
 		Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 			if err := stream.Receive(new(blob)); err != nil {
 				return err

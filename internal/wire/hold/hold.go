@@ -25,6 +25,9 @@ const (
 	// longest spaces the releases before those two, so it bounds what a node's word can make a relay wait. The
 	// longer it is, the more of a route's deliveries travel under one header.
 	longest = 3 * time.Second
+	// maxLag keeps the earlier release in its place. A greater lag is that of starved machines, which would only
+	// be the worse for taking deliveries one by one.
+	maxLag = earlierLead - lastLead
 )
 
 // Timetable is a ledger's grid of cuts: any one of them, and the time between two. The zero value holds nothing.
@@ -35,11 +38,23 @@ func (t Timetable) Release(arrival time.Duration) time.Duration {
 	if t.Interval <= 0 {
 		return arrival
 	}
-	switch left := ((t.Cut-arrival)%t.Interval + t.Interval) % t.Interval; {
+	switch left := t.untilCut(arrival); {
 	case left >= earlierLead:
 		return arrival + (left-earlierLead)%longest
 	case left >= lastLead:
 		return arrival + left - lastLead
 	}
 	return arrival
+}
+
+// Wait returns how long a node holds a delivery that reaches it at arrival, if its runs take lag to reach the others.
+func (t Timetable) Wait(arrival, lag time.Duration) time.Duration {
+	if t.Interval <= 0 {
+		return 0
+	}
+	return max(min(t.Release(arrival)-arrival, t.untilCut(arrival)-lastLead-min(lag, maxLag)), 0)
+}
+
+func (t Timetable) untilCut(now time.Duration) time.Duration {
+	return ((t.Cut-now)%t.Interval + t.Interval) % t.Interval
 }

@@ -38,3 +38,16 @@ func TestNoTimetableReordersOrHoldsForOverThreeSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestALagBringsForwardOnlyTheLastRelease(t *testing.T) {
+	timetable := hold.Timetable{Cut: 1000 * ms, Interval: 1000 * ms}
+	for _, test := range []struct{ arrival, lag, wait time.Duration }{
+		{100, 0, 500}, {100, 200, 500}, {100, 5000, 500},
+		{650, 0, 250}, {650, 200, 50}, {650, 5000, 0},
+		{950, 0, 0},
+	} {
+		if got := timetable.Wait(test.arrival*ms, test.lag*ms); got != test.wait*ms {
+			t.Errorf("at %d ms, with a lag of %d, it waits %v, want %d ms", test.arrival, test.lag, got, test.wait)
+		}
+	}
+}

@@ -1,0 +1,4 @@
+package host
+
+// OpenParking spares a test the wait for the timetable's first turn.
+func (h *Host) OpenParking() { h.parking.openAndDoze(false) }

@@ -1,0 +1,15 @@
+package mux
+
+// A server may leave a connection unread until WakeBytes have come, so that messages which are in no hurry wait in its
+// kernel and wake nobody. It may do so only once the client has sent a message that is Patient. From then on the client
+// follows all else with enough padding to wake it.
+
+// WakeBytes is the most that a server may leave unread.
+const WakeBytes = maxTextBytes
+
+// Patient is a message that can say whether it is in no hurry.
+type Patient interface{ GetTacit() bool }
+
+// padding is a pong, which any server ignores. It is written apart: a TLS record can be read only whole, and nothing
+// would wake the server for the end of one that had both.
+var padding = append(header{WakeBytes, 0, kindPong}.append(nil), make([]byte, WakeBytes)...)
