@@ -8,6 +8,8 @@ import (
 const (
 	firstProbe = 250 * time.Millisecond
 	lastProbe  = time.Minute
+	// A link rests restFactor times as long as its last echo queued. On starved machines no estimate ever holds.
+	restFactor = 8
 	// noise is a change of the round trip too small to matter to a standby's wait.
 	noise = 5 * time.Millisecond
 )
@@ -29,7 +31,8 @@ func (c *roundTripClock) sample(now, measured time.Duration) time.Duration {
 	} else {
 		c.interval = min(2*c.interval, lastProbe)
 	}
-	c.probeAt, c.shortest = now+c.interval, min(cmp.Or(c.shortest, measured), measured)
+	c.shortest = min(cmp.Or(c.shortest, measured), measured)
+	c.probeAt = now + max(c.interval, min(restFactor*(measured-c.shortest), lastProbe))
 	if c.estimate == 0 || measured < c.estimate {
 		c.estimate = measured
 	} else {

@@ -38,3 +38,18 @@ func TestSteadyLinkIsProbedRarely(t *testing.T) {
 		t.Errorf("%d probes in ten minutes", probes)
 	}
 }
+
+func TestALinkThatQueuesIsProbedRarely(t *testing.T) {
+	var c roundTripClock
+	c.sample(0, ms)
+	probes := 0
+	for now := time.Duration(0); now < time.Minute; now += 100 * ms {
+		if c.due(now) {
+			probes++
+			c.sample(now, time.Duration(500+probes%2*1500)*ms)
+		}
+	}
+	if probes > 10 {
+		t.Errorf("%d probes in a minute", probes)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	hurryWithin = time.Second
 	// maxLateness bounds what slow surveys add to the grace.
 	maxLateness = 500 * time.Millisecond
+	// A round costs the square of the ledgers, so above wideLedgers every other turn is left empty.
+	wideLedgers = 40
 	// maxNap is how late a change of the roster may reach the schedule.
 	maxNap = 10 * time.Second
 )
@@ -97,11 +99,14 @@ func (r *relay) untilTurn() time.Duration {
 			adopted++
 		}
 	}
-	fleet := max(v.roster.Len(), 1)
-	if adopted > 0 {
+	place, fleet := max(v.place, 0), max(v.roster.Len(), 1)
+	switch {
+	case adopted > 0:
 		fleet = max(min(fleet, len(v.links)*(len(v.links)-1)/adopted), 1)
+	case len(v.links) > wideLedgers:
+		place, fleet = 2*place, 2*fleet
 	}
-	return sweep.Turn(time.Duration(time.Now().UnixNano()), max(v.place, 0)%fleet, fleet)
+	return sweep.Turn(time.Duration(time.Now().UnixNano()), place%fleet, fleet)
 }
 
 // sweep runs one round. Each ledger is surveyed, and then asked again about

@@ -10,10 +10,13 @@ import (
 func (r *Route) SetTimetable(timetable hold.Timetable) { r.timetable = timetable }
 
 // Due returns when so many waits are over for a delivery that could have set out at since. Most of a wait is for its
-// way to one node. The rest is for its way to the others, which does not begin before that node's release.
+// way to one node. The rest is for its way to the others, which does not begin before that node's release. A release
+// that is long before the cut may be later still, since a takeover is then in time anyway.
 func Due(timetable hold.Timetable, since, wait, waits time.Duration) time.Duration {
 	onward := onwardPart(wait)
-	return max(since+waits*wait, timetable.Release(since+wait-onward)+waits*onward)
+	release := timetable.Release(since + wait - onward)
+	spare := timetable.Spare(release) + waits*min(onward, NodeSpread)
+	return max(since+waits*wait, release+max(waits*onward, spare))
 }
 
 func onwardPart(wait time.Duration) time.Duration { return min(wait, max(NodeSpread, wait*2/5)) }
