@@ -230,7 +230,7 @@ func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bo
 		notice.TrustRoot = now.Root.Encode()
 		return notice, true
 	}
-	return notice, told.Pending != now.Pending || told.Frozen != now.Frozen || told.Full != now.Full
+	return notice, moved(told, now)
 }
 
 func (in *intake) tell(notice *ledgerv1.Cursor, except *outbox) {
@@ -243,9 +243,17 @@ func (in *intake) tell(notice *ledgerv1.Cursor, except *outbox) {
 }
 
 func (in *intake) announce(now mempool.Route) {
+	told, known := in.told[now.Peer]
+	if known && told.Key == now.Key && told.Root.Equal(now.Root) && !moved(told, now) {
+		return
+	}
 	if notice, changed := in.notice(now); changed {
 		in.tell(notice, nil)
 	}
+}
+
+func moved(from, to mempool.Route) bool {
+	return from.Pending != to.Pending || from.Frozen != to.Frozen || from.Full != to.Full
 }
 
 func (in *intake) announceAll() {

@@ -3,7 +3,6 @@ package host
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -42,20 +41,26 @@ type push struct {
 	delivery func() []byte
 }
 
-func (h *Host) newPush(segment broker.Sealed, proof route.Proof) push {
-	seal, bodies := segment.Seal, [][]byte{segment.Body}
-	p := push{delivery: sync.OnceValue(func() []byte {
-		return h.encrypt(seal.Destination, segment.Previous, bodies, proof)
-	})}
-	size := route.MaxDeliverySize(bodies, proof)
-	if h.feed.carried(seal.Destination) {
-		size = len(p.delivery())
+// newPushes proves only the segments that a relay takes from this node.
+func (h *Host) newPushes(final Final) []push {
+	commitment, attestation := route.Commit(final.Block.GetStatements()), final.Block.GetAttestation()
+	pushes, proofBytes := make([]push, len(final.Segments)), route.MaxDeliverySize(nil, commitment.Prove(0, attestation))
+	for i := range final.Segments {
+		segment := &final.Segments[i]
+		peer, head := segment.Seal.Destination, segment.Seal.Head
+		delivery := sync.OnceValue(func() []byte {
+			return h.encrypt(peer, segment.Previous, [][]byte{segment.Body}, commitment.Prove(i, attestation))
+		})
+		size := proofBytes + len(segment.Body)
+		if h.feed.carried(peer) {
+			size = len(delivery())
+		}
+		pushes[i] = push{delivery: delivery, bare: &ledgerv1.Head{
+			Peer: peer, Segment: head.Segment, Link: head.Link[:], Bytes: uint32(size),
+			BusyMs: uint32(final.Block.GetBusyUs() / 1000),
+		}}
 	}
-	p.bare = &ledgerv1.Head{
-		Peer: seal.Destination, Segment: seal.Head.Segment, Link: slices.Clone(seal.Head.Link[:]),
-		Bytes: uint32(size),
-	}
-	return p
+	return pushes
 }
 
 func (p push) to(w watcher) *ledgerv1.Head {
@@ -94,12 +99,9 @@ func (h *Host) Prepare(final Final) (*Publication, error) {
 	p := h.newPublication(final)
 	p.heads = last.heads
 	if len(final.Segments) > 0 {
-		p.heads = maps.Clone(last.heads)
-		commitment := route.Commit(final.Block.GetStatements())
-		for i, segment := range final.Segments {
-			next := h.newPush(segment, commitment.Prove(i, final.Block.GetAttestation()))
-			next.bare.BusyMs = uint32(final.Block.GetBusyUs() / 1000)
-			p.heads[next.bare.GetPeer()], p.pushes = next.bare, append(p.pushes, next)
+		p.heads, p.pushes = maps.Clone(last.heads), h.newPushes(final)
+		for _, next := range p.pushes {
+			p.heads[next.bare.GetPeer()] = next.bare
 		}
 	}
 	h.chain.prepared = p

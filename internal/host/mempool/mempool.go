@@ -321,8 +321,8 @@ func (p *Pool) queueOf(raw []byte) *queue {
 	if session, _, err := txn.Peek(raw); err == nil && p.bySigner[session.Signer] != nil {
 		return &p.bySigner[session.Signer].queue
 	}
-	if d, err := route.DecodeDelivery(raw); err == nil && p.byPeer[d.Seal.Source] != nil {
-		return &p.byPeer[d.Seal.Source].queue
+	if l := p.byPeer[route.SourceOf(raw)]; l != nil {
+		return &l.queue
 	}
 	if a, err := route.DecodeAnnouncement(raw); err == nil && p.byPeer[a.Ledger] != nil {
 		return &p.byPeer[a.Ledger].queue

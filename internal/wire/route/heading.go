@@ -22,6 +22,17 @@ func AppendHeading(out []byte, start Hash, proof Proof, segments int) []byte {
 	return codec.AppendUints(proof.Append(append(out, start[:]...)), uint64(segments))
 }
 
+// SourceOf returns the ledger that an encoded delivery names as its source, or "". It reads no further than the seal.
+func SourceOf(encoded []byte) string {
+	r := codec.NewReader(encoded)
+	if r.Byte() != DeliveryTag {
+		return ""
+	}
+	r.Hash()
+	seal, _ := DecodeSeal(r.Bytes())
+	return seal.Source
+}
+
 // ReadHeading decodes what AppendHeading wrote. At least a byte must follow for each segment.
 func ReadHeading(r *codec.Reader) Heading {
 	h := Heading{Start: Cursor{Link: r.Hash()}, Proof: ReadProof(r)}
