@@ -44,7 +44,8 @@ type push struct {
 // newPushes proves only the segments that a relay takes from this node.
 func (h *Host) newPushes(final Final) []push {
 	commitment, attestation := route.Commit(final.Block.GetStatements()), final.Block.GetAttestation()
-	pushes, proofBytes := make([]push, len(final.Segments)), route.MaxDeliverySize(nil, commitment.Prove(0, attestation))
+	pushes := make([]push, len(final.Segments))
+	proofBytes := route.MaxDeliverySize(nil, commitment.Prove(0, attestation))
 	for i := range final.Segments {
 		segment := &final.Segments[i]
 		peer, head := segment.Seal.Destination, segment.Seal.Head

@@ -15,7 +15,7 @@ func (r *Route) SetTimetable(timetable hold.Timetable) { r.timetable = timetable
 func Due(timetable hold.Timetable, since, wait, waits time.Duration) time.Duration {
 	onward := onwardPart(wait)
 	release := timetable.Release(since + wait - onward)
-	spare := timetable.Spare(release) + waits*min(onward, NodeSpread)
+	spare := min(waits, Watchers-1)*timetable.Spare(release) + waits*min(onward, NodeSpread)
 	return max(since+waits*wait, release+max(waits*onward, spare))
 }
 

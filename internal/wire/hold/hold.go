@@ -55,12 +55,12 @@ func (t Timetable) Wait(arrival, lag time.Duration) time.Duration {
 	return max(min(t.Release(arrival)-arrival, t.untilCut(arrival)-lastLead-min(lag, maxLag)), 0)
 }
 
-// Spare returns how much later than a release its deliveries may leave, with the time for a takeover still to come.
+// Spare returns how much longer each standby can wait for the deliveries of a release, and still be in time.
 func (t Timetable) Spare(release time.Duration) time.Duration {
 	if t.Interval <= 0 || t.untilCut(release) < earlierLead {
 		return 0
 	}
-	return (earlierLead - lastLead) / 3
+	return (earlierLead - lastLead) / 4
 }
 
 func (t Timetable) untilCut(now time.Duration) time.Duration {
