@@ -30,6 +30,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [own-height](own-height.md): attesting a block in its own height.
 - [block-life](block-life.md): what runs before the slot, and what waits until a block is shown.
 - [engine-faults](engine-faults.md): faults in driving CometBFT's state machine.
+- [engine-core](engine-core.md): a core for the engine's decisions, and one package for CometBFT.
 - [asking-again](asking-again.md): asking less often for a height that stays open.
 - [fresh-rounds](fresh-rounds.md): voting again after a loss of memory.
 - [later-blocks](later-blocks.md): finding out that the ledger has gone on.

@@ -56,7 +56,8 @@ the border, and every exported name has a comment. Against that I found little t
 proposal and the decision, and the two engines now share their faults' service.
 
 Negating each of the core's 99 `if` conditions in turn, its own tests caught 94. Two of the rest got tests, and three are in the ledger's
-clock, which is tested from the shell. The simulation still catches its eleven planted bugs.
+clock, which is tested from the shell.
+Seeds 5000 to 6199 passed and found nothing, and the simulation still catches its eleven planted bugs.
 
 ## What went wrong
 
