@@ -64,7 +64,7 @@ var mutants = []mutant{
 	{"votes are never void", "broker/worker.go", "p.round++", "_ = p", "W3"},
 	{"a shift need not know what ran", "broker/worker.go", "b.worker(p.name.To).outdate()", "_ = p", "W2"},
 	{
-		"an earlier shift's votes stand", "broker/mark.go", "m.round == s.round(p)",
+		"an earlier shift's votes stand", "broker/remark.go", "m.round == s.round(p)",
 		"(m.round == s.round(p) || p.round == 0)", "W2",
 	},
 	{
