@@ -49,7 +49,11 @@ func (s *Store) rotateIfFull() error {
 
 // beginEpoch needs everything before the generation to be in the tables. The epoch can be read from a height on.
 func (s *Store) beginEpoch(memory *generation, height uint64) error {
-	pinned, err := s.tables.pin()
+	if s.nextMemo == nil {
+		s.nextMemo = make(memo, s.options.GenerationBytes/memoShare+1)
+	}
+	pinned, err := s.tables.pin(s.nextMemo)
+	s.nextMemo = nil
 	if err != nil {
 		return err
 	}
@@ -97,10 +101,12 @@ func (s *Store) checkpoint(e *epoch) error {
 	blocks, last := e.memory.unsuperseded(whole)
 	staged := s.tables.stage()
 	defer staged.abandon()
+	s.nextMemo = e.tables.memo.clone()
 	err = e.tables.read(func(c *cursor) {
 		writes := sieve{old: c, staged: staged}
 		for key, value := range blocks.sorted(last) {
 			writes.add(key, value)
+			s.nextMemo.update(key, value)
 		}
 		writes.flush()
 	})

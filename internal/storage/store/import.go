@@ -65,6 +65,7 @@ func (i *Import) Install() error {
 		err = s.finishInstall(i.mark)
 	}
 	if err == nil {
+		s.nextMemo = nil
 		err = s.beginEpoch(newGeneration(height), height)
 	}
 	if err != nil {

@@ -82,9 +82,9 @@ const (
 	levelZeroThreshold = 16
 	// tableCacheBytes holds the filters and indexes of about 20 million keys.
 	tableCacheBytes = 32 << 20
-	// A memo has room for the settings of a few hundred peers, and holds 8 MiB at the very most.
-	memoSlots    = 2048
-	maxMemoBytes = 4 << 10
+	// A memo has a slot for each memoShare bytes of a generation: 65,000, which hold 64 MiB at the very most.
+	memoShare    = 192
+	maxMemoBytes = 1 << 10
 	// maxIdleCursors bounds the Pebble iterators that an epoch keeps for its next readers.
 	maxIdleCursors = 4
 )

@@ -11,18 +11,19 @@ import (
 func TestOldKeysAreRememberedAndNeverTakenForEachOther(t *testing.T) {
 	s := mustOpen(t, "data", Options{FS: vfs.NewMem(), GenerationBytes: tiny})
 	defer s.Close()
+	const keys = 20 * tiny / memoShare
 	// Some are too long for an entry of the draft, and there are more than the memo holds.
 	key := func(i int) []byte { return fmt.Appendf(nil, "%0*d", 1+i%(2*longKey), i) }
 	for _, round := range []string{"first", "second"} {
 		d := s.Begin()
-		for i := 0; i < 3*memoSlots; i += 2 {
+		for i := 0; i < keys; i += 2 {
 			d.Set(key(i), fmt.Append(nil, round, i))
 		}
 		d.Seal()
 		must(t, s.Commit(recordAt(s.Height()+1, "")))
 		fill(t, s, s.Height()+60)
 		final := s.Final()
-		for i := range 3 * memoSlots {
+		for i := range keys {
 			var want []byte
 			if i%2 == 0 {
 				want = fmt.Append(nil, round, i)
@@ -32,6 +33,30 @@ func TestOldKeysAreRememberedAndNeverTakenForEachOther(t *testing.T) {
 			if !bytes.Equal(got, want) || !found || !bytes.Equal(remembered, want) {
 				t.Fatalf("%s is %q and remembered (%v) as %q, want %q", key(i), got, found, remembered, want)
 			}
+		}
+		final.Release()
+	}
+}
+
+func TestACheckpointKeepsTheMemoTrue(t *testing.T) {
+	s := mustOpen(t, "data", Options{FS: vfs.NewMem()})
+	defer s.Close()
+	key := []byte("pair")
+	for _, value := range [][]byte{[]byte("first"), []byte("second"), nil, make([]byte, 2*maxMemoBytes), {1}, nil} {
+		d := s.Begin()
+		d.write(key, value)
+		d.Seal()
+		must(t, s.Commit(recordAt(s.Height()+1, "")))
+		for written := s.Height(); s.epoch.memory.base < written; s.target = 1 {
+			s.Begin().Seal()
+			must(t, s.Commit(recordAt(s.Height()+1, "")))
+			<-s.checkpointing
+		}
+		final := s.Final()
+		_, remembered := final.epoch.tables.memo.get(tagOf(key), key)
+		small := value != nil && len(value) < maxMemoBytes
+		if got := final.Get(key); !bytes.Equal(got, value) || remembered != small {
+			t.Fatalf("got %.9q, want %.9q; it was remembered: %v", got, value, remembered)
 		}
 		final.Release()
 	}

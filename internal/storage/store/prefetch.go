@@ -50,6 +50,9 @@ func (d *Draft) readMemory(first, end int) {
 	for at := first; at < end; at++ {
 		e := &w.entries[at]
 		value, found := d.parent.fromMemory(e.tag, w.key(e))
+		if !found && memorable(w.key(e)) {
+			value, found = d.parent.epoch.tables.memo.get(e.tag, w.key(e))
+		}
 		e.value = value
 		if !found {
 			wished.cold = append(wished.cold, uint32(at))

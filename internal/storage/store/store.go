@@ -69,6 +69,7 @@ type Store struct {
 	target        int           // the weight at which the active generation is full
 	unsaved       bool          // the previous generation's checkpoint has not started
 	checkpointing chan struct{} // closed unless a checkpoint is running
+	nextMemo      memo          // what the last checkpoint left for the next epoch, or nil
 
 	shared  atomic.Bool  // other nodes may ask for the log
 	exports atomic.Int32 // those that are open

@@ -116,14 +116,14 @@ type cursor struct {
 	gaps [256]*gap
 }
 
-func (t *tables) pin() (*pinnedTables, error) {
+func (t *tables) pin(known memo) (*pinnedTables, error) {
 	origin, err := t.db.NewIter(&pebble.IterOptions{
 		UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &pinnedTables{keys: t.keys.pin(), origin: origin}, nil
+	return &pinnedTables{keys: t.keys.pin(), memo: known, origin: origin}, nil
 }
 
 // read lends a cursor. If it fails, what the cursor found must not be used.
