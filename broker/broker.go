@@ -76,7 +76,8 @@ func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 	for _, peer := range genesis.Peers {
 		store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
 	}
-	store.Set(memoryKey, new(memory).append(nil))
+	remembered := memory{groupedFromMs: firstGroupedMs(store, genesis.InForce().Rules, 0)}
+	store.Set(memoryKey, remembered.append(nil))
 	saveRegistry(store, &genesis)
 	return nil
 }

@@ -35,6 +35,14 @@ func idOf(service, key string) (id keyID) {
 	return id
 }
 
+// datedID takes the bytes that follow the tag.
+func datedID(untagged []byte) (id keyID) {
+	id.bytes[0] = tagDatedKey
+	copy(id.bytes[1:], untagged)
+	id.dateMs = 1000 * (int64(id.bytes[1])<<32 | int64(binary.BigEndian.Uint32(id.bytes[2:])))
+	return id
+}
+
 func (id *keyID) dated() bool { return id.bytes[0] == tagDatedKey }
 
 // barredKey is the record of a withdrawn key. No other is this short.
@@ -62,6 +70,8 @@ func (k *keyed) on(p *pair) bool { return k.pair == p || k.pairNumber > 0 && k.p
 func (s *state) keyed(id *keyID, service, key string) keyed {
 	stored := s.reader.Get(s.keys.whole(id.bytes[:]))
 	switch {
+	case stored != nil && s.outlived(id):
+		return keyed{forgotten: true}
 	case len(stored) > len(barredKey):
 		r := codec.NewReader(stored)
 		k := keyed{pairNumber: r.Uint(), index: r.Uint(), savedHeight: r.Uint()}

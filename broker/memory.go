@@ -18,6 +18,8 @@ type memory struct {
 	pairs uint64
 	// plainKeys means that the ledger ran under rules version 1, which stored keys as text.
 	plainKeys bool
+	// groupedFromMs, unless zero, is the first date whose keys have a record of their second.
+	groupedFromMs uint64
 
 	// The rest lasts for one block.
 	loaded, dirty bool
@@ -25,7 +27,11 @@ type memory struct {
 
 func (m *memory) append(out []byte) []byte {
 	out = codec.AppendUints(m.sessions.append(m.keys.append(out)), m.keyHorizonMs, m.sessionHorizonMs, m.pairs)
-	return codec.AppendBool(out, m.plainKeys)
+	out = codec.AppendBool(out, m.plainKeys)
+	if m.groupedFromMs == 0 {
+		return out
+	}
+	return codec.AppendUints(out, m.groupedFromMs)
 }
 
 func (s *state) memory() *memory {
@@ -39,6 +45,9 @@ func (s *state) memory() *memory {
 		m.keys.read(&r)
 		m.sessions.read(&r)
 		m.keyHorizonMs, m.sessionHorizonMs, m.pairs, m.plainKeys = r.Uint(), r.Uint(), r.Uint(), r.Bool()
+		if r.Len() > 0 {
+			m.groupedFromMs = r.Uint()
+		}
 		mustDecode("memory", r.Done())
 	}
 	return m
@@ -58,6 +67,7 @@ const keysPerRun = 1024
 
 // forgetLater queues a dated key whose call has ended, or which is barred.
 func (b *Block) forgetLater(id *keyID) {
+	b.noteEnded(id)
 	e := &b.ended
 	e.ids, e.latestMs = append(e.ids, id.bytes[1:]...), max(e.latestMs, id.dateMs)
 	e.count++
@@ -79,6 +89,7 @@ func (b *Block) forget() {
 	if len(b.ended.ids) > 0 {
 		b.closeRun()
 	}
+	b.saveSeconds()
 	// A block with nothing else to do writes nothing.
 	if b.stats.Steps > 0 || b.stats.TransactionBytes > 0 {
 		b.forgetKeys(m)
@@ -106,14 +117,15 @@ func (b *Block) popDue(q *queue, windowMs int64) (rest codec.Reader, due bool) {
 }
 
 func (b *Block) forgetKeys(m *memory) {
+	windowMs := b.settings.KeyWindow().Milliseconds()
 	for budget := keysPerRun + 2*b.ended.count; budget > 0; {
-		run, due := b.popDue(&m.keys, b.settings.KeyWindow().Milliseconds())
+		run, due := b.popDue(&m.keys, windowMs)
 		if !due {
 			return
 		}
 		m.keyHorizonMs = max(m.keyHorizonMs, run.Uint()+1)
 		for ; run.Len() > 0; budget-- {
-			b.store.Delete(b.keys.plain(tagDatedKey, run.Take(keyIDBytes-1)))
+			b.forgetKey(new(datedID(run.Take(keyIDBytes-1))), windowMs)
 		}
 		mustDecode("ended keys", run.Err())
 	}

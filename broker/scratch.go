@@ -25,6 +25,8 @@ type scratch struct {
 	wishes             wishes
 	targets            []target
 	ended              endedKeys
+	seconds            table[second]
+	lastSecond         *second
 	// page is where a pair's settled log grows.
 	page []byte
 	// tally is where a segment's grows.
@@ -95,7 +97,8 @@ func (s *scratch) empty() {
 	}
 	clear(s.routes)
 	clear(s.workers)
-	s.ended.count = 0
+	s.ended.count, s.lastSecond = 0, nil
+	s.seconds.reset()
 	s.routeSlab.reset()
 	s.pairs.reset()
 	s.shares.reset()

@@ -179,6 +179,7 @@ func (b *Block) save(s *send) {
 	}
 	b.setCall(p, index, &record, b.usesSlots() && p.hasSlotFor(index))
 	b.setKey(&s.id, p, index, &record)
+	b.noteKey(&s.id)
 	b.emit(&outgoing{pair: p, message: s.message})
 	if b.handler.queued {
 		b.produced += len(s.message.Body)
@@ -199,6 +200,7 @@ func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
 	b.store.Set(b.keys.whole(id.bytes[:]), barredKey)
+	b.noteKey(id)
 	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.
 	if id.dated() && !b.postdated(id) {
 		b.forgetLater(id)

@@ -24,6 +24,7 @@ const (
 const (
 	slotRules      = 3 // keeps a quiet pair's open calls in the pair's own record
 	sortingRules   = 3 // makes a handler's writes in the order of their keys
+	groupRules     = 3 // forgets the dated keys of one second together
 	sameKindRules  = 3 // refuses a rotation to another kind of trust root
 	placelessRules = 3 // words a contract's error without its place in the source
 )
@@ -111,6 +112,7 @@ func (b *Block) adoptVersions() {
 	next := *b.settings.Registry
 	next.Versions, next.Upgrade = next.Versions.With(upgrade.Versions), nil
 	b.setRegistry(&next, "versions")
+	b.startGrouping()
 	b.notice(event.Upgraded, "", upgrade.String())
 }
 
