@@ -18,6 +18,9 @@ type callRecord struct {
 	ahead uint64
 	// parent is as in event.Outcome.
 	parent []byte
+	// position is its place in its run, and followed means that it is not the last there.
+	position uint8
+	followed bool
 
 	// The rest is set only for a call that was settled under rules version 1, which kept its record.
 	settledHeight uint64
@@ -34,20 +37,33 @@ const (
 	packedBits = iota
 )
 
-// call returns the record of an index from done+1 to outbound.
-func (s *state) call(p *pair, index uint64) callRecord { return decodeCall(s.storedCall(p, index)) }
-
+// storedCall is for decodeCall. It is nil for a call that is done, unless that settled under rules version 1.
 func (s *state) storedCall(p *pair, index uint64) []byte {
 	if p.carries(index) {
 		return *p.slotOf(index)
+	} else if index > p.done {
+		return s.runFrom(p, index)
 	}
-	return s.reader.Get(s.keys.numbered(tagCall, p.id, index))
+	stored := s.reader.Get(s.keys.numbered(tagCall, p.id, index))
+	if stored != nil && stored[0] == runMark {
+		return nil
+	}
+	return stored
+}
+
+// storedCall also finds the calls that this block has saved.
+func (b *Block) storedCall(p *pair, index uint64) []byte {
+	if index >= p.runs.savingFirst {
+		b.saveRun(p)
+	}
+	return b.state.storedCall(p, index)
 }
 
 func decodeCall(stored []byte) callRecord {
-	r := codec.NewReader(stored)
+	position, record, rest := cutEntry(stored)
+	r := codec.NewReader(record)
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
-	c.deadlineMs = c.savedMs + r.Int()
+	c.deadlineMs, c.position, c.followed = c.savedMs+r.Int(), position, len(rest) > 0
 	// Under rules version 1 this number was cancelSentBit alone.
 	packed := r.Uint()
 	c.ahead, c.cancelSent = packed>>packedBits, packed&cancelSentBit != 0
@@ -71,9 +87,8 @@ func (p *pair) hasSlotFor(index uint64) bool { return index > p.done && index <=
 
 func (p *pair) carries(index uint64) bool { return p.hasSlotFor(index) && *p.slotOf(index) != nil }
 
-// setCall writes a call's record, in its pair's if carried is set. The caller touches the pair.
-func (b *Block) setCall(p *pair, index uint64, c *callRecord, carried bool) {
-	out := append(codec.AppendBytes(b.value[:0], c.key), c.digest[:]...)
+func (c *callRecord) append(out []byte) []byte {
+	out = append(codec.AppendBytes(out, c.key), c.digest[:]...)
 	out = codec.AppendUints(out, c.size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits
 	if c.cancelSent {
@@ -82,11 +97,29 @@ func (b *Block) setCall(p *pair, index uint64, c *callRecord, carried bool) {
 	if c.parent != nil {
 		packed |= parentBit
 	}
-	b.value = append(codec.AppendUints(out, packed), c.parent...)
-	if carried {
+	return append(codec.AppendUints(out, packed), c.parent...)
+}
+
+// addCall writes a new call's record. The caller touches the pair.
+func (b *Block) addCall(p *pair, index uint64, c *callRecord) {
+	b.value = c.append(b.value[:0])
+	switch {
+	case !b.usesSlots():
+		b.set(b.keys.numbered(tagCall, p.id, index), b.value)
+	case p.hasSlotFor(index):
+		*p.slotOf(index) = b.arena.clone(b.value)
+	default:
+		b.addToRun(p, index, b.value)
+	}
+}
+
+// replaceCall writes a record that the block has read and changed. The caller touches the pair.
+func (b *Block) replaceCall(p *pair, index uint64, c *callRecord) {
+	b.value = c.append(b.value[:0])
+	if p.carries(index) {
 		*p.slotOf(index) = b.arena.clone(b.value)
 	} else {
-		b.set(b.keys.numbered(tagCall, p.id, index), b.value)
+		b.replaceInRun(p, index, b.value)
 	}
 }
 
@@ -95,7 +128,7 @@ func (b *Block) dropCall(p *pair, index uint64, c *callRecord) {
 	if p.carries(index) {
 		*p.slotOf(index) = nil
 	} else {
-		b.store.Delete(b.keys.numbered(tagCall, p.id, index))
+		b.dropFromRun(p, index, c)
 	}
 	b.numberPair(p, p.outbound)
 	p.settling = true

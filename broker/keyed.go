@@ -99,7 +99,7 @@ func (s *state) plainKeyed(service, key string) keyed {
 	place := event.ReadPlace(&r)
 	mustDecode("key", r.Done())
 	p := s.pair(s.routesWith(place.Peer), true, place.Pair)
-	record := s.call(p, place.Index)
+	record := decodeCall(s.storedCall(p, place.Index))
 	return keyed{pair: p, index: place.Index, savedHeight: record.savedHeight, digest: shortDigest(record.digest[:])}
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	tagApp      = 'a' // service, key: a contract's own state
 	tagBody     = 'b' // peer, segment: its messages, until acked
-	tagCall     = 'c' // pair, index: the source's record of an open call
+	tagCall     = 'c' // pair, index: the source's records of a run of open calls
 	tagEvidence = 'e' // peer, height: the delivery that froze the peer
 	tagPardon   = 'f' // peer: what its last thaw forgave
 	tagHeld     = 'h' // peer, position: a pair whose head cannot move

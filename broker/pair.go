@@ -39,6 +39,7 @@ type pair struct {
 	// A source may carry the records of its first open calls, and a destination what acks will release.
 	carried [pairSlots][]byte
 	unacked [pairSlots]unacked
+	runs    runs
 
 	// The rest lasts for one block.
 	dirty, settling bool
@@ -53,6 +54,7 @@ type pair struct {
 }
 
 // pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each, above its hold.
+// Above those it counts the settled calls of its oldest run.
 const pairSlots, holdBits = 2, 4
 
 // usesSlots reports whether the block may fill a pair's slots.
@@ -60,7 +62,7 @@ func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= slotRules
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
-	var used uint64
+	used := uint64(p.runs.settled) << pairSlots
 	for i := range pairSlots {
 		if p.carried[i] != nil || p.unacked[i].segment > 0 {
 			used |= 1 << i
@@ -88,6 +90,7 @@ func (p *pair) read(r *codec.Reader) {
 	p.outbox.read(r)
 	packed := r.Uint()
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(packed%(1<<holdBits)), r.Int(), r.Text()
+	p.runs.settled = uint8(packed >> (holdBits + pairSlots))
 	for i := range pairSlots {
 		switch used := packed>>(holdBits+i)&1 == 1; {
 		case used && p.source:
@@ -262,6 +265,7 @@ func (b *Block) savePair(p *pair) {
 		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
 	}
 	b.saveQueue(&p.outbox)
+	b.saveRun(p)
 	if p.settling {
 		b.logSettled(p)
 	}

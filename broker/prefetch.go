@@ -94,9 +94,11 @@ func (b *Block) prefetchOps(ops []txn.Op) []target {
 	return b.targets
 }
 
+// wishCall leaves out a call that is likely to be in the same run as the one before.
 func (b *Block) wishCall(p *pair, index uint64) {
-	if !p.carries(index) {
-		b.wish(b.keys.numbered(tagCall, p.id, index))
+	startsRun := index == p.done+1 || index%runCalls == 0 || p.carries(index-1) || !b.usesSlots()
+	if startsRun && !p.carries(index) {
+		b.wish(b.keys.numbered(tagCall, p.id, p.latestStart(index)))
 	}
 }
 
@@ -109,19 +111,6 @@ func (b *Block) prefetchArrivals(arrivals []arrival, next int) {
 		if a := &arrivals[i]; a.kind == route.Receipt {
 			b.wishCall(a.pair, a.index)
 		}
-	}
-	b.fetch()
-}
-
-// prefetchOutcomes is called before each of a pair's outcomes, and acts once in a run.
-func (b *Block) prefetchOutcomes(p *pair) {
-	// The block's own arrivals have their calls' records already.
-	stored := p.received - p.done - uint64(p.arrived)
-	if p.done%runSteps != 0 || stored < runSteps || p.held() {
-		return
-	}
-	for index := p.done + 1; index <= p.done+runSteps; index++ {
-		b.wishCall(p, index)
 	}
 	b.fetch()
 }

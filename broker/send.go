@@ -177,7 +177,7 @@ func (b *Block) save(s *send) {
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
 	}
-	b.setCall(p, index, &record, b.usesSlots() && p.hasSlotFor(index))
+	b.addCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record)
 	b.noteKey(&s.id)
 	b.emit(&outgoing{pair: p, message: s.message})
@@ -220,7 +220,7 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 		return refuse(event.TooLate, "the call is already decided")
 	}
 	p := known.pair
-	record := b.call(p, known.index)
+	record := decodeCall(b.storedCall(p, known.index))
 	if record.cancelSent {
 		return event.Result{Code: event.Done}
 	}
@@ -228,7 +228,7 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 		return refuse(event.TooLate, "the call is already decided")
 	}
 	record.cancelSent = true
-	b.setCall(p, known.index, &record, p.carries(known.index))
+	b.replaceCall(p, known.index, &record)
 	b.emit(&outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
 	return event.Result{Code: event.Done}
 }

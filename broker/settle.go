@@ -9,7 +9,6 @@ import (
 // settle applies the pair's next outcome, or holds the pair if its handler fails (R6). A proven
 // receipt is the only way to get here: the source's clock plays no part (R4).
 func (b *Block) settle(p *pair) bool {
-	b.prefetchOutcomes(p)
 	receipt, call := b.head(p)
 	m, record := b.remark(p, receipt.Index), decodeCall(call)
 

@@ -22,7 +22,7 @@ const (
 
 // Each of these is the first version of the rules that does what it names.
 const (
-	slotRules      = 3 // keeps a quiet pair's open calls in the pair's own record
+	slotRules      = 3 // keeps a pair's open calls in the pair's own record, or else in runs
 	sortingRules   = 3 // makes a handler's writes in the order of their keys
 	groupRules     = 3 // forgets the dated keys of one second together
 	sameKindRules  = 3 // refuses a rotation to another kind of trust root
