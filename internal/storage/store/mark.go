@@ -55,4 +55,3 @@ func readMark(db *pebble.DB) (mark, error) {
 	}
 	return m, nil
 }
-
