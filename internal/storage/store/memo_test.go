@@ -3,9 +3,12 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 func TestOldKeysAreRememberedAndNeverTakenForEachOther(t *testing.T) {
@@ -59,5 +62,27 @@ func TestACheckpointKeepsTheMemoTrue(t *testing.T) {
 			t.Fatalf("got %.9q, want %.9q; it was remembered: %v", got, value, remembered)
 		}
 		final.Release()
+	}
+}
+
+func TestReadsAreTrueAcrossCheckpointsWithAnySizeOfMemo(t *testing.T) {
+	var keys [][]byte
+	for i := range scriptKeys {
+		keys = append(keys, scriptKey(i))
+	}
+	for _, generationBytes := range []int{tiny, defaultGenerationBytes} {
+		s, want := mustOpen(t, "data", Options{FS: vfs.NewMem(), GenerationBytes: generationBytes}), kv.Memory{}
+		for height := uint64(1); height <= 200; height++ {
+			s.target = 1
+			must(t, commitScripted(s))
+			script(want, height)
+			d := s.Begin()
+			if height%2 == 0 {
+				d.Prefetch(slices.Values(keys))
+			}
+			must(t, differs(d, want))
+			d.Abandon()
+		}
+		must(t, s.Close())
 	}
 }
