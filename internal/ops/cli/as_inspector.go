@@ -11,9 +11,7 @@ import (
 )
 
 // inspectCommand completes a command that reads ledgers with the admin keys that are here.
-func (a *app) inspectCommand(
-	cmd *cobra.Command, run func(in *inspect.Inspector, network *netfile.Network, args []string) error,
-) *cobra.Command {
+func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector, args []string) error) *cobra.Command {
 	cmd.GroupID = GroupInspect
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		network, stop := a.followRecords(cmd.Context(), network)
@@ -21,7 +19,7 @@ func (a *app) inspectCommand(
 		in, err := inspect.Open(network, a.layout())
 		if err == nil {
 			defer in.Close()
-			err = run(in, network, args)
+			err = run(in, args)
 		}
 		return withoutAdminKey(err)
 	})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/inspect"
 )
 
@@ -18,7 +17,7 @@ func (a *app) doctorCommand() *cobra.Command {
 a few blocks to tell what is stuck from what is on its way, and exits 1 if it finds anything.`,
 		Args: Arguments(0, 0),
 	}
-	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ *netfile.Network, _ []string) error {
+	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ []string) error {
 		diagnosis, s, err := in.Diagnose(cmd.Context())
 		if err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
 )
@@ -28,16 +27,16 @@ func (a *app) statusCommand() *cobra.Command {
 		Args: Arguments(0, 2),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
-	return a.inspectCommand(cmd, func(in *inspect.Inspector, network *netfile.Network, args []string) error {
+	return a.inspectCommand(cmd, func(in *inspect.Inspector, args []string) error {
 		if len(args) == 1 || len(args) == 2 && strings.Contains(args[0], "/") != strings.Contains(args[1], "/") {
 			return usageError{errors.New("give two ledgers, two services or nothing")}
 		}
 		var ledgers []string
 		for _, arg := range args {
 			name, _, isService := strings.Cut(arg, "/")
-			_, err := findLedger(network, name)
+			_, err := findLedger(in.Network(), name)
 			if isService {
-				_, _, err = findService(network, arg)
+				_, _, err = findService(in.Network(), arg)
 			}
 			if err != nil {
 				return err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
 )
@@ -20,7 +19,7 @@ func (a *app) traceCommand() *cobra.Command {
 	from := cmd.Flags().String("from",
 		"", "look only on this `ledger` or ledger/service (default every ledger whose admin key is here)")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[0]) }
-	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ *netfile.Network, args []string) error {
+	return a.inspectCommand(cmd, func(in *inspect.Inspector, args []string) error {
 		traces, err := in.Trace(cmd.Context(), *from, args[0])
 		if len(traces) == 0 {
 			return cmp.Or(a.unread(err), hint.Next(fmt.Errorf("no call is saved under the key %q", args[0]),

@@ -47,7 +47,7 @@ type cell struct {
 func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *overview {
 	findings := diagnosis.Findings
 	o := &overview{
-		Network: now.Network, Taken: now.Taken, Ledgers: now.Ledgers, Stopped: map[string]inspect.Kind{},
+		Network: now.Network, Taken: now.Taken, Ledgers: now.Ledgers, Stopped: diagnosis.Stopped,
 		Routes: []cell{}, Relays: now.Relays,
 		Findings: findings[:min(len(findings), maxRows)], Problems: len(findings), Conclusive: diagnosis.Conclusive,
 		Held: now.Held[:min(len(now.Held), maxRows)],
@@ -57,9 +57,6 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 		problems[[2]string{finding.From, finding.To}] = finding.Kind
 		if finding.Kind == inspect.SuspendedRoute || finding.Kind == inspect.FrozenRoute {
 			problems[[2]string{finding.To, finding.From}] = finding.Kind
-		}
-		if finding.Kind.StopsLedger() {
-			o.Stopped[finding.From] = finding.Kind
 		}
 	}
 	connected := map[[2]string]bool{}

@@ -50,6 +50,8 @@ type Diagnosis struct {
 	Unlisted uint64 `json:"unlisted_held_pairs,omitempty"`
 	// Conclusive says that all that waited in the first snapshot has since moved or become a finding.
 	Conclusive bool `json:"conclusive"`
+	// Stopped gives the problem of each ledger that serves no route, which explains whatever those show.
+	Stopped map[string]Kind `json:"-"`
 }
 
 // Diagnose watches the network until it can tell what is wrong, or until ctx ends.
@@ -75,8 +77,6 @@ type visit struct {
 	network  *netfile.Network
 	snapshot *Snapshot
 	waiting  map[waitKey]*wait
-	// broken holds the ledgers that have a finding, which explains whatever their routes show.
-	broken map[string]bool
 }
 
 // Observe takes the next snapshot of the whole network, which may have changed since the last.
@@ -84,8 +84,8 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 	if d.first.IsZero() {
 		d.first = s.Taken
 	}
-	healthy := Diagnosis{Findings: []Finding{}, Conclusive: true}
-	v := visit{d, healthy, network, s, map[waitKey]*wait{}, map[string]bool{}}
+	healthy := Diagnosis{Findings: []Finding{}, Conclusive: true, Stopped: map[string]Kind{}}
+	v := visit{d, healthy, network, s, map[waitKey]*wait{}}
 	for i := range s.Ledgers {
 		v.ledger(&s.Ledgers[i])
 		v.Unlisted += s.Ledgers[i].HeldPairs - min(s.Ledgers[i].HeldPairs, heldLimit)
@@ -123,6 +123,11 @@ func (v *visit) watch(key waitKey, progress uint64, patience time.Duration) *wai
 
 func (v *visit) add(f Finding) { v.Findings = append(v.Findings, f) }
 
+func (v *visit) stop(f Finding) {
+	v.Stopped[f.From] = f.Kind
+	v.add(f)
+}
+
 // leg is the longest that a healthy ledger takes to put a transaction in a final block, with a margin.
 func (v *visit) leg(ledger string) time.Duration {
 	l := v.network.Ledger(ledger)
@@ -146,17 +151,14 @@ func (v *visit) ledger(l *Ledger) {
 		}
 	}
 	if l.Unreachable != "" {
-		v.broken[l.Name] = true
-		v.add(unreachable(l, open))
+		v.stop(unreachable(l, open))
 	}
 	if l.StuckHandler != "" {
-		v.broken[l.Name] = true
-		v.add(stuck(l, len(listed.Nodes)))
+		v.stop(stuck(l, len(listed.Nodes)))
 	} else if l.Read() && blockDue {
 		w := v.watch(waitKey{HaltedLedger, l.Name}, l.Height, v.leg(l.Name)+slack)
 		if w.late {
-			v.broken[l.Name] = true
-			v.add(halted(l, w.waited))
+			v.stop(halted(l, w.waited))
 		}
 	}
 	for _, down := range l.Down {
@@ -183,7 +185,8 @@ func (v *visit) route(r *Route) {
 		return
 	}
 	destination := v.snapshot.Ledger(r.To)
-	if r.Source == nil || destination == nil || v.broken[r.From] || v.broken[r.To] {
+	endStopped := v.Stopped[r.From] != "" || v.Stopped[r.To] != ""
+	if r.Source == nil || destination == nil || endStopped {
 		return
 	}
 	if w := r.Source.Window; w.Calls > 0 && (w.Calls >= w.MaxCalls/2 || w.Bytes >= w.MaxBytes/2) {

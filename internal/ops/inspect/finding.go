@@ -47,11 +47,6 @@ var kindOrder = []Kind{
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
 }
 
-// StopsLedger reports whether a problem of this kind leaves no route to or from its ledger working.
-func (k Kind) StopsLedger() bool {
-	return k == UnreachableLedger || k == StuckHandler || k == HaltedLedger
-}
-
 // Finding is one problem, with what to do about it.
 type Finding struct {
 	Kind Kind `json:"kind"`
