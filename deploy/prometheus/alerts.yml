@@ -132,6 +132,12 @@ groups:
         annotations:
           summary: "{{ $labels.process }} cannot reach its ledger, and refuses calls."
 
+      - alert: FerryCertificateExpiring
+        expr: ferry_gateway_certificate_expiring == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate that {{ $labels.process }} serves to browsers is near or past its end."
+
       - alert: FerryGatewayFilling
         expr: ferry_gateway_held_calls / ferry_gateway_held_calls_limit > 0.4 or ferry_gateway_held_bytes / ferry_gateway_held_bytes_limit > 0.4 or ferry_gateway_throttle_calls > 0
         for: 5m

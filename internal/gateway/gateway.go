@@ -134,7 +134,8 @@ func Run(ctx context.Context, cfg Config) error {
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
 	server.Wrap = func(api http.Handler) http.Handler {
-		return withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api)))))
+		return withExpiry(server.Choose, cfg.Metrics,
+			withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api))))))
 	}
 	group.Go(func() error { return rpcserver.Serve(running, cfg.Listener, services, server) })
 	group.Go(func() error {
