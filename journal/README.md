@@ -80,6 +80,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 ## Operating
 
 - [operating](operating.md): the network file and the doctor.
+- [operators-view](operators-view.md): what nodes tell doctor, when it warns, and why the console polls.
 - [membership](membership.md): members' records, with no central party.
 - [hostile-records](hostile-records.md): reading other members' records.
 - [admin-changes](admin-changes.md): an admin's changes, beside a liar.

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
@@ -37,8 +36,6 @@ type intake struct {
 	arrived  chan struct{}
 	// senders follow the keys in told.
 	senders *senders
-	// cannotSubmit is a string, which only an adapter sets.
-	cannotSubmit atomic.Value
 }
 
 func (in *intake) start(tip State, pool *mempool.Pool) {
@@ -137,9 +134,6 @@ func (h *Host) Pending() (txs []*txn.Tx) {
 	h.intake.with(func(pool *mempool.Pool) { txs = pool.Pending() })
 	return txs
 }
-
-// SetCannotSubmit tells admins why what is pending reaches no block, until it is given "".
-func (h *Host) SetCannotSubmit(why string) { h.intake.cannotSubmit.Store(why) }
 
 // Backlogged reports whether any transaction waits for a block, or the ledger needs one for a new encryption key.
 func (h *Host) Backlogged() bool {
