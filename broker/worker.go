@@ -22,7 +22,7 @@ const (
 // workerRecord is what all the pairs of one worker's service share.
 type workerRecord struct {
 	name string
-	txn.Floor
+	txn.Baton
 
 	// The rest lasts for one block. A dirty record is written with one of its pairs.
 	dirty, outdated bool
@@ -42,7 +42,7 @@ func (s *state) worker(name string) *workerRecord {
 	return w
 }
 
-// outdate bars every shift that has begun but does not hold the floor (W2).
+// outdate bars every shift that has begun but does not hold the baton (W2).
 func (w *workerRecord) outdate() {
 	if !w.outdated {
 		w.dirty, w.outdated = true, true
@@ -164,8 +164,8 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 	}
 }
 
-// Floor says whose votes count for a worker's service.
-func (v *View) Floor(service string) txn.Floor { return v.worker(service).Floor }
+// Baton says whose votes count for a worker's service.
+func (v *View) Baton(service string) txn.Baton { return v.worker(service).Baton }
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).
 func (v *View) offers(p *pair, call *route.Message) bool {

@@ -36,7 +36,7 @@ func (f *fixture) yeses(shift txn.Shift, lane uint8, after uint64) (votes []txn.
 	return votes
 }
 
-func (f *fixture) newShift(name uint32) txn.Shift { return f.b.View().Floor("worker").Begin(name << 1) }
+func (f *fixture) newShift(name uint32) txn.Shift { return f.b.View().Baton("worker").Begin(name << 1) }
 
 // serve runs both ledgers with a worker that accepts everything, and whose votes take lag blocks to land.
 // In each block, step gives a's operations and says whether the relays work.
@@ -114,7 +114,7 @@ func TestOnlyOneShiftsVotesCountW2(t *testing.T) {
 	first, rival := f.newShift(1), f.newShift(2)
 	f.codes(f.b.Do(f.yeses(first, 0, 1)[0], f.yeses(rival, 1, 0)[0]), event.Done, event.TooLate)
 
-	// A restarted worker takes the floor, and the first life's vote on call 2 of lane 0 is void.
+	// A restarted worker takes the baton, and the first life's vote on call 2 of lane 0 is void.
 	second, unaware := f.newShift(3), f.newShift(4)
 	f.codes(f.b.Do(f.yeses(second, 0, 0)[0], f.yeses(first, 1, 0)[0]), event.Done, event.TooLate)
 	f.a.Receive(f.b)

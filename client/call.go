@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -154,9 +155,9 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	unknown := own && utf8.ValidString(call.From)
 	var problem string
 	switch {
-	case len(call.Key) > txn.MaxKeyBytes || txn.ReservedKey(call.Key) || !utf8.ValidString(call.Key):
+	case len(call.Key) > limit.KeyBytes || txn.ReservedKey(call.Key) || !utf8.ValidString(call.Key):
 		problem, unknown = fmt.Sprintf("a key has at most %d bytes of UTF-8, and starts with %q only if it is dated",
-			txn.MaxKeyBytes, txn.BrokerKeyPrefix), false
+			limit.KeyBytes, txn.BrokerKeyPrefix), false
 	case call.Timeout < 0 || call.Timeout > math.MaxUint32*time.Millisecond:
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size()+len(call.After) > maxRequestBytes:

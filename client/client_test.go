@@ -96,11 +96,11 @@ func sendInOrder(t *testing.T, n *testnet.Net, port *client.Client, wave int, fa
 	for _, fault := range faults {
 		for range wave {
 			p, err := sender.Send(n.Ctx, echo(strconv.Itoa(len(pending)+1)))
-			n.Check(err)
+			n.Must(err)
 			pending = append(pending, p)
 		}
 		_, err := pending[max(len(pending)-wave-1, 0)].Wait(n.Ctx)
-		n.Check(err)
+		n.Must(err)
 		fault()
 	}
 	for i, p := range pending {
@@ -108,13 +108,13 @@ func sendInOrder(t *testing.T, n *testnet.Net, port *client.Client, wave int, fa
 			t.Fatalf("call %d: %+v, %v", i+1, saved, err)
 		}
 	}
-	n.Check(<-followed)
+	n.Must(<-followed)
 }
 
 func TestOrderAndStreamsSurviveFailoverR7(t *testing.T) {
 	n, port := start(t)
 	signal := func(name string, signal syscall.Signal) func() {
-		return func() { n.Check(n.Process(name).Signal(signal)) }
+		return func() { n.Must(n.Process(name).Signal(signal)) }
 	}
 	sendInOrder(t, n, port, 500,
 		func() { n.Process("port.gateway0").Kill() },
@@ -145,14 +145,14 @@ func TestSenderStopsAPairAtItsFirstFailure(t *testing.T) {
 	var pending []*client.Pending
 	send := func(call client.Call) {
 		p, err := sender.Send(n.Ctx, call)
-		n.Check(err)
+		n.Must(err)
 		pending = append(pending, p)
 	}
 	wait := func(i int) error { _, err := pending[i].Wait(n.Ctx); return err }
 	send(echo("first"))
 	send(echo("decline"))
 	send(echo("in flight behind it"))
-	n.Check(wait(0))
+	n.Must(wait(0))
 	wantRefusal(t, wait(1), ferryv1.Cause_CAUSE_CONTRACT)
 	wantRefusal(t, wait(2), ferryv1.Cause_CAUSE_OUT_OF_ORDER)
 	send(echo("later"))
@@ -160,7 +160,7 @@ func TestSenderStopsAPairAtItsFirstFailure(t *testing.T) {
 	otherLane := echo("other lane")
 	otherLane.Lane = 1
 	send(otherLane)
-	n.Check(wait(4))
+	n.Must(wait(4))
 }
 
 func TestACallOutOfOrderKeepsItsKeyAndClaimsNothingR7(t *testing.T) {
@@ -181,7 +181,7 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	n, port := start(t)
 	stage := func(key string) ferryv1.Stage {
 		status, err := port.Lookup(n.Ctx, "desk", key)
-		n.Check(err)
+		n.Must(err)
 		return status.Stage
 	}
 	call := echo("decline")
@@ -200,7 +200,7 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	}
 
 	// The gateway is paused, so the attempt that goes out on the open stream is never answered.
-	n.Check(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
+	n.Must(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
 	call.Key = ""
 	if got := stage(refused()); got != ferryv1.Stage_STAGE_WITHDRAWN {
 		t.Errorf("a key with an attempt in doubt is %v", got)
@@ -210,7 +210,7 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	call = echo("fine")
 	call.Key = "earlier"
 	first, err := port.Send(n.Ctx, call)
-	n.Check(err)
+	n.Must(err)
 	call.Timeout = 30 * 24 * time.Hour
 	if again, err := port.Send(n.Ctx, call); err != nil || again.Index != first.Index || !again.Duplicate {
 		t.Errorf("resend: %+v, %v", again, err)
@@ -231,13 +231,13 @@ func TestGivingUpWithAnAttemptOutIsUnknown(t *testing.T) {
 	n, port := start(t)
 	control := n.Control("port")
 	_, err := port.Send(n.Ctx, echo("opens the stream"))
-	n.Check(err)
+	n.Must(err)
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
-	n.Check(err)
+	n.Must(err)
 	call := echo("in doubt")
 	call.Key = "k"
 	p, err := port.NewSender().Send(n.Ctx, call)
-	n.Check(err)
+	n.Must(err)
 	// Calls go out in order, so this refusal shows that the first has gone.
 	_, err = port.Send(n.Ctx, client.Call{From: "desk", To: "nonsense"})
 	wantRefusal(t, err, ferryv1.Cause_CAUSE_INVALID)
@@ -251,7 +251,7 @@ func TestGivingUpWithAnAttemptOutIsUnknown(t *testing.T) {
 	}
 
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
-	n.Check(err)
+	n.Must(err)
 	if saved, err := n.Client("port").Send(n.Ctx, call); err != nil || saved.Index != 2 {
 		t.Errorf("resend: %+v, %v", saved, err)
 	}
@@ -261,7 +261,7 @@ func TestWrongTokenOrKeySavesNothing(t *testing.T) {
 	n, _ := start(t)
 	gateways := n.Gateways("port")
 	stranger, err := client.New(client.Config{Gateways: gateways, Token: "wrong"})
-	n.Check(err)
+	n.Must(err)
 	defer stranger.Close()
 	for range 2 {
 		_, err = stranger.Send(n.Ctx, echo("a"))
@@ -274,7 +274,7 @@ func TestWrongTokenOrKeySavesNothing(t *testing.T) {
 	misled, err := client.New(client.Config{
 		Gateways: []client.Gateway{{Address: gateways[0].Address, Key: gateways[1].Key}}, Token: n.Token("port"),
 	})
-	n.Check(err)
+	n.Must(err)
 	defer misled.Close()
 	ctx, cancel := context.WithTimeout(n.Ctx, 300*time.Millisecond)
 	defer cancel()
@@ -291,7 +291,7 @@ func TestLocalRefusalOfAResentCallIsSettledByItsKeyR7(t *testing.T) {
 	call := echo("fine")
 	call.Key = "earlier"
 	first, err := port.Send(n.Ctx, call)
-	n.Check(err)
+	n.Must(err)
 	call.Timeout = -time.Second
 	if again, err := port.Send(n.Ctx, call); err != nil || again.Index != first.Index || !again.Duplicate {
 		t.Errorf("the resend of a saved call gave %v, %v", again, err)
@@ -310,14 +310,14 @@ func TestLocalRefusalOfAResentCallIsSettledByItsKeyR7(t *testing.T) {
 func TestACallIsFoundByItsIndex(t *testing.T) {
 	n, port := start(t)
 	sent, err := port.Call(n.Ctx, echo("tea"))
-	n.Check(err)
+	n.Must(err)
 	found, err := port.LookupIndex(n.Ctx, sent.Pair, sent.Index)
-	n.Check(err)
+	n.Must(err)
 	if found.Key != sent.Key || string(found.Result) != "tea" {
 		t.Errorf("index %d is %v, want %v", sent.Index, found, sent)
 	}
 	info, err := port.Info(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	if info.Ledger != "port" || info.Height < sent.SettledHeight {
 		t.Errorf("after a call settled at height %d, the gateway says %v", sent.SettledHeight, info)
 	}
@@ -326,15 +326,15 @@ func TestACallIsFoundByItsIndex(t *testing.T) {
 func TestAnOversizedAfterFailsOnlyItsOwnCall(t *testing.T) {
 	n, port := start(t)
 	_, err := n.Control("port").Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
-	n.Check(err)
+	n.Must(err)
 	neighbour, err := port.NewSender().Send(n.Ctx, echo("shares the stream"))
-	n.Check(err)
+	n.Must(err)
 	call := echo("bad")
 	call.After = strings.Repeat("k", 9<<20)
 	_, err = port.Send(n.Ctx, call)
 	wantRefusal(t, err, ferryv1.Cause_CAUSE_INVALID)
 	_, err = n.Control("port").Halt(n.Ctx, &simv1.HaltRequest{})
-	n.Check(err)
+	n.Must(err)
 	_, err = neighbour.Wait(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 }

@@ -17,17 +17,17 @@ import (
 func skew(n *testnet.Net, by time.Duration) {
 	for _, name := range []string{"port", "bank"} {
 		_, err := n.Control(name).SkewClock(n.Ctx, &simv1.SkewClockRequest{OffsetMs: by.Milliseconds()})
-		n.Check(err)
+		n.Must(err)
 	}
 }
 
 func TestAForgottenKeyRunsNothingAndItsCallIsStillFoundR7(t *testing.T) {
 	n, port := start(t, func(plan *netfile.LedgerPlan) { plan.KeyWindowS = 60 })
 	unsent, err := port.NewKey(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	call := echo("once")
 	first, err := port.Call(n.Ctx, call)
-	n.Check(err)
+	n.Must(err)
 	if call.Key = first.Key; !strings.HasPrefix(call.Key, "~t") {
 		t.Fatalf("the client made the key %q", call.Key)
 	}
@@ -39,7 +39,7 @@ func TestAForgottenKeyRunsNothingAndItsCallIsStillFoundR7(t *testing.T) {
 	}}}
 	n.Until("the key is forgotten", func() bool {
 		response, err := link.CallBatch(n.Ctx, resend)
-		n.Check(err)
+		n.Must(err)
 		answer := response.Answers[0]
 		if !answer.Duplicate &&
 			(answer.Fate != ferryv1.Fate_FATE_UNKNOWN || answer.Failure.Cause != ferryv1.Cause_CAUSE_FORGOTTEN) {
@@ -52,14 +52,14 @@ func TestAForgottenKeyRunsNothingAndItsCallIsStillFoundR7(t *testing.T) {
 		t.Errorf("the client's resend got %+v, %v", saved, err)
 	}
 	byKey, err := port.Lookup(n.Ctx, "desk", call.Key)
-	n.Check(err)
+	n.Must(err)
 	byIndex, err := port.LookupIndex(n.Ctx, first.Pair, first.Index)
-	n.Check(err)
+	n.Must(err)
 	if byKey.String() != first.String() || byIndex.String() != first.String() {
 		t.Errorf("the call was %v, and is %v by key and %v by index", first, byKey, byIndex)
 	}
 	_, err = port.Prove(n.Ctx, "desk", call.Key)
-	n.Check(err)
+	n.Must(err)
 
 	call.Key = unsent
 	_, sendErr := port.Send(n.Ctx, call)
@@ -68,7 +68,7 @@ func TestAForgottenKeyRunsNothingAndItsCallIsStillFoundR7(t *testing.T) {
 		t.Errorf("a key with no call gives %v, and withdrawn %v: want both unknown", sendErr, withdrawErr)
 	}
 	pairs, err := port.Pairs(n.Ctx, first.Pair)
-	if n.Check(err); pairs[0].Outbound != 1 {
+	if n.Must(err); pairs[0].Outbound != 1 {
 		t.Errorf("the pair has %d calls", pairs[0].Outbound)
 	}
 }
@@ -78,9 +78,9 @@ func TestKeysTakeTheirDateFromTheLedgersClockR7(t *testing.T) {
 	skew(n, 48*time.Hour)
 	// The gateway has then seen a block of the new time.
 	_, err := port.Withdraw(n.Ctx, "desk", "own")
-	n.Check(err)
+	n.Must(err)
 	status, err := port.Call(n.Ctx, echo("later"))
-	n.Check(err)
+	n.Must(err)
 	if dateMs, _ := txn.KeyDate(status.Key); dateMs > status.SavedUnixMs+1000 || dateMs < status.SavedUnixMs-30_000 {
 		t.Errorf("the key %q was saved at %d", status.Key, status.SavedUnixMs)
 	}

@@ -31,7 +31,7 @@ func TestSenderStopsAPairAtACallThatItRefusesItself(t *testing.T) {
 		sender, good := port.NewSender(), echo("good")
 		good.Lane = uint8(lane)
 		before, err := sender.Send(n.Ctx, good)
-		n.Check(err)
+		n.Must(err)
 		bad := good
 		spoil(&bad)
 		wantRefusal(t, sendAndWait(n.Ctx, sender, bad), ferryv1.Cause_CAUSE_INVALID)
@@ -46,14 +46,14 @@ func TestSenderWaitsOutBackpressureAfterAConflictR8(t *testing.T) {
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.Terms.PairCalls = 4 })
 	sender, call := port.NewSender(), echo("first")
 	call.Key = "used twice"
-	n.Check(sendAndWait(n.Ctx, sender, call))
+	n.Must(sendAndWait(n.Ctx, sender, call))
 	call.Payload = []byte("second")
 	wantRefusal(t, sendAndWait(n.Ctx, sender, call), ferryv1.Cause_CAUSE_CONFLICT)
 
 	var pending []*client.Pending
 	for range 24 {
 		p, err := sender.Send(n.Ctx, echo("later"))
-		n.Check(err)
+		n.Must(err)
 		pending = append(pending, p)
 	}
 	for i, p := range pending {

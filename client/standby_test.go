@@ -31,7 +31,7 @@ func TestASecondCopyStandsByAndTakesOverW2(t *testing.T) {
 	const waves, wave = 5, 200
 	servedBy := func() byte {
 		status, err := port.Await(n.Ctx, "desk", order(n, port, 0, wave))
-		if n.Check(err); status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
+		if n.Must(err); status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 			t.Fatalf("got %v", status)
 		}
 		return status.Result[0]
@@ -55,21 +55,21 @@ func TestVotesThroughAnotherGatewayDoNotSlowOffers(t *testing.T) {
 	n, port := start(t)
 	order(n, port, 0, backlog)
 	other, err := client.Dial(n.Gateways("bank")[1], n.Token("bank"))
-	n.Check(err)
+	n.Must(err)
 	defer other.Close()
 	offers, err := n.Link("bank", n.Token("bank")).Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
-	n.Check(err)
+	n.Must(err)
 	defer offers.Close()
 	for last, requests := uint64(0), 0; last < backlog; {
 		res, err := offers.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, run := range res.Runs {
 			ballot := &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}
 			for _, offer := range run.Offers {
 				last, ballot.Votes = offer.Index, append(ballot.Votes, &ferryv1.Vote{Index: offer.Index})
 			}
 			_, err := other.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{ballot}})
-			n.Check(err)
+			n.Must(err)
 			if requests++; requests > 5 {
 				t.Fatalf("%d runs have offered only %d calls", requests, last)
 			}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // Worker serves the calls to a service whose contract is "worker". Vote, Commit and the votes' Release
@@ -171,7 +171,7 @@ func (w *work) answer(res *ferryv1.OffersResponse) error {
 				size += proto.Size(ballot)
 			}
 			// One byte over the limit says as much as the whole, and fits a request.
-			result := v.Result[:min(len(v.Result), txn.MaxPayloadBytes+1)]
+			result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
 			ballot.Votes = append(ballot.Votes,
 				&ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
 			size += len(result) + callOverheadBytes

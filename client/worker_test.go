@@ -71,10 +71,10 @@ func TestWorkerResumesWithNothingLostOrRepeated(t *testing.T) {
 			last, err = sender.Send(n.Ctx, client.Call{
 				From: "desk", To: "bank/clerk", Lane: uint8(i % lanes), Payload: fmt.Append(nil, i/lanes+1),
 			})
-			n.Check(err)
+			n.Must(err)
 		}
 		_, err := last.Wait(n.Ctx)
-		n.Check(err)
+		n.Must(err)
 		n.Revive(fmt.Sprint("bank.gateway", w%2))
 	}
 	if err := <-stopped; !errors.Is(err, errDone) {
@@ -117,10 +117,10 @@ func order(n *testnet.Net, port *client.Client, lane uint8, count int) client.Sa
 	for range count {
 		var err error
 		last, err = sender.Send(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Lane: lane})
-		n.Check(err)
+		n.Must(err)
 	}
 	saved, err := last.Wait(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	n.Until("the calls have arrived", func() bool {
 		pairs, err := bank.Pairs(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: uint32(lane)})
 		return err == nil && pairs[0].Received >= saved.Index
@@ -130,7 +130,7 @@ func order(n *testnet.Net, port *client.Client, lane uint8, count int) client.Sa
 
 func executed(n *testnet.Net, port *client.Client, call client.Saved) bool {
 	status, err := port.Await(n.Ctx, "desk", call)
-	n.Check(err)
+	n.Must(err)
 	return status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED
 }
 
@@ -166,7 +166,7 @@ func TestAnOversizedResultFailsOnlyItsCall(t *testing.T) {
 	}})
 	left := 2 * len(sizes)
 	for res, err := range port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{}) {
-		n.Check(err)
+		n.Must(err)
 		for _, o := range res.Outcomes {
 			want := ferryv1.Reason_REASON_UNSPECIFIED
 			if o.Pair.Lane == 1 {
@@ -213,25 +213,25 @@ func TestARestartedWorkerPromisesNothingTwiceW2(t *testing.T) {
 	// The first life's vote is in a block that is not final when the second begins.
 	bank := n.Link("bank", n.Token("bank"))
 	offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
-	n.Check(err)
+	n.Must(err)
 	var ballot *ferryv1.Ballot
 	for ballot == nil {
 		res, err := offers.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, run := range res.Runs {
 			if run.Pair.Lane == 0 {
 				ballot = &ferryv1.Ballot{Pair: run.Pair, Round: run.Round, Votes: []*ferryv1.Vote{{Index: 1}}}
 			}
 		}
 	}
-	n.Check(offers.Close())
+	n.Must(offers.Close())
 	voted := make(chan error)
 	go func() {
 		_, err := bank.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{ballot}})
 		voted <- err
 	}()
 	stop := serve(t, n, next)
-	n.Check(<-voted)
+	n.Must(<-voted)
 	if a, b := executed(n, port, first), executed(n, port, second); a == b {
 		t.Errorf("of one item, the first call got it: %t, and the second: %t", a, b)
 	}

@@ -4,9 +4,9 @@
  * A copy may start again at any moment, and its votes reach the ledger late. Any call may expire. The worker
  * accepts a pair's second call only if it accepted the first, as when the first opens an account.
  *
- * mutant NO_FLOOR: every shift's votes count.
- * mutant STALE_TAKEOVER: a shift takes the floor whatever has happened since it began.
- * mutant KEEP_VOTES: taking the floor leaves the standing votes.
+ * mutant NO_BATON: every shift's votes count.
+ * mutant STALE_TAKEOVER: a shift takes the baton whatever has happened since it began.
+ * mutant KEEP_VOTES: taking the baton leaves the standing votes.
  * mutant NO_ROUNDS: an expiry leaves the pair's later votes.
  */
 #define STOCK 2
@@ -20,8 +20,8 @@
 #define pairOf(call) ((call) / 2)
 #define isNext(call) (!decided[call] && ((call) != 1 || decided[0]))
 
-/* The ledger. The floor is a shift's name, and names start at 1. */
-byte vote[CALLS], round[2], floor, version, sold;
+/* The ledger. The baton is a shift's name, and names start at 1. */
+byte vote[CALLS], round[2], baton, version, sold;
 bool decided[CALLS], executed[CALLS];
 
 typedef Copy {
@@ -71,27 +71,27 @@ inline learn(c) {
 }
 
 #ifdef STALE_TAKEOVER
-#define mayTakeFloor true
+#define mayTakeBaton true
 #else
-#define mayTakeFloor (fromVersion == version)
+#define mayTakeBaton (fromVersion == version)
 #endif
 
 inline count(c) {
   sent[c] ? fromShift, fromVersion, onCall, inRound, answer;
-#ifndef NO_FLOOR
+#ifndef NO_BATON
   if
-  :: fromShift != floor && mayTakeFloor ->
-     floor = fromShift; version++;
+  :: fromShift != baton && mayTakeBaton ->
+     baton = fromShift; version++;
 #ifndef KEEP_VOTES
      vote[0] = NONE; vote[1] = NONE; vote[2] = NONE
 #endif
   :: else
   fi;
 #else
-  floor = fromShift;
+  baton = fromShift;
 #endif
   if
-  :: fromShift == floor && inRound == round[pairOf(onCall)] && !decided[onCall] && vote[onCall] == NONE -> vote[onCall] = answer
+  :: fromShift == baton && inRound == round[pairOf(onCall)] && !decided[onCall] && vote[onCall] == NONE -> vote[onCall] = answer
   :: else
   fi;
   fromShift = 0; fromVersion = 0; onCall = 0; inRound = 0; answer = 0

@@ -139,7 +139,7 @@ func workers(w *world) {
 			Index: index, Round: shift.Round(status.Round), Accept: accept, Body: []byte(result),
 		}
 	}
-	first, rival := w.b.View().Floor("worker").Begin(2), w.b.View().Floor("worker").Begin(4)
+	first, rival := w.b.View().Baton("worker").Begin(2), w.b.View().Baton("worker").Begin(4)
 	oversized := vote(first, 3, true, "")
 	oversized.Oversized = true
 	w.do(w.b, vote(first, 2, false, "no"), vote(first, 2, true, "yes"), vote(rival, 1, true, "mine"),
@@ -147,7 +147,7 @@ func workers(w *world) {
 	w.do(w.b, vote(first, 1, true, "yes"), oversized, vote(first, 4, true, "void"))
 	w.do(w.a, about(txn.Cancel, jobs[4]))
 	w.carry(1)
-	second := w.b.View().Floor("worker").Begin(6)
+	second := w.b.View().Baton("worker").Begin(6)
 	w.do(w.b, vote(second, 1, true, "late"), vote(second, 6, true, "expires"), vote(second, 7, true, "void"))
 	w.pass(20 * time.Second)
 	w.do(w.b, vote(second, 4, true, "again"), vote(first, 7, true, "stale"))

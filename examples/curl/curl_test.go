@@ -40,7 +40,7 @@ func TestScript(t *testing.T) {
 	for line := range strings.Lines(string(output)) {
 		if strings.HasPrefix(line, "{") {
 			answers = append(answers, answer{})
-			n.Check(json.Unmarshal([]byte(line), &answers[len(answers)-1]))
+			n.Must(json.Unmarshal([]byte(line), &answers[len(answers)-1]))
 		}
 	}
 	if len(answers) != 4 {

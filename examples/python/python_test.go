@@ -25,16 +25,16 @@ func TestMain(m *testing.M) { testnet.Main(m, nil) }
 // startPostgres runs a server of the test's own, on a socket only, and returns its connection string.
 func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
 	dir, err := os.MkdirTemp("", "ferry-postgres")
-	n.Check(err)
+	n.Must(err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	attributes := &syscall.SysProcAttr{}
 	if os.Geteuid() == 0 {
 		// The server refuses to run as root.
 		owner, err := user.Lookup("postgres")
-		n.Check(err)
+		n.Must(err)
 		uid, _ := strconv.Atoi(owner.Uid)
 		gid, _ := strconv.Atoi(owner.Gid)
-		n.Check(os.Chown(dir, uid, gid))
+		n.Must(os.Chown(dir, uid, gid))
 		attributes.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 	}
 	command := func(name string, args ...string) *exec.Cmd {
@@ -47,7 +47,7 @@ func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
 	server := command("postgres", "-k", dir, "-c", "listen_addresses=")
-	n.Check(server.Start())
+	n.Must(server.Start())
 	t.Cleanup(func() { _, _ = server.Process.Signal(syscall.SIGINT), server.Wait() })
 	database := fmt.Sprintf("host=%s user=ferry dbname=postgres", dir)
 	n.Until("PostgreSQL serves", func() bool {
@@ -76,7 +76,7 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 		cmd := exec.Command(python, "-B", script, n.Gateways(ledger)[0].Address,
 			n.Layout.Certificate(ledger+".gateway0"), n.Layout.Token(ledger, netfile.AppToken), database)
 		cmd.Stderr = t.Output()
-		n.Check(cmd.Start())
+		n.Must(cmd.Start())
 		kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
 		t.Cleanup(kill)
 		return kill

@@ -35,18 +35,18 @@ func TestCallerAndWorker(t *testing.T) {
 	stateFile := filepath.Join(t.TempDir(), "cleared.json")
 	startWorker := func() (kill func()) {
 		worker := node("dist/worker.js", "customs", stateFile)
-		n.Check(worker.Start())
+		n.Must(worker.Start())
 		return func() { _, _ = worker.Process.Kill(), worker.Wait() }
 	}
 	declare := func(shipment, tonnes, index, verdict string) {
 		t.Helper()
 		output, err := node("dist/caller.js", "port", shipment, tonnes).Output()
-		n.Check(err)
+		n.Must(err)
 		var outcome struct {
 			Index, Verdict string
 			JSON           struct{ Cleared string }
 		}
-		n.Check(json.Unmarshal(output, &outcome))
+		n.Must(json.Unmarshal(output, &outcome))
 		if outcome.Index != index || outcome.Verdict != verdict ||
 			(outcome.JSON.Cleared == shipment) != (verdict == "VERDICT_EXECUTED") {
 			t.Errorf("shipment %s: %s", shipment, output)
@@ -87,7 +87,7 @@ func TestCallerAndWorker(t *testing.T) {
 			return err
 		})
 	}
-	if n.Check(calling.Wait()); executed.Load() != 32 {
+	if n.Must(calling.Wait()); executed.Load() != 32 {
 		t.Errorf("%d shipments were cleared, want 32", executed.Load())
 	}
 }

@@ -28,7 +28,7 @@ func startWorker(n *testnet.Net, path string) (kill func()) {
 	worker := exec.CommandContext(n.Ctx, os.Args[0], "-network", n.Layout.File,
 		"-token", n.Layout.Token("port", netfile.AppToken), "-db", path)
 	worker.Env, worker.Stderr = append(os.Environ(), asWorker+"=1"), os.Stderr
-	n.Check(worker.Start())
+	n.Must(worker.Start())
 	return func() { _, _ = worker.Process.Kill(), worker.Wait() }
 }
 
@@ -41,7 +41,7 @@ func TestTwoCopiesAndTheirRestartsOversellNothing(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("bank"), port)
 	path := filepath.Join(t.TempDir(), "warehouse.db")
 	w, _, err := openWarehouse(n.Ctx, path, stock)
-	n.Check(err)
+	n.Must(err)
 	defer w.db.Close()
 	kills := [2]func(){startWorker(n, path), startWorker(n, path)}
 	defer func() { kills[0](); kills[1]() }()
@@ -54,7 +54,7 @@ func TestTwoCopiesAndTheirRestartsOversellNothing(t *testing.T) {
 			pending, err := sender.Send(n.Ctx, client.Call{
 				From: "echo", To: "port/warehouse", Lane: lane, Payload: []byte(`{"shipment": "s", "pallets": 1}`),
 			})
-			n.Check(err)
+			n.Must(err)
 			orders = append(orders, pending)
 		}
 		n.Until("the wave has arrived", func() bool {
@@ -68,15 +68,15 @@ func TestTwoCopiesAndTheirRestartsOversellNothing(t *testing.T) {
 	executed := 0
 	for _, pending := range orders {
 		saved, err := pending.Wait(n.Ctx)
-		n.Check(err)
+		n.Must(err)
 		status, err := bank.Await(n.Ctx, "echo", saved)
-		if n.Check(err); status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+		if n.Must(err); status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
 			executed++
 		}
 	}
 	var count, left int
 	n.Until("the workers have committed all", func() bool {
-		n.Check(w.db.QueryRow(`SELECT (SELECT count(*) FROM shipped), stock FROM state`).Scan(&count, &left))
+		n.Must(w.db.QueryRow(`SELECT (SELECT count(*) FROM shipped), stock FROM state`).Scan(&count, &left))
 		return count >= executed
 	})
 	if executed != stock || count != stock || left != 0 {
@@ -90,10 +90,10 @@ func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("bank"), testnet.Ledger("port", [2]string{"warehouse", "worker"}))
 	path := filepath.Join(t.TempDir(), "warehouse.db")
 	w, _, err := openWarehouse(n.Ctx, path, stock)
-	n.Check(err)
+	n.Must(err)
 	defer w.db.Close()
 	shipped := func() (count int) {
-		n.Check(w.db.QueryRow(`SELECT count(*) FROM shipped`).Scan(&count))
+		n.Must(w.db.QueryRow(`SELECT count(*) FROM shipped`).Scan(&count))
 		return count
 	}
 	start := func() (kill func()) { return startWorker(n, path) }
@@ -106,10 +106,10 @@ func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 		for end := sent + wave; sent < end; sent++ {
 			payload := fmt.Appendf(nil, `{"shipment": "%d", "pallets": 1}`, sent+1)
 			pending, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "port/warehouse", Payload: payload})
-			n.Check(err)
+			n.Must(err)
 			if sent%100 == 0 {
 				_, err = pending.Wait(n.Ctx)
-				n.Check(err)
+				n.Must(err)
 			}
 		}
 		n.Until("the worker ships", func() bool { return shipped() > before })
@@ -119,7 +119,7 @@ func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 
 	index := uint64(0)
 	for res, err := range bank.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{}) {
-		n.Check(err)
+		n.Must(err)
 		for _, o := range res.Outcomes {
 			if index++; o.Index != index || (o.Verdict == ferryv1.Verdict_VERDICT_EXECUTED) != (index <= stock) {
 				t.Fatalf("outcome %d with a stock of %d: %v", index, stock, o)
@@ -132,19 +132,19 @@ func TestKilledWorkerShipsEachOrderOnce(t *testing.T) {
 	n.Until("the worker has committed all", func() bool { return shipped() >= stock })
 
 	rows, err := w.db.Query(`SELECT call, shipment FROM shipped ORDER BY rowid`)
-	n.Check(err)
+	n.Must(err)
 	defer rows.Close()
 	count, left := 0, -1
 	for rows.Next() {
 		var call int
 		var shipment string
-		n.Check(rows.Scan(&call, &shipment))
+		n.Must(rows.Scan(&call, &shipment))
 		if count++; call != count || shipment != strconv.Itoa(count) {
 			t.Fatalf("row %d is call %d, shipment %s", count, call, shipment)
 		}
 	}
-	n.Check(rows.Err())
-	n.Check(w.db.QueryRow(`SELECT stock FROM state`).Scan(&left))
+	n.Must(rows.Err())
+	n.Must(w.db.QueryRow(`SELECT stock FROM state`).Scan(&left))
 	if count != stock || left != 0 {
 		t.Errorf("shipped %d of %d pallets, and %d are left", count, stock, left)
 	}

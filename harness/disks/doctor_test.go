@@ -15,12 +15,12 @@ import (
 func TestDoctorAndTheMetricsNameAFullDiskBeforeAFillingOne(t *testing.T) {
 	n := start(t)
 	in, err := inspect.Open(n.Network, n.Layout)
-	n.Check(err)
+	n.Must(err)
 	defer in.Close()
 	diagnoses := func(want string) {
 		n.Until("doctor finds "+want, func() bool {
 			diagnosis, _, err := in.Diagnose(n.Ctx)
-			n.Check(err)
+			n.Must(err)
 			var found string
 			for _, f := range diagnosis.Findings {
 				found += fmt.Sprintf("%s: %s; ", f.Kind, f.Subject)
@@ -30,22 +30,22 @@ func TestDoctorAndTheMetricsNameAFullDiskBeforeAFillingOne(t *testing.T) {
 	}
 	filling := filepath.Join(n.Layout.NodeData("port.node0"), "ledger", fillingMarker)
 	full := filepath.Join(n.Layout.NodeData("port.node1"), "ledger", shortMarker)
-	n.Check(os.WriteFile(filling, nil, 0o600))
-	n.Check(os.WriteFile(full, nil, 0o600))
+	n.Must(os.WriteFile(filling, nil, 0o600))
+	n.Must(os.WriteFile(full, nil, 0o600))
 	diagnoses("full disk: port.node1; filling disk: port.node0; ")
 
 	response, err := http.Get("http://" + n.Process("port.node0").Telemetry() + "/metrics")
-	n.Check(err)
+	n.Must(err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	n.Check(err)
+	n.Must(err)
 	for _, want := range []string{`troubles{kind="filling_disk"} 1`, `troubles{kind="full_disk"} 0`} {
 		if !strings.Contains(string(metrics), "ferry_ledger_"+want) {
 			t.Errorf("the metrics lack %s", want)
 		}
 	}
 
-	n.Check(os.Remove(filling))
-	n.Check(os.Remove(full))
+	n.Must(os.Remove(filling))
+	n.Must(os.Remove(full))
 	diagnoses("")
 }

@@ -77,13 +77,13 @@ func TestAValidatorExitsWhicheverWriteFails(t *testing.T) {
 				dir = filepath.Dir(n.Layout.Watermark(name))
 			}
 			marker := filepath.Join(dir, filepath.Dir(file), failMarker)
-			n.Check(os.WriteFile(marker+".new", []byte(filepath.Base(file)), 0o600))
-			n.Check(os.Rename(marker+".new", marker))
+			n.Must(os.WriteFile(marker+".new", []byte(filepath.Base(file)), 0o600))
+			n.Must(os.Rename(marker+".new", marker))
 			markers = append(markers, marker)
 			mustFail(t, n, name, "no space left on device")
 		}
 		for at, name := range failing {
-			n.Check(os.Remove(markers[at]))
+			n.Must(os.Remove(markers[at]))
 			n.Revive(name)
 		}
 		mustExecute(t, n, file, uint64(i+2))
@@ -100,7 +100,7 @@ func signing(t *testing.T, n *testnet.Net, asked int) uint64 {
 
 func ready(n *testnet.Net, name string) bool {
 	response, err := http.Get("http://" + n.Process(name).Telemetry() + "/readyz")
-	n.Check(err)
+	n.Must(err)
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK
 }
@@ -112,12 +112,12 @@ func TestAValidatorStuckInASyncStopsCountingAndThenRecovers(t *testing.T) {
 	n.Until("all four sign", func() bool { return signing(t, n, 0) == 4 })
 
 	marker := filepath.Join(n.Layout.NodeData(stuck), "ledger", hangMarker)
-	n.Check(os.WriteFile(marker, nil, 0o600))
+	n.Must(os.WriteFile(marker, nil, 0o600))
 	n.Until("its peers count three signers", func() bool { return signing(t, n, 0) == 3 })
 	n.Until("it is not ready", func() bool { return !ready(n, stuck) })
 	mustExecute(t, n, "meanwhile", 2)
 
-	n.Check(os.Remove(marker))
+	n.Must(os.Remove(marker))
 	n.Until("it signs again by itself", func() bool { return signing(t, n, 0) == 4 && ready(n, stuck) })
 	n.Process("port.node3").Kill()
 	mustExecute(t, n, "after", 3)
@@ -138,9 +138,9 @@ func TestNodesWhoseStoresAreDeletedConfirmNothingMore(t *testing.T) {
 		},
 	} {
 		name := fmt.Sprint("port.node", i)
-		n.Check(remove(store(name)))
+		n.Must(remove(store(name)))
 		mustFail(t, n, name, "deleted or replaced under the running node")
-		n.Check(os.RemoveAll(n.Layout.NodeData(name)))
+		n.Must(os.RemoveAll(n.Layout.NodeData(name)))
 		n.Revive(name)
 		n.Until("all four sign again", func() bool { return signing(t, n, 3) == 4 && ready(n, name) })
 	}

@@ -47,7 +47,7 @@ func TestHistorySurvivesReplacingEveryValidatorUnderLoadWithNoArchive(t *testing
 		n.Until("more calls settle", func() bool { return settled.Load() >= wanted })
 		n.Process(node.Name).Kill()
 		keys := n.Layout.ProcessKeys(node.Name)
-		n.Check(errors.Join(os.RemoveAll(n.Layout.NodeData(node.Name)),
+		n.Must(errors.Join(os.RemoveAll(n.Layout.NodeData(node.Name)),
 			os.Remove(filepath.Join(keys, "watermark")), os.Remove(filepath.Join(keys, "last-signed"))))
 		n.Revive(node.Name)
 		nodes = append(nodes, dialNode(t, n, i))
@@ -57,13 +57,13 @@ func TestHistorySurvivesReplacingEveryValidatorUnderLoadWithNoArchive(t *testing
 		})
 	}
 	enough.Store(true)
-	n.Check(load.Wait())
+	n.Must(load.Wait())
 
 	stream, err := n.Link("port", n.Token("port")).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
+	n.Must(err)
 	for index := uint64(0); index < uint64(sent.Load()); {
 		response, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, outcome := range response.Outcomes {
 			if index++; outcome.Index != index || string(outcome.Result) != outcome.Key {
 				t.Fatalf("outcome %d of the stream is %v", index, outcome)
@@ -78,12 +78,12 @@ func TestHistorySurvivesReplacingEveryValidatorUnderLoadWithNoArchive(t *testing
 // dialNode returns a client of one of port's nodes alone.
 func dialNode(t *testing.T, n *testnet.Net, node int) *ledger.Client {
 	key, err := identity.LoadKey(n.Layout.AdminKey("port"))
-	n.Check(err)
+	n.Must(err)
 	c, err := ledger.Dial(ledger.Config{
 		Network: n.Network.Name, Name: "port", Key: key, Logger: slog.New(slog.DiscardHandler),
 		Nodes: ledger.NodesOf(n.Network.Ledger("port"))[node : node+1],
 	})
-	n.Check(err)
+	n.Must(err)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -95,12 +95,12 @@ func checkProof(t *testing.T, n *testnet.Net, node *ledger.Client, outcome *ferr
 		return info.GetHeight() >= height
 	})
 	exported, err := proof.Export(n.Ctx, node, "echo", outcome.Key)
-	n.Check(err)
+	n.Must(err)
 	trusted := proof.Trust{
 		Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root,
 	}
 	proven, err := proof.Verify(attest.NewVerifiers(), trusted, exported)
-	n.Check(err)
+	n.Must(err)
 	if proven.Index != outcome.Index || proven.Height != height || !proven.Sent([]byte(outcome.Key)) {
 		t.Fatalf("%v is proven as %+v", outcome, proven)
 	}

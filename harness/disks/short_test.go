@@ -19,22 +19,22 @@ func TestALedgerShortOfDiskRefusesNewCallsAndFinishesSavedOnes(t *testing.T) {
 	n.Process("relay-0").Kill()
 	for i := range saved {
 		_, err := app.Send(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint("saved-", i)})
-		n.Check(err)
+		n.Must(err)
 	}
 	var markers []string
 	for _, node := range n.Network.Ledger("port").Nodes {
 		markers = append(markers, filepath.Join(n.Layout.NodeData(node.Name), "ledger", shortMarker))
-		n.Check(os.WriteFile(markers[len(markers)-1], nil, 0o600))
+		n.Must(os.WriteFile(markers[len(markers)-1], nil, 0o600))
 	}
 	// Each of these takes a block, so any that was proposed before the disks ran short has passed.
 	for i := range 3 {
 		_, err := app.Withdraw(n.Ctx, "echo", fmt.Sprint("unused-", i))
-		n.Check(err)
+		n.Must(err)
 	}
 	checkRefused := func() {
 		response, err := link.CallBatch(n.Ctx,
 			&ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{{From: "echo", To: "bank/echo", Key: "new"}}})
-		n.Check(err)
+		n.Must(err)
 		if answer := response.Answers[0]; answer.Fate != ferryv1.Fate_FATE_REFUSED ||
 			answer.Failure.Cause != ferryv1.Cause_CAUSE_BACKPRESSURE ||
 			!strings.Contains(answer.Failure.Message, "short of disk space") {
@@ -59,7 +59,7 @@ func TestALedgerShortOfDiskRefusesNewCallsAndFinishesSavedOnes(t *testing.T) {
 	checkRefused()
 
 	for _, marker := range markers {
-		n.Check(os.Remove(marker))
+		n.Must(os.Remove(marker))
 	}
 	status, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: "new"})
 	if status.GetIndex() != saved+1 || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {

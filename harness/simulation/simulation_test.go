@@ -78,7 +78,7 @@ var mustSee = []string{
 	"outcome waived",
 	"HOLD_NOT_READY", "HOLD_WORKER", "HOLD_UNACKED", "HOLD_HANDLER", "rotation", "terms raised",
 	"service registered again",
-	"worker restarts", "second worker starts", "worker loses the floor", "call given up for a late worker",
+	"worker restarts", "second worker starts", "worker loses the baton", "call given up for a late worker",
 	"freeze", "thaw", "evidence is replayed after a thaw",
 	"sweep doubts a head", "ledger is restored from a backup", "liar invents", "liar overfills a window",
 	"liar acks another link",

@@ -91,11 +91,11 @@ func foldWork(state []byte, index uint64, payload []byte) []byte {
 func seatOf(result []byte) uint64 { return binary.LittleEndian.Uint64(result[workDigestBytes:]) }
 
 func (w *worker) work(d *desk) {
-	if floor := w.finalized().Floor(workerService); !w.begun || !floor.Admits(w.shift) {
+	if baton := w.finalized().Baton(workerService); !w.begun || !baton.Admits(w.shift) {
 		if w.begun {
-			w.seen["worker loses the floor"]++
+			w.seen["worker loses the baton"]++
 		}
-		w.shift, w.begun, w.open = floor.Begin(w.Uint32()), true, map[contract.Pair]*ballots{}
+		w.shift, w.begun, w.open = baton.Begin(w.Uint32()), true, map[contract.Pair]*ballots{}
 	}
 	// Gateways offer pairs in no fixed order.
 	for _, i := range w.Perm(len(d.pairs)) {
@@ -121,7 +121,7 @@ func (w *worker) freeSeat(d *desk) (seat uint64) {
 
 func (w *worker) vote(d *desk, pair contract.Pair) {
 	status, calls, err := w.finalized().Inbox(pairName(pair), 0, 1000)
-	if w.must(err); status.GetAwaitsAck() && w.finalized().Floor(workerService).Holder != w.shift {
+	if w.must(err); status.GetAwaitsAck() && w.finalized().Baton(workerService).Holder != w.shift {
 		return
 	}
 	open := w.open[pair]

@@ -19,15 +19,15 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 	setToken(n, "desk-only", "desk")
 	desk := n.Link("port", "desk-only")
 	theirs, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("a"), Wait: true})
-	n.Check(err)
+	n.Must(err)
 
 	second := func(_ any, err error) error { return err }
 	outcomes, err := desk.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Services: []string{"desk", "echo"}})
-	n.Check(err)
+	n.Must(err)
 	offers, err := desk.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
-	n.Check(err)
+	n.Must(err)
 	verdicts, err := desk.Verdicts(n.Ctx, &ferryv1.VerdictsRequest{Service: "clerk"})
-	n.Check(err)
+	n.Must(err)
 	incoming := &ferryv1.Pair{From: "bank/desk", To: "port/clerk"}
 	for name, err := range map[string]error{
 		"call": second(desk.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("b")})),
@@ -54,9 +54,9 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 
 	// With one service, the token need not name it, and its stream skips the other's earlier outcome.
 	_, err = desk.Call(n.Ctx, &ferryv1.CallRequest{Call: &ferryv1.Call{To: "bank/echo", Key: "mine"}})
-	n.Check(err)
+	n.Must(err)
 	outcomes, err = desk.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
+	n.Must(err)
 	if got := take(n, outcomes, 1)[0]; got.Key != "mine" || got.Pair.From != "port/desk" {
 		t.Errorf("first outcome: %v", got.Outcome)
 	}
@@ -72,17 +72,17 @@ func TestOpenStreamsFollowTheToken(t *testing.T) {
 	link := n.Link("port", "app2")
 	open := func() (outcomesEnd, callsEnd func() error) {
 		outcomes, err := link.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-		n.Check(err)
+		n.Must(err)
 		calls, err := link.CallStream(n.Ctx)
-		n.Check(err)
+		n.Must(err)
 		_, err = outcomes.Receive()
-		n.Check(err)
+		n.Must(err)
 		_, err = calls.Receive()
-		n.Check(err)
+		n.Must(err)
 		return func() error { return drain(outcomes.Receive) }, func() error { return drain(calls.Receive) }
 	}
 	bystander, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
+	n.Must(err)
 
 	outcomesEnd, callsEnd := open()
 	setToken(n, "app2", "desk")
@@ -97,7 +97,7 @@ func TestOpenStreamsFollowTheToken(t *testing.T) {
 	}
 
 	_, err = port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("a")})
-	n.Check(err)
+	n.Must(err)
 	if got := take(n, bystander, 1)[0]; got.Key != "a" {
 		t.Errorf("another token's stream gave %v", got.Outcome)
 	}

@@ -21,7 +21,7 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 	app := n.Client("port")
 	call := func(key string, payload []byte) {
 		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: key, Payload: payload})
-		n.Check(err)
+		n.Must(err)
 	}
 	// The store frees whole files, and compresses them, so the results are noise that fills the first one.
 	const large = 80
@@ -39,7 +39,7 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 
 	heard := 0
 	for res, err := range app.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{}) {
-		if n.Check(err); heard == 0 && len(res.Outcomes) > 0 && string(res.Outcomes[0].Result) != "hello" {
+		if n.Must(err); heard == 0 && len(res.Outcomes) > 0 && string(res.Outcomes[0].Result) != "hello" {
 			t.Errorf("the first outcome is %v", res.Outcomes[0])
 		}
 		if heard += len(res.Outcomes); heard == 1+large {
@@ -47,30 +47,30 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 		}
 	}
 	status, err := app.Lookup(n.Ctx, "echo", "first")
-	if n.Check(err); string(status.Result) != "hello" {
+	if n.Must(err); string(status.Result) != "hello" {
 		t.Errorf("the first call is %v", status)
 	}
 	_, err = app.Prove(n.Ctx, "echo", "first")
-	n.Check(err)
+	n.Must(err)
 
 	// With the archive down, a node starts, new calls settle, and a quiet service reads nothing old.
-	n.Check(os.Rename(filepath.Join(dir, "port"), filepath.Join(dir, "lost")))
-	n.Check(os.Rename(dir, dir+".down"))
+	n.Must(os.Rename(filepath.Join(dir, "port"), filepath.Join(dir, "lost")))
+	n.Must(os.Rename(dir, dir+".down"))
 	n.Revive("port.node0")
 	call("during", nil)
 	if calls := listAll(n, port, &ferryv1.ListCallsRequest{Service: "desk"}); len(calls) != 0 {
 		t.Errorf("a quiet service has the calls %v", calls)
 	}
 	quiet, err := port.Verdicts(n.Ctx, &ferryv1.VerdictsRequest{Service: "clerk"})
-	n.Check(err)
+	n.Must(err)
 	for passed := uint64(0); passed <= status.SettledHeight; {
 		res, err := quiet.Receive()
-		n.Check(err)
+		n.Must(err)
 		passed = res.Height
 	}
 	oldReads := func() (errs []error) {
 		stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-		n.Check(err)
+		n.Must(err)
 		_, errList := port.ListCalls(n.Ctx, &ferryv1.ListCallsRequest{Service: "echo"})
 		_, errProve := port.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "first"})
 		_, errLookup := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: "first"})
@@ -81,7 +81,7 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 	}
 
 	// It comes back without the ledger's objects.
-	n.Check(os.Rename(dir+".down", dir))
+	n.Must(os.Rename(dir+".down", dir))
 	_, errWithdraw := port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "first"})
 	_, errCancel := port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "first"})
 	_, errCall := port.Call(n.Ctx, &ferryv1.CallRequest{

@@ -21,7 +21,7 @@ import (
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpc"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // bed is two real ledgers with 100 ms blocks, roomy enough not to be the limit for small calls.
@@ -34,7 +34,7 @@ type bed struct {
 
 // eachSize runs a benchmark with small payloads and with the largest. An op is one call.
 func eachSize(b *testing.B, run func(*bed)) {
-	for _, size := range []int{100, txn.MaxPayloadBytes} {
+	for _, size := range []int{100, limit.PayloadBytes} {
 		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
 			n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS, l.BlockSteps, l.BlockMiB = 100, 200_000, 64 })
 			b.SetBytes(int64(size))
@@ -70,7 +70,7 @@ func (d *bed) share(callers, step int, do func(first, count int) error) {
 			return err
 		})
 	}
-	d.Check(group.Wait())
+	d.Must(group.Wait())
 }
 
 // fit is how many calls, up to most, have this many bytes between them.
@@ -83,10 +83,10 @@ func (d *bed) stream(to string, count int) {
 	for i := range count {
 		var err error
 		last, err = sender.Send(d.Ctx, client.Call{From: "echo", To: to, Key: strconv.Itoa(i), Payload: d.payload})
-		d.Check(err)
+		d.Must(err)
 	}
 	saved, err := last.Wait(d.Ctx)
-	if d.Check(err); saved.Index != uint64(count) {
+	if d.Must(err); saved.Index != uint64(count) {
 		d.b.Fatalf("the last of %d calls has index %d", count, saved.Index)
 	}
 }
@@ -114,7 +114,7 @@ func (d *bed) wantEcho(position int, key string, index uint64, verdict ferryv1.V
 func (d *bed) settle(count int) {
 	d.stream("bank/echo", count)
 	_, err := d.port.Lookup(d.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: strconv.Itoa(count - 1), Wait: true})
-	d.Check(err)
+	d.Must(err)
 }
 
 func (d *bed) jsonLink() ferryv1connect.GatewayServiceClient {
@@ -129,11 +129,11 @@ func (d *bed) jsonLink() ferryv1connect.GatewayServiceClient {
 			}
 		}},
 	})
-	d.Check(err)
+	d.Must(err)
 	d.b.Cleanup(link.Close)
 	service := ferryv1connect.NewGatewayServiceClient(link.Client)
 	_, err = service.Info(d.Ctx, &ferryv1.InfoRequest{})
-	d.Check(err)
+	d.Must(err)
 	return service
 }
 
@@ -223,7 +223,7 @@ func BenchmarkStatus(b *testing.B) {
 		d.measure("port.gateway0", func() {
 			for range d.b.N {
 				in, err := inspect.Open(d.Network, d.Layout)
-				d.Check(err)
+				d.Must(err)
 				port := in.Snapshot(d.Ctx).Ledger("port")
 				if in.Close(); port.Saved != calls || port.Unsettled != 0 || len(port.Down) > 0 {
 					d.b.Fatalf("port is %+v", port)
@@ -241,9 +241,9 @@ func BenchmarkOutcomes(b *testing.B) {
 		d.measure("port.gateway0", func() {
 			d.share(1, history, func(_, count int) error {
 				stream, err := d.port.Outcomes(d.Ctx, &ferryv1.OutcomesRequest{})
-				d.Check(err)
+				d.Must(err)
 				for i, o := range take(d.Net, stream, count) {
-					d.Check(d.wantEcho(i, o.Key, o.Index, o.Verdict, o.Result))
+					d.Must(d.wantEcho(i, o.Key, o.Index, o.Verdict, o.Result))
 				}
 				return stream.Close()
 			})
@@ -287,7 +287,7 @@ func work(d *bed) {
 		}()
 		d.stream("bank/clerk", d.b.N)
 		if err := <-stopped; !errors.Is(err, errDone) {
-			d.Check(err)
+			d.Must(err)
 		}
 	})
 }

@@ -30,34 +30,34 @@ import (
 // serveOrdinarily starts port's gateway again, with an ECDSA certificate for localhost and one allowed origin.
 func serveOrdinarily(t *testing.T, n *testnet.Net, origin string) *x509.Certificate {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	n.Check(err)
+	n.Must(err)
 	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	n.Check(err)
+	n.Must(err)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	n.Check(err)
+	n.Must(err)
 	write := func(kind string, der []byte) string {
 		path := filepath.Join(t.TempDir(), "file.pem")
-		n.Check(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600))
+		n.Must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600))
 		return path
 	}
 	old := n.Process("port.gateway0")
-	n.Check(old.Stop())
+	n.Must(old.Stop())
 	spec := old.Spec
 	spec.Args = append(spec.Args, "--certificate", write("CERTIFICATE", certificateDER),
 		"--certificate-key", write("PRIVATE KEY", keyDER), "--allow-origin", origin)
 	started, err := n.Start(spec)
-	n.Check(err)
-	n.Check(started.WaitReady(n.Ctx))
+	n.Must(err)
+	n.Must(started.WaitReady(n.Ctx))
 	certificate, err := x509.ParseCertificate(certificateDER)
-	n.Check(err)
+	n.Must(err)
 	return certificate
 }
 
 // byName is the address of port's gateway under the ordinary certificate's name.
 func byName(n *testnet.Net) string {
 	_, port, err := net.SplitHostPort(n.Gateways("port")[0].Address)
-	n.Check(err)
+	n.Must(err)
 	return "localhost:" + port
 }
 
@@ -71,14 +71,14 @@ func TestEachClientGetsTheCertificateThatItTrusts(t *testing.T) {
 		gateway.Address: trustGateway(n), byName(n): {RootCAs: authority},
 	} {
 		conn, err := tls.Dial("tcp", address, trust)
-		n.Check(err)
-		n.Check(conn.Close())
+		n.Must(err)
+		n.Must(conn.Close())
 	}
 	pinning, err := client.Dial(client.Gateway{Address: byName(n), Key: gateway.Key}, n.Token("port"))
-	n.Check(err)
+	n.Must(err)
 	defer pinning.Close()
 	_, err = pinning.Info(n.Ctx, &ferryv1.InfoRequest{})
-	n.Check(err)
+	n.Must(err)
 }
 
 // callFromAPage makes a call as gRPC-Web, and leaves the answer or the error in the page's title.
@@ -114,7 +114,7 @@ func TestABrowserCallsFromAnAllowedOriginOnly(t *testing.T) {
 	ctx, stop = chromedp.NewContext(ctx)
 	defer stop()
 	for url, want := range map[string]string{allowed.URL: "VERDICT_EXECUTED", stranger.URL: "TypeError"} {
-		n.Check(chromedp.Do(ctx, chromedp.Navigate(url)))
+		n.Must(chromedp.Do(ctx, chromedp.Navigate(url)))
 		var title string
 		n.Until("the page has its answer", func() bool {
 			title, err = chromedp.Run(ctx, chromedp.Evaluate[string]("document.title"))

@@ -17,6 +17,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/proof"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -28,13 +29,13 @@ func TestKeysR7(t *testing.T) {
 		return port.Call(n.Ctx, &ferryv1.CallRequest{Call: c, Wait: true})
 	}
 	first, err := call(echo("a"))
-	n.Check(err)
+	n.Must(err)
 	if first.Index != 1 || first.Duplicate || first.Outcome.Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||
 		string(first.Outcome.Result) != "a" {
 		t.Fatalf("first: %v", first)
 	}
 	again, err := call(echo("a"))
-	n.Check(err)
+	n.Must(err)
 	if again.Index != 1 || !again.Duplicate || again.Height != first.Height ||
 		!proto.Equal(again.Outcome, first.Outcome) {
 		t.Errorf("resend: %v after %v", again, first)
@@ -75,7 +76,7 @@ func TestCancelAndReadsR4(t *testing.T) {
 		&ferryv1.CallRequest{Call: &ferryv1.Call{
 			From: "port/desk", To: "bank/desk", Lane: 7, Key: "k", Text: `{"a":1}`,
 		}})
-	n.Check(err)
+	n.Must(err)
 	if res, err := port.Query(n.Ctx, &ferryv1.QueryRequest{Service: "desk", Text: "last"}); err != nil ||
 		res.Text != `{"a":1}` {
 		t.Errorf("query: %v, %v", res, err)
@@ -95,9 +96,9 @@ func TestCancelAndReadsR4(t *testing.T) {
 		t.Errorf("look-up: %v, %v", found, err)
 	}
 	exported, err := port.Prove(n.Ctx, prove)
-	n.Check(err)
+	n.Must(err)
 	var evidence proof.Proof
-	n.Check(json.Unmarshal([]byte(exported.Proof), &evidence))
+	n.Must(json.Unmarshal([]byte(exported.Proof), &evidence))
 	trust := proof.Trust{
 		Network: n.Network.Name, Ledger: "port", Root: n.Network.Genesis(n.Network.Ledger("port")).Root,
 	}
@@ -132,7 +133,7 @@ func TestEachBadCallIsRefusedAlone(t *testing.T) {
 		cause ferryv1.Cause
 	}{
 		{func(c *ferryv1.Call) { c.Key = "" }, invalid},
-		{func(c *ferryv1.Call) { c.Key = strings.Repeat("k", txn.MaxKeyBytes+1) }, invalid},
+		{func(c *ferryv1.Call) { c.Key = strings.Repeat("k", limit.KeyBytes+1) }, invalid},
 		{func(c *ferryv1.Call) { c.Key = txn.BrokerKeyPrefix + "1" }, invalid},
 		{func(c *ferryv1.Call) { c.From = "" }, invalid},
 		{func(c *ferryv1.Call) { c.From = "bank/echo" }, invalid},
@@ -140,7 +141,7 @@ func TestEachBadCallIsRefusedAlone(t *testing.T) {
 		{func(c *ferryv1.Call) { c.To = "bank/a/b" }, invalid},
 		{func(c *ferryv1.Call) { c.Lane = 256 }, invalid},
 		{func(c *ferryv1.Call) { c.TimeoutMs = 1<<32 - 1 }, invalid},
-		{func(c *ferryv1.Call) { c.Payload = make([]byte, txn.MaxPayloadBytes+1) }, invalid},
+		{func(c *ferryv1.Call) { c.Payload = make([]byte, limit.PayloadBytes+1) }, invalid},
 		{func(c *ferryv1.Call) { c.Json = structpb.NewBoolValue(true) }, invalid},
 		{func(c *ferryv1.Call) { c.From = "nobody" }, notFound},
 		{func(c *ferryv1.Call) { c.To = "nowhere/echo" }, notFound},
@@ -151,7 +152,7 @@ func TestEachBadCallIsRefusedAlone(t *testing.T) {
 		c.spoil(calls[2*i])
 	}
 	res, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
-	n.Check(err)
+	n.Must(err)
 	for i, c := range cases {
 		bad, good := res.Answers[2*i], res.Answers[2*i+1]
 		if bad.Fate != ferryv1.Fate_FATE_REFUSED || bad.Failure.Cause != c.cause ||
@@ -176,19 +177,19 @@ func TestEachBadCallIsRefusedAlone(t *testing.T) {
 func TestStreamAnswersEveryCallBeforeItEnds(t *testing.T) {
 	n, port := start(t)
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	calls := echoes("k", 3000)
 	calls[5].Key = ""
-	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls[:10]}))
-	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls[10:]}))
-	n.Check(stream.CloseSend())
+	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls[:10]}))
+	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls[10:]}))
+	n.Must(stream.CloseSend())
 	fates := map[uint64]ferryv1.Fate{}
 	for {
 		res, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		n.Check(err)
+		n.Must(err)
 		for _, a := range res.Answers {
 			if _, twice := fates[a.Position]; twice || (a.Fate == ferryv1.Fate_FATE_SAVED) == (a.Position == 5) {
 				t.Fatalf("answer %v", a)
@@ -209,7 +210,7 @@ func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	defer cancel()
-	text := strings.Repeat("x", txn.MaxPayloadBytes)
+	text := strings.Repeat("x", limit.PayloadBytes)
 	for i := range count {
 		call := &ferryv1.Call{From: "echo", To: "bank/desk", Key: strconv.Itoa(i), Text: text}
 		waiting.Go(func() { _, _ = port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true}) })
@@ -221,7 +222,7 @@ func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
 		telemetry(n, gateway, "/debug/pprof/heap?gc=1")
 	}
 	heap, open := metric(n, gateway, "go_memstats_heap_alloc_bytes"), metric(n, gateway, "ferry_gateway_open_requests")
-	if heap > count*txn.MaxPayloadBytes/2 || open != count {
+	if heap > count*limit.PayloadBytes/2 || open != count {
 		t.Errorf("%.0f waiting requests keep %.0f MiB", open, heap/(1<<20))
 	}
 }

@@ -16,11 +16,11 @@ import (
 // cursorAt returns the cursor that a stream gives once the ledger has passed a height.
 func cursorAt(n *testnet.Net, link *client.Link, height uint64) *ferryv1.Cursor {
 	stream, err := link.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	defer stream.Close()
 	for {
 		res, err := stream.Receive()
-		if n.Check(err); res.Cursor.Height > height {
+		if n.Must(err); res.Cursor.Height > height {
 			return res.Cursor
 		}
 	}
@@ -29,7 +29,7 @@ func cursorAt(n *testnet.Net, link *client.Link, height uint64) *ferryv1.Cursor 
 func wantCursorRefused(t *testing.T, n *testnet.Net, link *client.Link, cursor *ferryv1.Cursor) {
 	t.Helper()
 	stream, err := link.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Cursor: cursor})
-	n.Check(err)
+	n.Must(err)
 	defer stream.Close()
 	for {
 		res, err := stream.Receive()
@@ -62,7 +62,7 @@ func TestCursorsThatTheLedgerNeverGaveAreRefused(t *testing.T) {
 	cursorAt(n, port, own.Height+1)
 	n.Revive("port.gateway0")
 	stream, err := n.Link("port", n.Token("port")).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Cursor: own})
-	n.Check(err)
+	n.Must(err)
 	if res, err := stream.Receive(); err != nil || res.Cursor.Height != own.Height || res.Cursor.Mark != own.Mark {
 		t.Errorf("resuming at %v: %v, %v", own, res, err)
 	}
@@ -75,8 +75,8 @@ func TestALedgerMadeAfreshEndsItsGatewayAndItsCursors(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port"))
 	old := cursorAt(n, n.Link("port", n.Token("port")), 30)
 	n.Process("port.node0").Kill()
-	n.Check(os.RemoveAll(n.Layout.NodeData("port.node0")))
-	n.Check(os.Remove(filepath.Join(n.Layout.ProcessKeys("port.node0"), "watermark")))
+	n.Must(os.RemoveAll(n.Layout.NodeData("port.node0")))
+	n.Must(os.Remove(filepath.Join(n.Layout.ProcessKeys("port.node0"), "watermark")))
 	n.Revive("port.node0")
 
 	gateway := n.Process("port.gateway0")

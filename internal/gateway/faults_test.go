@@ -19,12 +19,12 @@ import (
 func sendThrough(t *testing.T, n *testnet.Net, port *client.Link, faults ...func()) {
 	const wave = 200
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	answered := 0
 	await := func(count int) {
 		for answered < count {
 			res, err := stream.Receive()
-			n.Check(err)
+			n.Must(err)
 			for _, a := range res.Answers {
 				if answered++; a.Fate != ferryv1.Fate_FATE_SAVED || a.Duplicate || a.Index != uint64(answered) ||
 					a.Position+1 != a.Index {
@@ -34,7 +34,7 @@ func sendThrough(t *testing.T, n *testnet.Net, port *client.Link, faults ...func
 		}
 	}
 	for i, fault := range faults {
-		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(i, "-"), wave)}))
+		n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(i, "-"), wave)}))
 		fault()
 		await(i * wave)
 	}
@@ -49,7 +49,7 @@ func TestBatchesSurviveDropsReorgsAndRestarts(t *testing.T) {
 	for seed := range uint64(4) {
 		drop := func() {
 			_, err := control.DropTransactions(n.Ctx, &simv1.DropTransactionsRequest{Share: 0.5})
-			n.Check(err)
+			n.Must(err)
 		}
 		reorg := func() {
 			n.Until("a reorg loses a batch", func() bool { return reorgDrops(n, port, seed) > 0 })
@@ -62,15 +62,15 @@ func TestBatchesSurviveDropsReorgsAndRestarts(t *testing.T) {
 // reorgDrops puts a withdrawal into each of a few blocks, then loses all that is not final.
 func reorgDrops(n *testnet.Net, port *client.Link, seed uint64) uint32 {
 	blocks, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	defer blocks.Close()
 	for range 4 {
 		_, err := blocks.Receive()
-		n.Check(err)
+		n.Must(err)
 		go func() { _, _ = port.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "desk", Key: "unused"}) }()
 	}
 	res, err := n.Control("port").Reorg(n.Ctx, &simv1.ReorgRequest{Depth: 10, Drop: 1, Seed: seed})
-	n.Check(err)
+	n.Must(err)
 	return res.DroppedTransactions
 }
 
@@ -97,10 +97,10 @@ func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	_, err := n.Control("port").StaleReads(n.Ctx, &simv1.StaleReadsRequest{Share: 0.6, Blocks: 5})
-	n.Check(err)
+	n.Must(err)
 	for _, call := range echoes("k", 12) {
 		_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
-		n.Check(err)
+		n.Must(err)
 		res, err := port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: call.Key})
 		if err != nil || res.Call.Index == 0 {
 			t.Fatalf("look-up of a saved call: %v, %v", res, err)
@@ -113,17 +113,17 @@ func TestFloodLeavesRoomForOthersR8(t *testing.T) {
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 400, 200 })
 	control := n.Control("port")
 	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
-	n.Check(err)
+	n.Must(err)
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	const flood = 20_000
 	calls := append(echoes("k", flood), &ferryv1.Call{From: "desk", To: "bank/echo", Key: "quiet"})
-	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 
 	saved, refused := 0, 0
 	for saved+refused < len(calls) {
 		res, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, a := range res.Answers {
 			if a.Fate == ferryv1.Fate_FATE_SAVED {
 				saved++
@@ -138,7 +138,7 @@ func TestFloodLeavesRoomForOthersR8(t *testing.T) {
 			// Refusals come while the ledger makes no block.
 			if refused++; a.Position == flood-1 {
 				_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
-				n.Check(err)
+				n.Must(err)
 			}
 		}
 	}
@@ -152,13 +152,13 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	_, err = stream.Receive()
-	n.Check(err)
+	n.Must(err)
 	outcomes, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	_, err = outcomes.Receive()
-	n.Check(err)
+	n.Must(err)
 	n.Process("port.node0").Kill()
 
 	// Calls are accepted at first. Once the outage is plain, new ones are refused and the rest stay open.
@@ -176,7 +176,7 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 	sent := 0
 	n.Until("the gateway refuses", func() bool {
 		sent++
-		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(sent, "-"), 1)}))
+		n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes(fmt.Sprint(sent, "-"), 1)}))
 		return len(refusals) > 0
 	})
 	if a := <-refusals; a.Position == 0 || a.Fate != ferryv1.Fate_FATE_REFUSED ||
@@ -186,7 +186,7 @@ func TestUnknownIsNeverReportedAsRefused(t *testing.T) {
 	// A stream that can get no more blocks ends, so that its app tries another gateway.
 	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE,
 		ferryv1.Retry_RETRY_SAME_KEY)
-	n.Check(n.Process("port.gateway0").Stop())
+	n.Must(n.Process("port.gateway0").Stop())
 	wantFailure(t, <-ended, connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNANSWERED, ferryv1.Retry_RETRY_SAME_KEY)
 }
 
@@ -194,13 +194,13 @@ func TestGatewayServesAgainWhenItsLedgerReturns(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	outcomes, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	_, err = outcomes.Receive()
-	n.Check(err)
-	n.Check(n.Process("port.node0").Signal(syscall.SIGSTOP))
+	n.Must(err)
+	n.Must(n.Process("port.node0").Signal(syscall.SIGSTOP))
 	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE,
 		ferryv1.Retry_RETRY_SAME_KEY)
-	n.Check(n.Process("port.node0").Signal(syscall.SIGCONT))
+	n.Must(n.Process("port.node0").Signal(syscall.SIGCONT))
 	if status, err := n.Client("port").Call(n.Ctx, client.Call{From: "echo", To: "bank/echo"}); err != nil ||
 		status.Index != 1 {
 		t.Errorf("after the pause: %v, %v", status, err)

@@ -16,14 +16,14 @@ import (
 func post(n *testnet.Net, http2 bool, method, body string, headers ...string) *http.Response {
 	url := "https://" + n.Gateways("port")[0].Address + "/ferry.v1.GatewayService/" + method
 	request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost, url, strings.NewReader(body))
-	n.Check(err)
+	n.Must(err)
 	headers = append([]string{"Authorization", "Bearer " + n.Token("port"), "Content-Type", "application/json"},
 		headers...)
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	response, err := (&http.Transport{TLSClientConfig: trustGateway(n), ForceAttemptHTTP2: http2}).RoundTrip(request)
-	n.Check(err)
+	n.Must(err)
 	return response
 }
 
@@ -53,8 +53,8 @@ func TestEveryWrongRequestIsExplained(t *testing.T) {
 		for _, http2 := range []bool{false, true} {
 			response := post(n, http2, test.method, test.body, test.headers...)
 			body, err := io.ReadAll(response.Body)
-			n.Check(err)
-			n.Check(response.Body.Close())
+			n.Must(err)
+			n.Must(response.Body.Close())
 			var got wireError
 			if json.Unmarshal(body, &got) != nil || response.StatusCode != test.status ||
 				!strings.Contains(got.Message, test.says) ||
@@ -70,7 +70,7 @@ func TestAStreamIsLinesOfJSONToAPlainClient(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("tea"), Wait: true})
-	n.Check(err)
+	n.Must(err)
 	var streams []*json.Decoder
 	for _, http2 := range []bool{false, true} {
 		response := post(n, http2, "Outcomes", `{"encoding": "ENCODING_TEXT"}`)
@@ -81,8 +81,8 @@ func TestAStreamIsLinesOfJSONToAPlainClient(t *testing.T) {
 		}
 		for len(res.Outcomes) == 0 {
 			line, err := lines.ReadBytes('\n')
-			n.Check(err)
-			n.Check(json.Unmarshal(line, &res))
+			n.Must(err)
+			n.Must(json.Unmarshal(line, &res))
 		}
 		if got := res.Outcomes[0]; got.Index != "1" || got.Text != "tea" {
 			t.Errorf("the first outcome is %+v", got)
@@ -90,11 +90,11 @@ func TestAStreamIsLinesOfJSONToAPlainClient(t *testing.T) {
 		streams = append(streams, json.NewDecoder(lines))
 	}
 
-	n.Check(n.Process("port.gateway0").Stop())
+	n.Must(n.Process("port.gateway0").Stop())
 	for _, stream := range streams {
 		var last struct{ Error wireError }
 		for last.Error.Code == "" {
-			n.Check(stream.Decode(&last))
+			n.Must(stream.Decode(&last))
 		}
 		if last.Error.Code != "unavailable" || last.Error.Details[0].Debug.Cause != "CAUSE_UNAVAILABLE" {
 			t.Errorf("the stream ended with %+v", last)

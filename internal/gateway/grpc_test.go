@@ -24,12 +24,12 @@ func TestTheStandardGRPCClientWorks(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port", [2]string{"desk", "echo"}),
 		testnet.Ledger("customs", [2]string{"desk", "echo"}))
 	trust, err := credentials.NewClientTLSFromFile(n.Layout.Certificate("port.gateway0"), "")
-	n.Check(err)
+	n.Must(err)
 	conn, err := grpc.NewClient(n.Gateways("port")[0].Address, grpc.WithTransportCredentials(trust))
-	n.Check(err)
+	n.Must(err)
 	defer conn.Close()
 	token, err := identity.LoadToken(n.Layout.Token("port", netfile.AppToken))
-	n.Check(err)
+	n.Must(err)
 
 	call := &ferryv1.Call{From: "port/desk", To: "customs/desk", Key: "one", Payload: []byte("tea")}
 	request, response := &ferryv1.CallRequest{Call: call, Wait: true}, new(ferryv1.CallResponse)
@@ -38,7 +38,7 @@ func TestTheStandardGRPCClientWorks(t *testing.T) {
 		t.Fatalf("with no token: %v", err)
 	}
 	ctx := metadata.AppendToOutgoingContext(n.Ctx, "authorization", "Bearer "+token)
-	n.Check(conn.Invoke(ctx, ferryv1connect.GatewayServiceCallProcedure, request, response))
+	n.Must(conn.Invoke(ctx, ferryv1connect.GatewayServiceCallProcedure, request, response))
 	if string(response.GetOutcome().GetResult()) != "tea" {
 		t.Fatalf("got %v", response)
 	}
@@ -49,18 +49,18 @@ func TestGRPCToolsFindTheAPIAndItsHealth(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port"))
 	conn, err := grpc.NewClient(n.Gateways("port")[0].Address,
 		grpc.WithTransportCredentials(credentials.NewTLS(trustGateway(n))))
-	n.Check(err)
+	n.Must(err)
 	defer conn.Close()
 
 	reflection, err := reflectionv1.NewServerReflectionClient(conn).ServerReflectionInfo(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	for want, request := range map[string]*reflectionv1.ServerReflectionRequest{
 		ferryv1connect.GatewayServiceName: {MessageRequest: &reflectionv1.ServerReflectionRequest_ListServices{}},
 		"CallBatchRequest": {MessageRequest: &reflectionv1.ServerReflectionRequest_FileContainingSymbol{
 			FileContainingSymbol: ferryv1connect.GatewayServiceName,
 		}},
 	} {
-		n.Check(reflection.Send(request))
+		n.Must(reflection.Send(request))
 		if response, err := reflection.Recv(); err != nil || !strings.Contains(response.String(), want) {
 			t.Errorf("reflection does not show %s: %.200v, %v", want, response, err)
 		}
@@ -73,14 +73,14 @@ func TestGRPCToolsFindTheAPIAndItsHealth(t *testing.T) {
 	}
 
 	health, err := healthv1.NewHealthClient(conn).Watch(n.Ctx, &healthv1.HealthCheckRequest{})
-	n.Check(err)
+	n.Must(err)
 	await := func(want healthv1.HealthCheckResponse_ServingStatus) {
-		for response := new(healthv1.HealthCheckResponse); response.Status != want; n.Check(err) {
+		for response := new(healthv1.HealthCheckResponse); response.Status != want; n.Must(err) {
 			response, err = health.Recv()
 		}
 	}
 	await(healthv1.HealthCheckResponse_SERVING)
 	n.Process("port.node0").Kill()
 	await(healthv1.HealthCheckResponse_NOT_SERVING)
-	n.Check(n.Process("port.gateway0").Stop())
+	n.Must(n.Process("port.gateway0").Stop())
 }

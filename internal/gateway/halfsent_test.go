@@ -19,7 +19,7 @@ import (
 // trustGateway is the TLS of a client that has the certificate of port's gateway.
 func trustGateway(n *testnet.Net) *tls.Config {
 	certificate, err := os.ReadFile(n.Layout.Certificate("port.gateway0"))
-	n.Check(err)
+	n.Must(err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
 	return &tls.Config{RootCAs: roots}
@@ -31,21 +31,21 @@ func TestHalfSentRequestsAreAnsweredAndClosed(t *testing.T) {
 	// sendHalf returns a function that waits for the answer.
 	sendHalf := func(token string) func() string {
 		conn, err := tls.Dial("tcp", n.Gateways("port")[0].Address, trustGateway(n))
-		n.Check(err)
+		n.Must(err)
 		t.Cleanup(func() { conn.Close() })
 		deadline, _ := n.Ctx.Deadline()
-		n.Check(conn.SetDeadline(deadline))
+		n.Must(conn.SetDeadline(deadline))
 		_, err = fmt.Fprintf(conn,
 			"POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Type: "+
 				"application/json\r\nContent-Length: 99\r\n\r\n{",
 			ferryv1connect.GatewayServiceCallProcedure, token)
-		n.Check(err)
+		n.Must(err)
 		return func() string {
 			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			n.Check(err)
+			n.Must(err)
 			defer response.Body.Close()
 			body, err := io.ReadAll(response.Body)
-			if n.Check(err); !response.Close {
+			if n.Must(err); !response.Close {
 				t.Errorf("the connection is kept after %s", body)
 			}
 			return string(body)
@@ -59,7 +59,7 @@ func TestHalfSentRequestsAreAnsweredAndClosed(t *testing.T) {
 		t.Errorf("a bad token must be refused before any deadline has passed: %s", answer)
 	}
 	_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("beside it")})
-	n.Check(err)
+	n.Must(err)
 	if answer := stalled(); !strings.Contains(answer, "did not arrive in time") ||
 		!strings.Contains(answer, "RETRY_SAME_KEY") {
 		t.Errorf("the stalled request was answered with %s", answer)

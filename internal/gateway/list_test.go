@@ -17,7 +17,7 @@ import (
 func listAll(n *testnet.Net, link *client.Link, req *ferryv1.ListCallsRequest) (calls []*ferryv1.EndedCall) {
 	for req = proto.CloneOf(req); ; {
 		page, err := link.ListCalls(n.Ctx, req)
-		n.Check(err)
+		n.Must(err)
 		if calls, req.Cursor = append(calls, page.Calls...), page.Next; page.Next == nil {
 			return calls
 		}
@@ -33,9 +33,9 @@ func TestListCallsAtEitherEnd(t *testing.T) {
 		echoes("a", 3), {{From: "echo", To: "bank/none", Key: "b"}}, echoes("c", 2),
 	} {
 		_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: round})
-		n.Check(err)
+		n.Must(err)
 		_, err = port.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: round[len(round)-1].Key, Wait: true})
-		n.Check(err)
+		n.Must(err)
 	}
 	var all []*ferryv1.EndedCall
 	n.Until("both gateways have seen every call end", func() bool {

@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -67,7 +68,7 @@ func (g *gateway) lookup(
 // mayBeSearchedFor reports whether a key is dated so long ago that the ledger may read many old blocks for it.
 func (g *gateway) mayBeSearchedFor(key string) bool {
 	dateMs, dated := txn.KeyDate(key)
-	return dated && dateMs < g.feed.ledgerTimeMs()-txn.MaxKeyLag.Milliseconds()
+	return dated && dateMs < g.feed.ledgerTimeMs()-limit.KeyLag.Milliseconds()
 }
 
 // share returns a finished read that includes ref. The first to join a read makes it.

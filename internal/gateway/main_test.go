@@ -99,17 +99,17 @@ func wantFailure(
 // telemetry returns a page of a process's telemetry.
 func telemetry(n *testnet.Net, process, path string) []byte {
 	res, err := http.Get("http://" + n.Process(process).Telemetry() + path)
-	n.Check(err)
+	n.Must(err)
 	defer res.Body.Close()
 	page, err := io.ReadAll(res.Body)
-	n.Check(err)
+	n.Must(err)
 	return page
 }
 
 func metric(n *testnet.Net, process, name string) float64 {
 	line := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindSubmatch(telemetry(n, process, "/metrics"))
 	value, err := strconv.ParseFloat(string(line[1]), 64)
-	n.Check(err)
+	n.Must(err)
 	return value
 }
 

@@ -9,7 +9,7 @@ import (
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // Sent again whole, such a request would get the same first votes in and the same last ones refused, for ever.
@@ -37,12 +37,12 @@ func TestOneTokensStalledHistoryReadersAreBounded(t *testing.T) {
 	n, port := start(t)
 	const count, readers = 32, 32
 	live, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
-	calls, payload := echoes("k", count), make([]byte, txn.MaxPayloadBytes)
+	n.Must(err)
+	calls, payload := echoes("k", count), make([]byte, limit.PayloadBytes)
 	for _, call := range calls {
 		call.Payload = payload
 		_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
-		n.Check(err)
+		n.Must(err)
 	}
 	take(n, live, count)
 	n.Revive("port.gateway0")
@@ -57,11 +57,11 @@ func TestOneTokensStalledHistoryReadersAreBounded(t *testing.T) {
 		return err
 	}
 	for range readers {
-		n.Check(firstOutcome(n.Token("port")))
+		n.Must(firstOutcome(n.Token("port")))
 	}
 	wantFailure(t, firstOutcome(n.Token("port")), connect.CodeResourceExhausted, ferryv1.Cause_CAUSE_GATEWAY_FULL,
 		ferryv1.Retry_RETRY_SAME_KEY)
-	n.Check(firstOutcome("other"))
+	n.Must(firstOutcome("other"))
 }
 
 func TestAQuietServicePassesAFloodThatWaitsR9(t *testing.T) {
@@ -70,21 +70,21 @@ func TestAQuietServicePassesAFloodThatWaitsR9(t *testing.T) {
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = steps, 200 })
 	control := n.Control("port")
 	_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
-	n.Check(err)
+	n.Must(err)
 	calls := append(echoes("k", 6*steps), &ferryv1.Call{From: "desk", To: "bank/echo", Key: "quiet"})
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
-	n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+	n.Must(err)
+	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 	n.Until("the gateway holds every call", func() bool {
 		return int(metric(n, "port.gateway0", "ferry_gateway_held_calls")) == len(calls)
 	})
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
-	n.Check(err)
+	n.Must(err)
 
 	passed := 0
 	for flood := uint64(0); flood < 6*steps; {
 		res, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, a := range res.Answers {
 			if a.Position == 6*steps {
 				passed = 6*steps - int(flood)

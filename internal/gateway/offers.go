@@ -43,7 +43,7 @@ type offerStream struct {
 	turn  []*offered
 	// blocked has those whose turn comes with the next block.
 	blocked []*offered
-	// unsure says that the floor may have changed since the last read.
+	// unsure says that the baton may have changed since the last read.
 	unsure bool
 	// unlisted says that pairs may be waiting which no event will announce, and relist that it is time to look.
 	unlisted, relist bool
@@ -259,8 +259,8 @@ func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
 func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*ferryv1.Run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	floor := txn.Floor{Holder: txn.Shift(res.Holder), Version: res.Version}
-	if !s.shift.follow(floor, res.Height, rand.Uint32(), voteBlocks(s.limits)) {
+	baton := txn.Baton{Holder: txn.Shift(res.Holder), Version: res.Version}
+	if !s.shift.follow(baton, res.Height, rand.Uint32(), voteBlocks(s.limits)) {
 		for _, o := range s.pairs {
 			o.restart()
 			o.stale = true
@@ -277,7 +277,7 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 			o.round = status.Round
 			o.restart()
 		}
-		// Votes that cannot decide anything yet are no reason to take the floor from another copy.
+		// Votes that cannot decide anything yet are no reason to take the baton from another copy.
 		if status.AwaitsAck && !s.shift.held {
 			o.queued, s.blocked = true, append(s.blocked, o)
 			continue

@@ -16,7 +16,7 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 		l.BlockSteps, l.Services = 2000, append(l.Services, netfile.Service{Name: "bulk", Contract: "echo"})
 	})
 	stream, err := port.CallStream(n.Ctx)
-	n.Check(err)
+	n.Must(err)
 	const round = 1500
 	var refusal *ferryv1.Failure
 	// A block holds little over a round, which takes the ledger far longer than a block should. Four rounds are sent
@@ -29,9 +29,9 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 				call.From, call.Payload = "desk", []byte("slow")
 			}
 		}
-		n.Check(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
+		n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 		res, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, a := range res.Answers {
 			if a.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL {
 				refusal = a.Failure
@@ -43,14 +43,14 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 		t.Fatalf("the refusal is %v", refusal)
 	}
 	_, err = port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet"), Wait: true})
-	n.Check(err)
+	n.Must(err)
 
 	tries := 0
 	n.Until("a large batch is saved whole", func() bool {
 		tries++
 		res, err := port.CallBatch(n.Ctx,
 			&ferryv1.CallBatchRequest{Calls: echoes(fmt.Sprint("again", tries, "-"), 4*round)})
-		n.Check(err)
+		n.Must(err)
 		return res.Answers[4*round-1].Fate == ferryv1.Fate_FATE_SAVED
 	})
 }

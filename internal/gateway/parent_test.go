@@ -42,8 +42,8 @@ func trustOf(n *testnet.Net, ledger string) proof.Trust {
 }
 
 func exported(n *testnet.Net, response *ferryv1.ProveResponse, err error) (file *proof.Proof) {
-	n.Check(err)
-	n.Check(json.Unmarshal([]byte(response.Proof), &file))
+	n.Must(err)
+	n.Must(json.Unmarshal([]byte(response.Proof), &file))
 	return file
 }
 
@@ -54,20 +54,20 @@ func TestAHandlersCallNamesItsParentAndItsProofOnlyIfAsked(t *testing.T) {
 	})
 	_, err := port.Call(n.Ctx,
 		&ferryv1.CallRequest{Call: &ferryv1.Call{From: "hub", To: "bank/echo", Lane: 3, Key: "app"}})
-	n.Check(err)
+	n.Must(err)
 	_, err = n.Link("bank", n.Token("bank")).Call(n.Ctx,
 		&ferryv1.CallRequest{Call: &ferryv1.Call{From: "echo", To: "port/hub", Key: "in"}})
-	n.Check(err)
+	n.Must(err)
 	made := &ferryv1.Parent{Pair: &ferryv1.Pair{From: "port/hub", To: "bank/echo", Lane: 3}, Index: 1}
 	taken := &ferryv1.Parent{Pair: &ferryv1.Pair{From: "bank/echo", To: "port/hub"}, Index: 1}
 	unseen := map[string]*ferryv1.Parent{"": nil, "send": made, "callback": made, "execute": taken}
 
 	stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Services: []string{"hub"}})
-	n.Check(err)
+	n.Must(err)
 	parents := map[string]*ferryv1.Parent{}
 	for len(unseen) > 0 {
 		response, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, outcome := range response.Outcomes {
 			want := unseen[string(outcome.Result)]
 			delete(unseen, string(outcome.Result))
@@ -96,7 +96,7 @@ func checkParentProofs(t *testing.T, n *testnet.Net, key string, want *ferryv1.P
 		response, err := port.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "hub", Key: key, WithParent: disclose})
 		file := exported(n, response, err)
 		proven, err := proof.Verify(attest.NewVerifiers(), trustOf(n, "port"), file)
-		n.Check(err)
+		n.Must(err)
 		if proven.Time.UnixMilli() != timeMs || disclose && !proto.Equal(proven.Parent, want) {
 			t.Errorf("%s is proven at %v with the parent %v", key, proven.Time, proven.Parent)
 		}
@@ -116,7 +116,7 @@ func checkParentProofs(t *testing.T, n *testnet.Net, key string, want *ferryv1.P
 func TestTheDestinationProvesItsOwnVerdict(t *testing.T) {
 	n, port := start(t)
 	_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: echoes("k", 3)})
-	n.Check(err)
+	n.Must(err)
 	bank := n.Link("bank", n.Token("bank"))
 	var page *ferryv1.ListCallsResponse
 	n.Until("the calls are decided", func() bool {
@@ -128,7 +128,7 @@ func TestTheDestinationProvesItsOwnVerdict(t *testing.T) {
 	response, err := bank.Prove(n.Ctx, request)
 	file := exported(n, response, err)
 	proven, err := proof.VerifyVerdict(attest.NewVerifiers(), trustOf(n, "bank"), file)
-	n.Check(err)
+	n.Must(err)
 	if proven.Peer != "port" || proven.Index != 2 || proven.Reason != contract.Executed ||
 		proven.Time.UnixMilli() != call.TimeUnixMs {
 		t.Errorf("%v is proven as %+v", call, proven)

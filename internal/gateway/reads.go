@@ -10,8 +10,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // ends resolves a pair that has one end here to that service, and writes the pair in full.
@@ -37,7 +37,7 @@ func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, servic
 func (g *gateway) refOf(
 	t *grant, req *ferryv1.LookupRequest,
 ) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
-	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= txn.MaxKeyBytes {
+	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= limit.KeyBytes {
 		if service, failure = t.service(req.Service); failure == nil && !route.ValidName(service) {
 			failure = cause.Invalid("service %.80q: a name is %s", service, route.NameRule)
 		}
@@ -45,7 +45,7 @@ func (g *gateway) refOf(
 	}
 	if req.Pair == nil || req.Index == 0 || req.Key != "" {
 		return nil, "",
-			cause.Invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", txn.MaxKeyBytes)
+			cause.Invalid("name the call by a key of 1 to %d bytes, or else by its pair and index", limit.KeyBytes)
 	}
 	pair, service, source, failure := g.ends(t, req.Pair)
 	if failure == nil && !source {
@@ -123,9 +123,9 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
-	if len(input) > txn.MaxPayloadBytes {
+	if len(input) > limit.PayloadBytes {
 		return nil, cause.InvalidError("%d bytes is over the limit of %d for a query",
-			len(input), txn.MaxPayloadBytes)
+			len(input), limit.PayloadBytes)
 	}
 	answer, failure := read(ctx, g, 0, g.query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
 	if failure != nil {

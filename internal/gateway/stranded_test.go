@@ -26,13 +26,13 @@ func loseFirstBlocks(n *testnet.Net, app *client.Client, archive string) {
 		noise := make([]byte, 256<<10)
 		_, _ = rand.Read(noise)
 		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint(i), Payload: noise})
-		n.Check(err)
+		n.Must(err)
 	}
 	n.Until("the node has freed its first blocks", func() bool {
 		_, err := os.Stat(filepath.Join(n.Layout.NodeData("port.node0"), "history"))
 		return os.IsNotExist(err)
 	})
-	n.Check(os.Rename(filepath.Join(archive, "port"), filepath.Join(archive, "lost")))
+	n.Must(os.Rename(filepath.Join(archive, "port"), filepath.Join(archive, "lost")))
 	n.Revive("port.node0") // It has some objects in memory.
 }
 
@@ -42,18 +42,18 @@ func TestR13AnOpenCallNeedsNothingFromTheArchive(t *testing.T) {
 	n := testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("customs"))
 	app := n.Client("port")
 	_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "first"})
-	n.Check(err)
+	n.Must(err)
 	customs := n.Process("customs.node0")
-	n.Check(customs.Signal(syscall.SIGKILL))
+	n.Must(customs.Signal(syscall.SIGKILL))
 	<-customs.Done()
 	saved, err := app.Send(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "open", Payload: []byte("hello")})
-	n.Check(err)
+	n.Must(err)
 
 	loseFirstBlocks(n, app, port.Archive)
 	n.Revive("relay-0") // It has the delivery in memory.
 	n.Revive("customs.node0")
 	status, err := app.Await(n.Ctx, "echo", saved)
-	if n.Check(err); string(status.Result) != "hello" {
+	if n.Must(err); string(status.Result) != "hello" {
 		t.Errorf("the call ended as %v", status)
 	}
 }
@@ -65,19 +65,19 @@ func TestAGatewayThatFellBehindNeedsNothingFromTheArchive(t *testing.T) {
 	n := testnet.Start(t, port, testnet.Ledger("bank"))
 	through := func(gateway int) *client.Client {
 		app, err := client.New(client.Config{Gateways: n.Gateways("port")[gateway:][:1], Token: n.Token("port")})
-		n.Check(err)
+		n.Must(err)
 		t.Cleanup(app.Close)
 		return app
 	}
 	paused := n.Process("port.gateway0")
-	n.Check(paused.Signal(syscall.SIGSTOP))
+	n.Must(paused.Signal(syscall.SIGSTOP))
 	n.Revive("port.node0") // Its stream ends, so that no later block waits in the socket.
 	loseFirstBlocks(n, through(1), port.Archive)
-	n.Check(paused.Signal(syscall.SIGCONT))
+	n.Must(paused.Signal(syscall.SIGCONT))
 
 	call := client.Call{From: "echo", To: "bank/echo", Key: "after", Payload: []byte("hello")}
 	status, err := through(0).Call(n.Ctx, call)
-	if n.Check(err); string(status.Result) != "hello" {
+	if n.Must(err); string(status.Result) != "hello" {
 		t.Errorf("the call ended as %v", status)
 	}
 }

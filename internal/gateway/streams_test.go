@@ -9,7 +9,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/testkit/testnet"
-	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 type heard struct {
@@ -21,7 +21,7 @@ type heard struct {
 func take(n *testnet.Net, stream ferryv1connect.GatewayServiceOutcomesClientStream, count int) (all []heard) {
 	for len(all) < count {
 		res, err := stream.Receive()
-		n.Check(err)
+		n.Must(err)
 		for _, o := range res.Outcomes {
 			all = append(all, heard{o, res.Height})
 		}
@@ -33,13 +33,13 @@ func TestOutcomesResumeFromEveryCursor(t *testing.T) {
 	n, port := start(t)
 	const count = 24
 	live, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	_, err = live.Receive()
-	n.Check(err)
+	n.Must(err)
 	var all []heard
 	for _, prefix := range []string{"a", "b", "c"} {
 		_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: echoes(prefix, count/3)})
-		n.Check(err)
+		n.Must(err)
 		all = append(all, take(n, live, count/3)...)
 	}
 
@@ -47,13 +47,13 @@ func TestOutcomesResumeFromEveryCursor(t *testing.T) {
 		for i, o := range all[:count-1] {
 			stream, err := port.Outcomes(n.Ctx,
 				&ferryv1.OutcomesRequest{Cursor: &ferryv1.Cursor{Height: o.height, Position: o.Position + 1}})
-			n.Check(err)
+			n.Must(err)
 			for j, got := range take(n, stream, count-1-i) {
 				if want := all[i+1+j]; got.Index != uint64(i+j+2) || !proto.Equal(got.Outcome, want.Outcome) {
 					t.Fatalf("after outcome %d: got %v, want %v", i+1, got.Outcome, want.Outcome)
 				}
 			}
-			n.Check(stream.Close())
+			n.Must(stream.Close())
 		}
 	}
 	resume()
@@ -66,11 +66,11 @@ func TestOutcomesResumeFromEveryCursor(t *testing.T) {
 func TestCursorAdvancesWhenIdle(t *testing.T) {
 	n, port := start(t)
 	stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-	n.Check(err)
+	n.Must(err)
 	first, err := stream.Receive()
-	n.Check(err)
+	n.Must(err)
 	next, err := stream.Receive()
-	n.Check(err)
+	n.Must(err)
 	if len(next.Outcomes) > 0 || next.Height < first.Cursor.Height || next.Cursor.Height != next.Height+1 {
 		t.Errorf("%v after %v", next, first)
 	}
@@ -81,22 +81,22 @@ func TestStalledReaderDelaysNobody(t *testing.T) {
 	n, port := start(t)
 	const batches, batch = 8, 16
 	stalled, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
+	n.Must(err)
 	brisk, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{})
-	n.Check(err)
-	payload := bytes.Repeat([]byte{0xfe}, txn.MaxPayloadBytes)
+	n.Must(err)
+	payload := bytes.Repeat([]byte{0xfe}, limit.PayloadBytes)
 	for i := range batches {
 		calls := echoes(string(rune('a'+i)), batch)
 		for _, call := range calls {
 			call.Payload = payload
 		}
 		_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
-		n.Check(err)
+		n.Must(err)
 		take(n, brisk, batch)
 	}
 	for index := uint64(0); index < batches*batch; {
 		res, err := stalled.Receive()
-		n.Check(err)
+		n.Must(err)
 		if size := proto.Size(res); size > 4<<20 {
 			t.Fatalf("a response of %d bytes", size)
 		}
@@ -116,7 +116,7 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 		call.To = "bank/clerk"
 	}
 	_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
-	n.Check(err)
+	n.Must(err)
 	pair := &ferryv1.Pair{From: "port/echo", To: "bank/clerk"}
 	n.Until("the calls have arrived", func() bool {
 		res, err := bank.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{pair}})
@@ -125,11 +125,11 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 
 	offers, err := bank.Offers(n.Ctx,
 		&ferryv1.OffersRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
-	n.Check(err)
+	n.Must(err)
 	nextRun := func() *ferryv1.Run {
 		for {
 			res, err := offers.Receive()
-			n.Check(err)
+			n.Must(err)
 			if len(res.Runs) > 0 {
 				return res.Runs[0]
 			}
@@ -138,7 +138,7 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 	vote := func(round uint64, votes ...*ferryv1.Vote) uint32 {
 		res, err := bank.Vote(n.Ctx,
 			&ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{Pair: pair, Round: round, Votes: votes}}})
-		n.Check(err)
+		n.Must(err)
 		return res.Void
 	}
 	first := nextRun()
@@ -149,7 +149,7 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 		t.Fatalf("%d votes are void", void)
 	}
 	_, err = port.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "k0"})
-	n.Check(err)
+	n.Must(err)
 	second := nextRun()
 	if !second.Restart || second.Round == first.Round || len(second.Offers) != 2 || second.Offers[0].Index != 2 {
 		t.Fatalf("after the first call was cancelled: %v", second)
@@ -161,11 +161,11 @@ func TestVotesOfAnEndedRoundAreVoid(t *testing.T) {
 
 	verdicts, err := bank.Verdicts(n.Ctx,
 		&ferryv1.VerdictsRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_TEXT})
-	n.Check(err)
+	n.Must(err)
 	var got []*ferryv1.Decision
 	for len(got) < 3 {
 		res, err := verdicts.Receive()
-		n.Check(err)
+		n.Must(err)
 		got = append(got, res.Decisions...)
 	}
 	if got[0].Reason != ferryv1.Reason_REASON_CANCELLED || got[1].Verdict != ferryv1.Verdict_VERDICT_EXECUTED ||

@@ -60,7 +60,7 @@ func BenchmarkLosingEachNode(b *testing.B) {
 				_, err := port.Send(n.Ctx, client.Call{From: "echo", To: "bank/echo"})
 				return err
 			}
-			n.Check(send())
+			n.Must(send())
 			time.Sleep(3 * time.Second)
 			var silence, lag atomic.Int64
 			go func() {
@@ -83,8 +83,8 @@ func BenchmarkLosingEachNode(b *testing.B) {
 						p.Kill()
 						back = func() { n.Revive(node.Name) }
 					case "paused":
-						n.Check(p.Signal(syscall.SIGSTOP))
-						back = func() { n.Check(p.Signal(syscall.SIGCONT)) }
+						n.Must(p.Signal(syscall.SIGSTOP))
+						back = func() { n.Must(p.Signal(syscall.SIGCONT)) }
 					}
 					time.Sleep(4 * time.Second)
 					back()
@@ -116,7 +116,7 @@ func BenchmarkQuietServiceBesideAFlood(b *testing.B) {
 			})
 			setToken(n, "quiet", "echo")
 			quiet, err := client.New(client.Config{Gateways: n.Gateways("port"), Token: "quiet"})
-			n.Check(err)
+			n.Must(err)
 			defer quiet.Close()
 			const length = 30 * time.Second
 			ctx, cancel := context.WithTimeout(n.Ctx, length)

@@ -23,7 +23,7 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 		rest, end := io.Pipe()
 		request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost, url,
 			io.MultiReader(strings.NewReader("{}"), bytes.NewReader(padding), rest))
-		n.Check(err)
+		n.Must(err)
 		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
 		go func() {
 			response, err := web.Do(request)
@@ -57,13 +57,13 @@ func TestUnfinishedUploadsAreBoundedInAllR8(t *testing.T) {
 		}
 	}
 	_, err := n.Link("port", n.Token("port")).Call(n.Ctx, &ferryv1.CallRequest{Call: echo("quiet")})
-	n.Check(err)
+	n.Must(err)
 
 	for _, end := range unfinished {
-		n.Check(end.Close())
+		n.Must(end.Close())
 	}
 	n.Until("the room is given back", func() bool {
-		n.Check(upload("first", answers).Close())
+		n.Must(upload("first", answers).Close())
 		return strings.Contains(<-answers, `"ledger"`)
 	})
 }

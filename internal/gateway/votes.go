@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -29,11 +29,11 @@ func (g *gateway) worker(t *grant, name string) (string, *ferryv1.Failure) {
 // request. A reason for refusing keeps its start.
 func shorten(vote *txn.Op, maxOpBytes int) {
 	switch {
-	case len(vote.Body) <= txn.MaxPayloadBytes && vote.MaxSize() <= maxOpBytes:
+	case len(vote.Body) <= limit.PayloadBytes && vote.MaxSize() <= maxOpBytes:
 	case vote.Accept:
 		vote.Body, vote.Oversized = nil, true
 	default:
-		vote.Body = bytes.ToValidUTF8(vote.Body[:min(len(vote.Body), registry.MinPayloadBytes)], nil)
+		vote.Body = bytes.ToValidUTF8(vote.Body[:min(len(vote.Body), limit.LeastPayloadBytes)], nil)
 	}
 }
 

@@ -198,8 +198,8 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 		return nil, err
 	}
 	return read(s, func(r reading) (*ledgerv1.InboxResponse, error) {
-		floor := r.Floor(request.GetService())
-		response := &ledgerv1.InboxResponse{Height: r.height, Holder: uint64(floor.Holder), Version: floor.Version}
+		baton := r.Baton(request.GetService())
+		response := &ledgerv1.InboxResponse{Height: r.height, Holder: uint64(baton.Holder), Version: baton.Version}
 		size := 0
 		for _, asked := range request.GetPairs() {
 			inbox, err := r.inbox(asked)

@@ -44,6 +44,7 @@ import (
 	"tidewater.example/ferry/internal/storage/history"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -128,7 +129,7 @@ func (c *Config) others() []Node {
 func (c *Config) pacer() decide.Pacer { return decide.Pacer{Interval: c.Interval, Phase: c.Phase} }
 
 // waitingBytes is more than a mempool holds.
-func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, registry.MaxDeliveryBytes) }
+func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, limit.DeliveryBytes) }
 
 // settings covers all that execution depends on outside the blocks, so nodes that differ in it never meet.
 func (c *Config) settings() hash {

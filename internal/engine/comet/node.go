@@ -21,6 +21,7 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -188,7 +189,7 @@ func (n *node) servePeers() error {
 		Lanes: []mesh.Lane{
 			{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
 			{
-				MaxMessageBytes: max(cfg.BlockBytes, registry.MaxDeliveryBytes) + 1024,
+				MaxMessageBytes: max(cfg.BlockBytes, limit.DeliveryBytes) + 1024,
 				MaxQueuedBytes:  cfg.waitingBytes(), Serve: n.forwarder.serve,
 			},
 		}}

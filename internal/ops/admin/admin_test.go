@@ -92,7 +92,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) dial() *admin.Admin {
 	client, err := admin.Dial(f.Network, f.Layout, new(f.port))
-	f.Check(err)
+	f.Must(err)
 	f.t.Cleanup(client.Close)
 	return client
 }
@@ -102,18 +102,18 @@ func (f *fixture) present() (s standIn) {
 	var err error
 	client := f.dial()
 	s.info, err = client.Info(f.Ctx, &ledgerv1.InfoRequest{})
-	f.Check(err)
+	f.Must(err)
 	s.registry, err = client.Registry(f.Ctx, &ledgerv1.RegistryRequest{})
-	f.Check(err)
+	f.Must(err)
 	return s
 }
 
 // impersonate puts a stand-in between a node and the clients that are dialled from now on.
 func (f *fixture) impersonate(node int, s standIn) {
 	key, err := identity.LoadKey(f.Layout.ProcessKey(f.port.Nodes[node].Name))
-	f.Check(err)
+	f.Must(err)
 	listener, err := rpcserver.Listen(f.Ctx, "127.0.0.1:0")
-	f.Check(err)
+	f.Must(err)
 	f.port.Nodes[node].Address = listener.Addr().String()
 	server := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(server, s)
@@ -142,9 +142,9 @@ func TestAChangeRestsOnNoOldRegistry(t *testing.T) {
 		return err
 	}
 	for _, suspended := range []bool{true, false, true} {
-		f.Check(suspend(f.Ctx, suspended))
+		f.Must(suspend(f.Ctx, suspended))
 		now, err := honest.Latest(f.Ctx)
-		f.Check(err)
+		f.Must(err)
 		if bank := now.Peers[0]; bank.Suspended != suspended || !bank.Root.Equal(root) {
 			t.Fatalf("asked for suspended = %t, and got %+v", suspended, bank)
 		}
@@ -170,7 +170,7 @@ func TestANodeCannotBorrowAProofOfAKey(t *testing.T) {
 	f.impersonate(3, liar)
 	client := f.dial()
 	current, err := client.Latest(f.Ctx)
-	f.Check(err)
+	f.Must(err)
 	if height, err := client.Rotate(f.Ctx, current, append(f.port.Validators[:3:3], public)); err == nil {
 		t.Errorf("the key had a seat from block %d", height)
 	}
@@ -178,17 +178,17 @@ func TestANodeCannotBorrowAProofOfAKey(t *testing.T) {
 
 func TestOneNodeCannotHideAnOpenCall(t *testing.T) {
 	f := newFixture(t)
-	f.Check(f.Process("relay-0").Stop())
+	f.Must(f.Process("relay-0").Stop())
 	key, err := identity.LoadKey(f.Layout.ProcessKey("port.gateway0"))
-	f.Check(err)
+	f.Must(err)
 	gateway, err := ledger.Dial(ledger.Config{
 		Network: f.Network.Name, Name: "port", Nodes: ledger.NodesOf(&f.port), Key: key,
 	})
-	f.Check(err)
+	f.Must(err)
 	defer gateway.Close()
 	_, _, err = gateway.Transact(f.Ctx,
 		txn.Op{Kind: txn.Send, Service: "echo", Key: "lost", Peer: contract.Address{Ledger: "bank", Service: "echo"}})
-	f.Check(err)
+	f.Must(err)
 	honest := f.dial()
 	f.Until("the call is listed", func() bool {
 		calls, _ := honest.OpenCalls(f.Ctx, "bank")
@@ -208,7 +208,7 @@ func TestARecordMayNotMoveAQuorumUnawares(t *testing.T) {
 	f := newFixture(t)
 	publish := func(moved ...int) error {
 		network, err := netfile.Load(f.Layout.File)
-		f.Check(err)
+		f.Must(err)
 		port := network.Ledger("port")
 		for _, node := range moved {
 			port.Nodes[node].ConsensusAddress = fmt.Sprint("127.0.0.1:", node+1)
@@ -217,7 +217,7 @@ func TestARecordMayNotMoveAQuorumUnawares(t *testing.T) {
 		record.Number = 1
 		record.Sign(identity.NewKey())
 		client, err := admin.Dial(network, f.Layout, port)
-		f.Check(err)
+		f.Must(err)
 		defer client.Close()
 		_, err = client.Set(f.Ctx, registry.Change{SetMember: record})
 		return err
@@ -225,5 +225,5 @@ func TestARecordMayNotMoveAQuorumUnawares(t *testing.T) {
 	if err := publish(1, 2); !strings.HasSuffix(hint.Of(err), "port.node1, port.node2") {
 		t.Fatalf("got %v (%s)", err, hint.Of(err))
 	}
-	f.Check(publish())
+	f.Must(publish())
 }

@@ -62,7 +62,7 @@ func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	n := &Net{Group: &launch.Group{}, Layout: netfile.In(t.TempDir()), Ctx: ctx, t: t}
 	var err error
 	n.Network, err = netfile.Generate(n.Layout, netfile.Plan{Name: "test", Ledgers: ledgers, Relays: 1})
-	n.Check(err)
+	n.Must(err)
 	t.Cleanup(func() {
 		cancel()
 		if err := n.Stop(); err != nil {
@@ -75,12 +75,12 @@ func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 			}
 		}
 	})
-	n.Check(n.StartAll(ctx, launch.Specs(n.Layout, n.Network.Processes())))
+	n.Must(n.StartAll(ctx, launch.Specs(n.Layout, n.Network.Processes())))
 	return n
 }
 
-// Check ends the test if err is not nil.
-func (n *Net) Check(err error) {
+// Must ends the test if err is not nil.
+func (n *Net) Must(err error) {
 	n.t.Helper()
 	if err != nil {
 		n.t.Fatal(err)
@@ -91,15 +91,15 @@ func (n *Net) Check(err error) {
 func (n *Net) Revive(name string) {
 	n.t.Helper()
 	p, err := n.Restart(name)
-	n.Check(err)
-	n.Check(p.WaitReady(n.Ctx))
+	n.Must(err)
+	n.Must(p.WaitReady(n.Ctx))
 }
 
 // Token returns the token that covers all of a ledger's services.
 func (n *Net) Token(ledger string) string {
 	n.t.Helper()
 	token, err := identity.LoadToken(n.Layout.Token(ledger, netfile.AppToken))
-	n.Check(err)
+	n.Must(err)
 	return token
 }
 
@@ -107,7 +107,7 @@ func (n *Net) Token(ledger string) string {
 func (n *Net) Gateways(ledger string) []client.Gateway {
 	n.t.Helper()
 	gateways, err := client.Gateways(n.Layout.File, ledger)
-	n.Check(err)
+	n.Must(err)
 	return gateways
 }
 
@@ -115,7 +115,7 @@ func (n *Net) Gateways(ledger string) []client.Gateway {
 func (n *Net) Client(ledger string) *client.Client {
 	n.t.Helper()
 	c, err := client.Open(n.Layout.File, ledger, n.Token(ledger))
-	n.Check(err)
+	n.Must(err)
 	n.t.Cleanup(c.Close)
 	return c
 }
@@ -124,7 +124,7 @@ func (n *Net) Client(ledger string) *client.Client {
 func (n *Net) Link(ledger, token string) *client.Link {
 	n.t.Helper()
 	link, err := client.Dial(n.Gateways(ledger)[0], token)
-	n.Check(err)
+	n.Must(err)
 	n.t.Cleanup(link.Close)
 	return link
 }
@@ -132,7 +132,7 @@ func (n *Net) Link(ledger, token string) *client.Link {
 func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
 	n.t.Helper()
 	key, err := identity.LoadKey(n.Layout.AdminKey(ledger))
-	n.Check(err)
+	n.Must(err)
 	return key
 }
 
@@ -143,10 +143,10 @@ func (n *Net) Admin(name string, change registry.Change) uint64 {
 		Network: n.Network.Name, Name: name, Key: n.adminKey(name), Logger: slog.New(slog.DiscardHandler),
 		Nodes: ledger.NodesOf(n.Network.Ledger(name)),
 	})
-	n.Check(err)
+	n.Must(err)
 	defer c.Close()
 	height, err := c.Admin(n.Ctx, change)
-	n.Check(err)
+	n.Must(err)
 	return height
 }
 
@@ -155,7 +155,7 @@ func (n *Net) Control(ledger string) simv1connect.ControlServiceClient {
 	n.t.Helper()
 	node := n.Network.Ledger(ledger).Nodes[0]
 	link, err := rpc.NewClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: n.adminKey(ledger)})
-	n.Check(err)
+	n.Must(err)
 	n.t.Cleanup(link.Close)
 	return simv1connect.NewControlServiceClient(link.Client)
 }

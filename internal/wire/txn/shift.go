@@ -2,7 +2,7 @@ package txn
 
 // Shift names one unbroken line of a worker's votes, all made on one view of its state (W2).
 //
-// Its high half tells it from other shifts, and its low half is the floor's version when it began. A
+// Its high half tells it from other shifts, and its low half is the baton's version when it began. A
 // vote's round is its shift plus the number of rounds that its pair has ended. Both counts only rise,
 // so their sum matches the ledger's only if neither has moved.
 type Shift uint64
@@ -13,18 +13,18 @@ func (s Shift) Round(ended uint64) uint64 { return uint64(s) + ended }
 // ShiftOf reverses Round.
 func ShiftOf(round, ended uint64) Shift { return Shift(round - ended) }
 
-// Floor says whose votes count for a worker's service.
-type Floor struct {
+// Baton says whose votes count for a worker's service.
+type Baton struct {
 	// Holder is the one shift whose votes stand.
 	Holder Shift
 	// Version rises in each block in which the holder changes, or a call that has a vote is decided.
 	Version uint32
 }
 
-// Begin returns a shift that may take the floor as it is now. The name must be random. Its top bit is
+// Begin returns a shift that may take the baton as it is now. The name must be random. Its top bit is
 // dropped, so that a round fits a signed integer.
-func (f Floor) Begin(name uint32) Shift { return Shift(name>>1)<<32 | Shift(f.Version) }
+func (f Baton) Begin(name uint32) Shift { return Shift(name>>1)<<32 | Shift(f.Version) }
 
-// Admits reports whether the shift holds the floor, or would take it with a vote. Once it is false for a
+// Admits reports whether the shift holds the baton, or would take it with a vote. Once it is false for a
 // shift, it stays so.
-func (f Floor) Admits(s Shift) bool { return s == f.Holder || uint32(s) == f.Version }
+func (f Baton) Admits(s Shift) bool { return s == f.Holder || uint32(s) == f.Version }

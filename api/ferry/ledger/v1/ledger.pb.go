@@ -9,12 +9,14 @@
 package ledgerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
-	v1 "tidewater.example/ferry/api/ferry/v1"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "tidewater.example/ferry/api/ferry/v1"
 )
 
 const (
@@ -2616,7 +2618,7 @@ func (x *InboxRead) GetLimit() uint32 {
 type InboxResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The service's floor, as in txn.Floor.
+	// The service's baton, as in txn.Baton.
 	Holder  uint64 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// For as many of the pairs as fit, in order, and for one at least.
