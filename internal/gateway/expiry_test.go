@@ -15,7 +15,7 @@ func TestDoctorAndTheMetricsWarnOfACertificateThatEndsWithinTheHour(t *testing.T
 	t.Parallel()
 	n := testnet.Start(t, testnet.Ledger("port"))
 	in, err := inspect.Open(n.Network, n.Layout)
-	n.Check(err)
+	n.Must(err)
 	defer in.Close()
 	troubles := func() []inspect.Finding { return in.Snapshot(n.Ctx).Ledger("port").Troubles }
 	if found := troubles(); len(found) > 0 {
@@ -29,10 +29,10 @@ func TestDoctorAndTheMetricsWarnOfACertificateThatEndsWithinTheHour(t *testing.T
 			strings.Contains(found[0].Problem, end)
 	})
 	response, err := http.Get("http://" + n.Process("port.gateway0").Telemetry() + "/metrics")
-	n.Check(err)
+	n.Must(err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	n.Check(err)
+	n.Must(err)
 	if !strings.Contains(string(metrics), "\nferry_gateway_certificate_expiring 1\n") {
 		t.Error("the metrics do not say that it is expiring")
 	}
