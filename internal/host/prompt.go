@@ -62,14 +62,14 @@ func (p *prompter) join(key registry.Key, box *outbox) (leave func()) {
 }
 
 // surveyed ignores the ledger's members, who look and carry nothing.
-func (p *prompter) surveyed(key registry.Key) {
+func (p *prompter) surveyed(key registry.Key, ledgers int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s := p.relays[key]; s != nil {
 		p.surveys++
 		s.survey, p.prompted, p.patient = p.surveys, 0, p.replicated
 		if p.patient {
-			p.timer.Reset(sweep.ReplicatedSilence)
+			p.timer.Reset(sweep.ReplicatedSilence * time.Duration(sweep.Stretch(ledgers)))
 		} else {
 			p.timer.Reset(sweep.Silence)
 		}

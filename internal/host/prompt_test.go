@@ -34,15 +34,15 @@ func TestPromptsSpreadUntilARelaySweeps_R16(t *testing.T) {
 		}
 		for range 5 {
 			after(time.Second)
-			p.surveyed(registry.Key{3})
+			p.surveyed(registry.Key{3}, 2)
 		}
 		after(time.Second)
-		p.surveyed(registry.Key{'a', 'd', 'm', 'i', 'n'})
+		p.surveyed(registry.Key{'a', 'd', 'm', 'i', 'n'}, 2)
 		after(sweep.Silence-time.Second, 3)
 		after(sweep.WaveInterval, 0, 1)
 		after(sweep.WaveInterval, 2, 4)
 		after(sweep.Silence, 3)
-		p.surveyed(registry.Key{4})
+		p.surveyed(registry.Key{4}, 2)
 		after(sweep.Silence, 4)
 	})
 }
@@ -58,11 +58,11 @@ func TestOneOfSeveralNodesPromptsLaterUnlessARelayLeaves_R16(t *testing.T) {
 			response, _ := box.next()
 			return response.GetSweep()
 		}
-		p.surveyed(registry.Key{1})
+		p.surveyed(registry.Key{1}, 2)
 		if promptedAfter(sweep.ReplicatedSilence-1) || !promptedAfter(1) {
 			t.Error("the first prompt is not at the end of the longer silence")
 		}
-		p.surveyed(registry.Key{1})
+		p.surveyed(registry.Key{1}, 2)
 		leave()
 		if !promptedAfter(sweep.Silence) {
 			t.Error("no prompt follows the loss of a relay")

@@ -14,8 +14,8 @@ import (
 
 func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 	caller, _ := rpcserver.Caller(ctx)
-	s.prompter.surveyed(registry.Key(caller))
 	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
+		s.prompter.surveyed(registry.Key(caller), len(r.roles.registry.Peers)+1)
 		response := &ledgerv1.SurveyResponse{Height: r.height}
 		if request.GetBrief() {
 			response.Brief = s.brief(r.Publication)

@@ -23,8 +23,6 @@ const (
 	hurryWithin = time.Second
 	// maxLateness bounds what slow surveys add to the grace.
 	maxLateness = 500 * time.Millisecond
-	// A round costs the square of the ledgers, so above wideLedgers every other turn is left empty.
-	wideLedgers = 40
 	// maxNap is how late a change of the roster may reach the schedule.
 	maxNap = 10 * time.Second
 )
@@ -100,11 +98,10 @@ func (r *relay) untilTurn() time.Duration {
 		}
 	}
 	place, fleet := max(v.place, 0), max(v.roster.Len(), 1)
-	switch {
-	case adopted > 0:
+	if adopted > 0 {
 		fleet = max(min(fleet, len(v.links)*(len(v.links)-1)/adopted), 1)
-	case len(v.links) > wideLedgers:
-		place, fleet = 2*place, 2*fleet
+	} else {
+		place, fleet = place*sweep.Stretch(len(v.links)), fleet*sweep.Stretch(len(v.links))
 	}
 	return sweep.Turn(time.Duration(time.Now().UnixNano()), place%fleet, fleet)
 }

@@ -25,6 +25,17 @@ const fleetInterval = 250 * time.Millisecond
 // minPeriod keeps a very small fleet from doing nothing but sweep.
 const minPeriod = time.Second
 
+// wideLedgers is the most for which the fleet takes all its turns. A round costs the square of the ledgers.
+const wideLedgers = 40
+
+// Stretch returns by how much a network of so many ledgers spaces out its turns.
+func Stretch(ledgers int) int {
+	if ledgers > wideLedgers {
+		return 2
+	}
+	return 1
+}
+
 // Period returns the time between one relay's rounds.
 func Period(relays int) time.Duration {
 	return max(time.Duration(relays)*fleetInterval, minPeriod)
