@@ -18,6 +18,7 @@ const (
 
 // releaseForEver opens and empties the parking by the timetable, while any stream brings tacit deliveries. Those
 // streams doze until just before each release, so that the node is woken once for all that they bring.
+// See journal/route-blocks.md.
 func (h *Host) releaseForEver(ctx context.Context) {
 	p := &h.parking
 	for p.awaitDozer(ctx) {

@@ -209,7 +209,9 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		return nil
 	}
 	request := &ledgerv1.CarryRequest{
-		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming), Tacit: !asking,
+		Outgoing: takeWatches(s.outgoing), Incoming: takeWatches(s.incoming),
+		// After one tacit request the link pads all others, which only a node that holds has a use for.
+		Tacit: !asking && s.timetable().Interval > 0,
 	}
 	if asking {
 		s.asking, s.asked = false, s.now()

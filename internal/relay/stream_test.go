@@ -4,6 +4,9 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/hold"
 )
 
 func idleStream(t *testing.T) *stream {
@@ -47,5 +50,17 @@ func TestRequestsKeepTheOrderOfOffers(t *testing.T) {
 	}
 	if string(got) != "abc|de|f|" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestTheEndOfAWatchAsksForNothingAndIsTacitOnlyWhereNodesHold(t *testing.T) {
+	for _, interval := range []time.Duration{0, time.Second} {
+		s := idleStream(t)
+		s.reading.Store(&reading{Timetable: hold.Timetable{Interval: interval}})
+		s.watchIncoming("a", ledgerv1.Interest_INTEREST_UNSPECIFIED)
+		request := s.take()
+		if len(request.GetIncoming()) != 1 || request.GetEcho() != 0 || request.GetTacit() != (interval > 0) {
+			t.Errorf("with an interval of %v, the request is %v", interval, request)
+		}
 	}
 }
