@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { clitest.Main(m) }
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
 
 // found lists the first group of each match.
 func found(pattern, text string) (names []string) {
@@ -37,9 +37,9 @@ func get(t *testing.T, url string) (int, string) {
 
 func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.OK("member", "init", "bank", "--engine", "comet", "--validators", "2", "--block-ms", "200", "--relays", "1")
-	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, clitest.Quick...)...)
+	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, testnet.Quick...)...)
 	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"),
 		filepath.Join(o.Layout.Dir, "port.member.toml"))
 	becomes := func(process string, want int) {
@@ -91,7 +91,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 
 func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	page, help := read(t, "cli.md"), ""
 	var visit func(path []string)
 	visit = func(path []string) {
@@ -139,5 +139,5 @@ func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "network.toml")
 	must(t, os.WriteFile(file,
 		[]byte(strings.ReplaceAll(fence.FindStringSubmatch(page)[3], "…", strings.Repeat("0", 58))), 0o600))
-	clitest.New(t).Expect("validate "+file, 0, "The network harbour is valid")
+	testnet.New(t).Expect("validate "+file, 0, "The network harbour is valid")
 }

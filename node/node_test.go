@@ -17,7 +17,7 @@ import (
 	"tidewater.example/ferry/examples/notary"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/node"
 )
 
@@ -32,7 +32,7 @@ var options = node.Options{
 	}}},
 }
 
-func TestMain(m *testing.M) { clitest.MainOf(m, func() { node.Run(options) }) }
+func TestMain(m *testing.M) { testnet.MainOf(m, func() { node.Run(options) }) }
 
 // unreliable is a chain whose node is down for a tenth of each second. It also loses a fifth of what
 // is submitted, and fails a few reads at other times.
@@ -72,7 +72,7 @@ func (u unreliableState) Get(ctx context.Context, key []byte) ([]byte, error) {
 }
 
 // generate makes a network of the notary ledger port and the simulated ledger customs.
-func generate(o *clitest.Operator, engine string) {
+func generate(o *testnet.Operator, engine string) {
 	echo := []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 	root := &netfile.TrustRoot{Kind: notary.Kind, Data: []byte("to be the node's key")}
 	network, err := netfile.Generate(o.Layout, netfile.Plan{Name: "test", Relays: 2, Ledgers: []netfile.LedgerPlan{
@@ -90,7 +90,7 @@ func generate(o *clitest.Operator, engine string) {
 
 func TestCallsCrossAnAttachedLedgerOnceWhileItsNodeFails(t *testing.T) {
 	const senders, callsEach = 64, 5
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.LogOnFailure()
 	generate(o, "notary")
 	o.Start()
@@ -139,14 +139,14 @@ func TestCallsCrossAnAttachedLedgerOnceWhileItsNodeFails(t *testing.T) {
 }
 
 func TestABinaryWithoutTheEngineSaysSo(t *testing.T) {
-	o := clitest.New(t)
+	o := testnet.New(t)
 	generate(o, "other")
 	o.Expect("validate", 0, "port other")
 	o.Expect("ledger port", 1, `this binary has no engine "other"`, "docs/engines.md")
 }
 
 func TestLoadSpecGivesTheGenesisWithItsTrustRoot(t *testing.T) {
-	o := clitest.New(t)
+	o := testnet.New(t)
 	generate(o, "notary")
 	spec, err := node.LoadSpec(o.Layout.File, "port", options)
 	o.Must(err)

@@ -14,27 +14,27 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 var founders = flag.Int("founders", 6, "how many members found the network")
 
-func TestMain(m *testing.M) { clitest.Main(m) }
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
 
 // party is one member: its admin's directory, and the machine of each of its processes.
 type party struct {
-	*clitest.Operator
+	*testnet.Operator
 	name     string
-	machines map[string]*clitest.Operator
+	machines map[string]*testnet.Operator
 }
 
 func newParty(t *testing.T, name string) *party {
-	return &party{clitest.New(t), name, map[string]*clitest.Operator{}}
+	return &party{testnet.New(t), name, map[string]*testnet.Operator{}}
 }
 
-func (p *party) newMachine(process string) *clitest.Operator {
-	machine := clitest.New(p.T)
+func (p *party) newMachine(process string) *testnet.Operator {
+	machine := testnet.New(p.TB)
 	p.machines[process] = machine
 	p.Cleanup(machine.LogOnFailure)
 	return machine

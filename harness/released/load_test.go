@@ -18,7 +18,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 const (
@@ -201,7 +201,7 @@ func (l *load) settleSome() {
 }
 
 // replace restarts one process after another with an operator's build, and sees calls settle after each.
-func (l *load) replace(build *clitest.Operator, end ending, names ...string) {
+func (l *load) replace(build *testnet.Operator, end ending, names ...string) {
 	l.Helper()
 	for _, name := range names {
 		l.restart(build, end, name)

@@ -26,10 +26,10 @@ import (
 	"tidewater.example/ferry/examples/trade"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { clitest.MainWith(m, trade.Contracts()) }
+func TestMain(m *testing.M) { testnet.Main(m, trade.Contracts()) }
 
 func TestANetworkGoesOnFromAReleasedBuildsData(t *testing.T) {
 	archives, _ := filepath.Glob("testdata/*.tar.xz")
@@ -64,7 +64,7 @@ func TestANetworkGoesOnFromAReleasedBuildsData(t *testing.T) {
 
 // network is an unpacked archive.
 type network struct {
-	*clitest.Operator
+	*testnet.Operator
 	ctx     context.Context
 	clients map[string]*client.Client
 	// records are the released build's last answers about its calls.
@@ -74,7 +74,7 @@ type network struct {
 func unpack(t *testing.T, archive string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	n := &network{Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n := &network{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
 	t.Cleanup(n.LogOnFailure)
 	n.Must(exec.CommandContext(ctx, "tar", "--extract", "--xz", "--no-same-owner", "--file", archive,
 		"--directory", n.Layout.Dir).Run())

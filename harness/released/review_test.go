@@ -14,7 +14,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // review asks again about every call that has ended, and reads each ledger's outcomes from its first block.
@@ -159,7 +159,7 @@ type proof struct {
 }
 
 // exportProofs has an operator's build prove the first call and the latest from each ledger, at both their ends.
-func (l *load) exportProofs(build *clitest.Operator) {
+func (l *load) exportProofs(build *testnet.Operator) {
 	l.Helper()
 	l.settleSome()
 	for i := 0; i < len(l.callers); i += 2*lanes + 1 {
@@ -175,7 +175,7 @@ func (l *load) exportProofs(build *clitest.Operator) {
 	}
 }
 
-func (l *load) keepProof(build *clitest.Operator, call *made) {
+func (l *load) keepProof(build *testnet.Operator, call *made) {
 	l.Helper()
 	dir := l.TempDir()
 	file, payload := filepath.Join(dir, "outcome"), filepath.Join(dir, "payload")

@@ -17,8 +17,8 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // lastRelease is the commit whose networks must upgrade while they run.
@@ -86,8 +86,8 @@ func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 
 // upgrading is a running network. Its operator has this build, and old is the same operator with the last release.
 type upgrading struct {
-	*clitest.Operator
-	old     *clitest.Operator
+	*testnet.Operator
+	old     *testnet.Operator
 	ctx     context.Context
 	clients map[string]*client.Client
 }
@@ -111,8 +111,8 @@ func foundOnLastRelease(t *testing.T) *upgrading {
 	released := buildLastRelease(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	t.Cleanup(cancel)
-	n := &upgrading{Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}}
-	n.old = &clitest.Operator{T: t, Layout: n.Layout, Binary: released}
+	n := &upgrading{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n.old = &testnet.Operator{TB: t, Layout: n.Layout, Binary: released}
 	t.Cleanup(n.LogOnFailure)
 
 	assemble := []string{"member", "assemble"}
@@ -121,7 +121,7 @@ func foundOnLastRelease(t *testing.T) *upgrading {
 		"bank":    "--engine comet --relays 1 --gateways 2 --service payments=bank --service later=worker",
 		"carrier": "--engine sim --relays 0 --service cargo=carrier --service desk=worker",
 	} {
-		n.old.OK(slices.Concat([]string{"member", "init", member}, clitest.Quick, strings.Fields(flags))...)
+		n.old.OK(slices.Concat([]string{"member", "init", member}, testnet.Quick, strings.Fields(flags))...)
 		assemble = append(assemble, filepath.Join(n.Layout.Dir, member+".member.toml"))
 	}
 	n.old.OK(assemble...)
@@ -196,7 +196,7 @@ func keepOnlyKeys(n *upgrading, p *launch.Process) {
 }
 
 // restart ends processes together, and runs them again with an operator's build.
-func (n *upgrading) restart(build *clitest.Operator, end ending, names ...string) {
+func (n *upgrading) restart(build *testnet.Operator, end ending, names ...string) {
 	n.Helper()
 	var specs []launch.Spec
 	for _, name := range names {

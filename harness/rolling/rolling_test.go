@@ -21,11 +21,11 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-func TestMain(m *testing.M) { clitest.MainWith(m, rolling.Present()) }
+func TestMain(m *testing.M) { testnet.Main(m, rolling.Present()) }
 
 var (
 	presentRules = fmt.Sprint("rules ", broker.NewestRules)
@@ -128,7 +128,7 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 
 // network is two ledgers, with calls from port to the counter on customs.
 type network struct {
-	*clitest.Operator
+	*testnet.Operator
 	stopCalling func()
 	settled     atomic.Int64
 	// results are those of each caller.
@@ -137,7 +137,7 @@ type network struct {
 
 func start(t *testing.T, engine string) *network {
 	t.Parallel()
-	n := &network{Operator: clitest.New(t)}
+	n := &network{Operator: testnet.New(t)}
 	t.Cleanup(n.LogOnFailure)
 	n.OK("init", "--engine", engine,
 		"--relays", "1", "--block-ms", "200", "--finality-ms", "20", "--service", "customs/counter=counter")

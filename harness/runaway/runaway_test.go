@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // With this variable set, a process is the build in which the contract has been corrected.
@@ -25,7 +25,7 @@ const corrected = "FERRY_TEST_CORRECTED"
 var engines = []string{"sim", "comet"}
 
 func TestMain(m *testing.M) {
-	clitest.MainWith(m, map[string]contract.Contract{
+	testnet.Main(m, map[string]contract.Contract{
 		"unruly": {Send: lock, Execute: execute, Callback: pay, Query: query},
 	})
 }
@@ -82,15 +82,15 @@ func recurse(depth int) int {
 	return recurse(depth+1) + 1
 }
 
-func onEachEngine(t *testing.T, test func(o *clitest.Operator)) {
+func onEachEngine(t *testing.T, test func(o *testnet.Operator)) {
 	t.Parallel()
 	for _, engine := range engines {
 		t.Run(engine, func(t *testing.T) { test(running(t, engine)) })
 	}
 }
 
-func running(t *testing.T, engine string) *clitest.Operator {
-	o := clitest.Running(t, "--engine", engine,
+func running(t *testing.T, engine string) *testnet.Operator {
+	o := testnet.Running(t, "--engine", engine,
 		"--block-ms", "200", "--service", "customs/desk=unruly", "--service", "port/clerk=unruly")
 	t.Cleanup(o.LogOnFailure)
 	return o
@@ -99,7 +99,7 @@ func running(t *testing.T, engine string) *clitest.Operator {
 const culprit = "Execute of service desk, for index 2 of port/echo -> customs/desk lane 0"
 
 func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		send(o, "hang")
 		o.Eventually("doctor", "stuck handler: customs", culprit)
 		for _, node := range nodes(o) {
@@ -119,7 +119,7 @@ func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
 }
 
 func TestAHandlerThatOverflowsItsStackIsNamedAndTheLedgerResumes(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		// A node needs over a gigabyte to get that far.
 		if len(nodes(o)) > 1 {
 			o.Skip("one node shows it")
@@ -134,7 +134,7 @@ func TestAHandlerThatOverflowsItsStackIsNamedAndTheLedgerResumes(t *testing.T) {
 
 // The runbook's cure for a ledger that cannot skip: the corrected Callback returns nil, and so needs no waiver.
 func TestACallbackThatHangsRunsOnACorrectedBuild(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		o.Expect("call customs/desk port/echo hang-after --key paid --detach", 0, "saved")
 		o.Eventually("doctor", "stuck handler: customs", "Callback of service desk")
 		restartCorrected(o)
@@ -147,21 +147,21 @@ func TestACallbackThatHangsRunsOnACorrectedBuild(t *testing.T) {
 	})
 }
 
-func send(o *clitest.Operator, order string) {
+func send(o *testnet.Operator, order string) {
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
 	o.Expect("call port/echo customs/desk "+order+" --key culprit --detach", 0, "saved")
 	o.Expect("call port/echo customs/desk behave --key behind --detach", 0, "saved")
 }
 
 // resume follows the runbook.
-func resume(o *clitest.Operator, order string) {
+func resume(o *testnet.Operator, order string) {
 	restartCorrected(o)
 	o.Eventually("trace behind", "executed")
 	o.Expect("trace culprit", 0, "will not "+order)
 	o.Expect("call port/echo customs/desk behave", 0, "executed", "index 4")
 }
 
-func restartCorrected(o *clitest.Operator) {
+func restartCorrected(o *testnet.Operator) {
 	// A file that this process wrote could still be open in a child that another test has just forked.
 	build := filepath.Join(o.TempDir(), "corrected")
 	o.Must(exec.CommandContext(o.Context(), "cp", os.Args[0], build).Run())
@@ -175,20 +175,20 @@ func restartCorrected(o *clitest.Operator) {
 	o.Must(o.Group.StartAll(o.Context(), specs))
 }
 
-func nodes(o *clitest.Operator) (all []*launch.Process) {
+func nodes(o *testnet.Operator) (all []*launch.Process) {
 	for _, node := range o.Network().Ledger("customs").Nodes {
 		all = append(all, o.Group.Process(node.Name))
 	}
 	return all
 }
 
-func logOf(o *clitest.Operator, p *launch.Process) string {
+func logOf(o *testnet.Operator, p *launch.Process) string {
 	log, err := os.ReadFile(p.Log)
 	o.Must(err)
 	return string(log)
 }
 
-func readiness(o *clitest.Operator, p *launch.Process) string {
+func readiness(o *testnet.Operator, p *launch.Process) string {
 	response, err := http.Get("http://" + p.Telemetry() + "/readyz")
 	o.Must(err)
 	defer response.Body.Close()
@@ -197,7 +197,7 @@ func readiness(o *clitest.Operator, p *launch.Process) string {
 	return fmt.Sprint(response.StatusCode, " ", string(body))
 }
 
-func until(o *clitest.Operator, what string, read func() string, want string) {
+func until(o *testnet.Operator, what string, read func() string, want string) {
 	o.Helper()
 	for deadline := time.Now().Add(time.Minute); !strings.Contains(read(), want); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {

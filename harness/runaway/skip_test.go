@@ -13,14 +13,14 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 var printedOrder = regexp.MustCompile("`ferry (admin skip [^`]+)`")
 
 // obey waits for doctor to find every node of a ledger stuck, and runs the command that it prints.
-func obey(o *clitest.Operator, call string) (command string) {
+func obey(o *testnet.Operator, call string) (command string) {
 	o.Helper()
 	all := "1 of its 1 nodes"
 	if len(nodes(o)) > 1 {
@@ -35,7 +35,7 @@ func obey(o *clitest.Operator, call string) (command string) {
 
 // R23
 func TestTheAdminSkipsAnExecuteThatHangs(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		send(o, "hang")
 		command := obey(o, "Execute port/echo customs/desk 2")
 		o.Eventually("trace behind", "executed")
@@ -48,7 +48,7 @@ func TestTheAdminSkipsAnExecuteThatHangs(t *testing.T) {
 
 // R23
 func TestTheAdminSkipsTheHandlersOfASourceThatHang(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		o.Expect("call customs/desk port/echo hang-after --key paid --detach", 0, "saved")
 		obey(o, "Callback customs/desk port/echo 1")
 		o.Eventually("trace paid", "executed", "handler waived")
@@ -70,7 +70,7 @@ func TestTheAdminSkipsAHandlerThatEndsTheProcess(t *testing.T) {
 	t.Parallel()
 	for order, deaths := range map[string]int{"overflow-late": 1, "overflow-at-once": 2} {
 		t.Run(order, func(t *testing.T) {
-			onEachEngine(t, func(o *clitest.Operator) {
+			onEachEngine(t, func(o *testnet.Operator) {
 				o.Expect("call port/echo customs/desk "+order+" --key culprit --timeout 10m --detach", 0, "saved")
 				// A node may never meet the call, if those that had it died before they passed it on.
 				died := map[string]int{}
@@ -133,7 +133,7 @@ func TestANodeThatMissedTheOrderFollowsTheBlockThatHoldsIt(t *testing.T) {
 
 // R23, P2, P3. Two calls hang in the midst of steady traffic, and a node is killed just after each order.
 func TestUnderLoadEveryOtherCallIsExecutedInOrder(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		a, calm := openApp(o), make(chan struct{})
 		var traffic []client.Saved
 		var sending sync.WaitGroup

@@ -9,17 +9,17 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // app is a client of the ledger port.
 type app struct {
-	*clitest.Operator
+	*testnet.Operator
 	client *client.Client
 	ctx    context.Context
 }
 
-func openApp(o *clitest.Operator) app {
+func openApp(o *testnet.Operator) app {
 	token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))
 	o.Must(err)
 	c, err := client.Open(o.Layout.File, "port", token)
@@ -88,12 +88,12 @@ func (a app) expectSlowCallsToBeSpread() {
 
 // R9
 func TestSlowHandlersAreSpreadOverBlocks(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) { openApp(o).expectSlowCallsToBeSpread() })
+	onEachEngine(t, func(o *testnet.Operator) { openApp(o).expectSlowCallsToBeSpread() })
 }
 
 // R9
 func TestAQuickServiceThatTurnsSlowIsSpreadOverBlocks(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		a := openApp(o)
 		a.await(a.toDesk(200, "behave"))
 		a.expectSlowCallsToBeSpread()
@@ -102,7 +102,7 @@ func TestAQuickServiceThatTurnsSlowIsSpreadOverBlocks(t *testing.T) {
 
 // R9
 func TestCallsThatEachOutlastARoundRunOneToABlock(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		a := openApp(o)
 		a.await(a.toDesk(200, "behave"))
 		if inBlock, _ := a.await(a.toDesk(3, "linger")); len(inBlock) < 3 {
@@ -113,7 +113,7 @@ func TestCallsThatEachOutlastARoundRunOneToABlock(t *testing.T) {
 
 // R9
 func TestASlowSendHandlerIsSpreadOverBlocks(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		a, inBlock := openApp(o), map[uint64]int{}
 		for _, call := range a.burst(60, "clerk", "customs/echo", "dawdle") {
 			inBlock[call.Height]++

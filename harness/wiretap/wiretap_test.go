@@ -23,7 +23,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/envelope"
 )
@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 		}
 		return []byte(marker + " is granted"), nil
 	}}
-	clitest.MainWith(m, map[string]contract.Contract{"desk": desk, "hub": hubContract})
+	testnet.Main(m, map[string]contract.Contract{"desk": desk, "hub": hubContract})
 }
 
 func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
@@ -85,7 +85,7 @@ func TestP7ARelayLearnsNothingOfAnyCall(t *testing.T) {
 
 // network is a simulated ledger and a replicated one, with a relay that carries and one that listens.
 type network struct {
-	*clitest.Operator
+	*testnet.Operator
 	ctx     context.Context
 	clients map[string]*client.Client
 	tape    tape
@@ -99,7 +99,7 @@ func start(t *testing.T) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{
-		Operator: clitest.New(t), ctx: ctx, clients: map[string]*client.Client{}, settled: map[string]*atomic.Uint64{},
+		Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}, settled: map[string]*atomic.Uint64{},
 	}
 	t.Cleanup(n.LogOnFailure)
 	services := []netfile.Service{

@@ -46,7 +46,7 @@ func serveOrdinarily(t *testing.T, n *testnet.Net, origin string) *x509.Certific
 	spec := old.Spec
 	spec.Args = append(spec.Args, "--certificate", write("CERTIFICATE", certificateDER),
 		"--certificate-key", write("PRIVATE KEY", keyDER), "--allow-origin", origin)
-	started, err := n.Start(spec)
+	started, err := n.Group.Start(spec)
 	n.Must(err)
 	n.Must(started.WaitReady(n.Ctx))
 	certificate, err := x509.ParseCertificate(certificateDER)

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/proof"
 )
 
 // R15
 func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("admin evidence customs port", 1, "never was")
 	o.Expect("admin rotate port", 0)
 	o.Expect("admin rotate customs", 0)

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // soleMember runs the ledger port, whose every node answers.
-func soleMember(t *testing.T, flags ...string) *clitest.Operator {
+func soleMember(t *testing.T, flags ...string) *testnet.Operator {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
 	o.OK("member", "assemble", initMember(o, "port", append(flags, "--relays", "1")...))
 	o.Start()
@@ -21,7 +21,7 @@ func soleMember(t *testing.T, flags ...string) *clitest.Operator {
 	return o
 }
 
-func awaitNodes(o *clitest.Operator) {
+func awaitNodes(o *testnet.Operator) {
 	var answers []string
 	for _, node := range o.Network().Ledger("port").Nodes {
 		answers = append(answers, node.Name+" rules")

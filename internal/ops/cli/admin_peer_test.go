@@ -4,14 +4,14 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // R14: the runbook's answer to stolen validator keys, with a call and the rotation still on the route.
 func TestARouteGoesOnAfterItsTrustRootIsReplacedByHand(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {
 		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, "--engine", engine, "--validators", "1")
+			o := testnet.Running(t, "--engine", engine, "--validators", "1")
 			o.Expect("call port/echo customs/echo", 0, "executed")
 			heal := o.Partition("k")
 			var rotated struct{ Details struct{ Validators []string } }

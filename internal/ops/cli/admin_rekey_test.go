@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestRekeyShutsOutTheOldAdminKey(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {
 		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, "--engine", engine, "--validators", "1")
+			o := testnet.Running(t, "--engine", engine, "--validators", "1")
 			path, leaked := o.Layout.AdminKey("port"), netfile.In(o.TempDir())
 			old, err := os.ReadFile(path)
 			o.Must(err)

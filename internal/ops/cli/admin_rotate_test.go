@@ -7,13 +7,13 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // R14: the rotation of a command that was cut short can share a block with that of its second run.
 func TestARotationThatIsSentTwiceSucceedsAndARivalIsRefused(t *testing.T) {
-	o := clitest.Running(t, "--block-ms", "500")
+	o := testnet.Running(t, "--block-ms", "500")
 	network := o.Network()
 	port, err := admin.Dial(network, o.Layout, network.Ledger("port"))
 	o.Must(err)

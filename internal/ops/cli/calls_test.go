@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestCallsListsBothEnds(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo", "tea", "--key", "paid\x1b[2J")
 	o.Expect("call port/echo customs/nobody tea --key lost", 1, "rolled back")
 

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // R7 and R11. A limit on the size of files fails a write part of the way through, as a full disk does,
@@ -21,7 +21,7 @@ import (
 func TestFullDiskStopsALedgerWithNothingLost(t *testing.T) {
 	for _, name := range []string{"port.node0", "customs.node0"} {
 		t.Run(name, func(t *testing.T) {
-			o := clitest.Running(t)
+			o := testnet.Running(t)
 			token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))
 			o.Must(err)
 			app, err := client.Open(o.Layout.File, "port", token)

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func awaitReadiness(o *clitest.Operator, process string, want int) {
+func awaitReadiness(o *testnet.Operator, process string, want int) {
 	o.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		response, err := http.Get("http://" + o.Group.Process(process).Telemetry() + "/readyz")
@@ -27,7 +27,7 @@ func awaitReadiness(o *clitest.Operator, process string, want int) {
 }
 
 func TestARelayWithNoRouteInReachIsNotReady(t *testing.T) {
-	o := clitest.Running(t, "--ledgers", "port,customs,bank")
+	o := testnet.Running(t, "--ledgers", "port,customs,bank")
 	o.Stop("bank.node0")
 	o.Expect("call port/echo customs/echo", 0, "executed")
 	awaitReadiness(o, "relay-0", http.StatusOK)
@@ -38,7 +38,7 @@ func TestARelayWithNoRouteInReachIsNotReady(t *testing.T) {
 }
 
 func TestDoctorNamesAGatewayThatRunsButCannotServe(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Stop("port.gateway0")
 	astray, file := o.Network(), filepath.Join(t.TempDir(), "network.toml")
 	astray.Ledgers[0].Nodes[0].Address = spareAddress(o)
@@ -50,7 +50,7 @@ func TestDoctorNamesAGatewayThatRunsButCannotServe(t *testing.T) {
 }
 
 func TestAProcessUnderNohupOutlivesItsTerminal(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Stop("relay-0")
 	relay := o.Command(t.Context(), "relay", "relay-0")
 	nohup, err := exec.LookPath("nohup")
@@ -66,7 +66,7 @@ func TestAProcessUnderNohupOutlivesItsTerminal(t *testing.T) {
 
 func TestARefusalToStartNamesItsRemedy(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.OK("init", "--relays", "1")
 	o.Expect("--version", 0, "ferry ")
 	o.Expect("gateway port --certificate none", 2, "next: see `ferry gateway --help`")

@@ -11,12 +11,12 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-func signedByBank(bank *clitest.Operator, number uint64, description []byte) *member.Record {
+func signedByBank(bank *testnet.Operator, number uint64, description []byte) *member.Record {
 	key, err := identity.LoadKey(bank.Layout.RecordKey("bank"))
 	bank.Must(err)
 	record := &member.Record{Network: bank.Network().Name, Name: "bank", Number: number, Description: description}
@@ -25,7 +25,7 @@ func signedByBank(bank *clitest.Operator, number uint64, description []byte) *me
 }
 
 // enter puts a record on port's ledger unread, as an earlier release or a faulty proposer can.
-func enter(port *clitest.Operator, record *member.Record) {
+func enter(port *testnet.Operator, record *member.Record) {
 	network := port.Network()
 	client, err := admin.Dial(network, port.Layout, network.Ledger("port"))
 	port.Must(err)
@@ -51,19 +51,19 @@ func TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine(t *testing.T) {
 	clashing.Ledgers[0].Nodes[0].Address = own.Address
 	for _, record := range []*member.Record{garbled, signedByBank(bank, 2, clashing.Describe("bank").Description)} {
 		enter(port, record)
-		machine := clitest.New(t)
+		machine := testnet.New(t)
 		machine.Expect("member fetch "+rollOf(port), 0, "cannot verify the proofs of bank")
 		if l := machine.Network().Written().Ledger("port"); l == nil || !l.Nodes[0].Same(own) {
 			t.Errorf("with bank's record %d, the new machine has port as %+v", record.Number, l)
 		}
-		clitest.New(t).Expect("member join customs "+rollOf(port), 1, "--without")
+		testnet.New(t).Expect("member join customs "+rollOf(port), 1, "--without")
 	}
 
 	port.Expect("member drop port", 1, "keeps its own record")
 	port.Expect("member drop bnak", 1, "is not registered")
 	port.Expect("member drop bank", 0, "drop the record of bank final")
 	port.Expect("member drop bank", 0, "already so")
-	clitest.New(t).Expect("member join customs "+rollOf(port), 0, "1 other member")
+	testnet.New(t).Expect("member join customs "+rollOf(port), 0, "1 other member")
 }
 
 func TestANewcomerIsToldThatAProofIsOlderThanItsValidators(t *testing.T) {
@@ -72,8 +72,8 @@ func TestANewcomerIsToldThatAProofIsOlderThanItsValidators(t *testing.T) {
 	port.Expect("call port/echo bank/echo --key early", 0, "executed")
 	port.Expect("proof port/echo early --out "+file, 0)
 	port.Expect("admin rotate port", 0)
-	newcomer := clitest.New(t)
-	newcomer.OK(append(strings.Fields("member join customs "+rollOf(port)), clitest.Quick...)...)
+	newcomer := testnet.New(t)
+	newcomer.OK(append(strings.Fields("member join customs "+rollOf(port)), testnet.Quick...)...)
 
 	_, advice, code := newcomer.Try("verify", file)
 	if code != 1 || !strings.Contains(advice, "older than the validators of port") {

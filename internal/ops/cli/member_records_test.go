@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // founded returns two members with a relay each, not yet started. edit may change their files first.
-func founded(t *testing.T, edit func(*netfile.Network)) (port, bank *clitest.Operator) {
+func founded(t *testing.T, edit func(*netfile.Network)) (port, bank *testnet.Operator) {
 	t.Parallel()
-	port, bank = clitest.New(t), clitest.New(t)
+	port, bank = testnet.New(t), testnet.New(t)
 	files := []string{initMember(port, "port", "--relays", "1"), initMember(bank, "bank", "--relays", "1")}
 	for _, file := range files {
 		part, err := netfile.Load(file)
@@ -23,14 +23,14 @@ func founded(t *testing.T, edit func(*netfile.Network)) (port, bank *clitest.Ope
 		edit(part)
 		port.Must(part.Write(file))
 	}
-	for _, o := range []*clitest.Operator{port, bank} {
+	for _, o := range []*testnet.Operator{port, bank} {
 		o.OK(append([]string{"member", "assemble"}, files...)...)
 		t.Cleanup(o.LogOnFailure)
 	}
 	return port, bank
 }
 
-func twoMembers(t *testing.T) (port, bank *clitest.Operator) {
+func twoMembers(t *testing.T) (port, bank *testnet.Operator) {
 	port, bank = founded(t, func(*netfile.Network) {})
 	port.Start()
 	bank.Start()
@@ -43,21 +43,21 @@ func approveIn(output string) string {
 }
 
 // rollOf returns the address and fingerprint that `join` and `fetch` take.
-func rollOf(o *clitest.Operator) string {
+func rollOf(o *testnet.Operator) string {
 	var roll struct{ Address, Fingerprint string }
 	o.Decode(o.OK("member", "list", "--json"), &roll)
 	return roll.Address + " " + roll.Fingerprint
 }
 
-func spareAddress(o *clitest.Operator) string {
-	spare := clitest.New(o.T)
+func spareAddress(o *testnet.Operator) string {
+	spare := testnet.New(o.TB)
 	spare.OK("init", "--ledgers", "spare")
 	return spare.Network().Ledgers[0].Nodes[0].Address
 }
 
 func TestJoiningNeedsTheFingerprints(t *testing.T) {
 	port, bank := twoMembers(t)
-	customs, stale := clitest.New(t), rollOf(port)
+	customs, stale := testnet.New(t), rollOf(port)
 	bank.Expect("admin rotate bank", 0)
 	bank.Expect("call bank/echo port/echo", 0, "executed")
 	customs.Expect("member join customs "+stale, 1, "do not have that fingerprint")
@@ -65,7 +65,7 @@ func TestJoiningNeedsTheFingerprints(t *testing.T) {
 	if entries, _ := os.ReadDir(customs.Layout.Dir); len(entries) > 0 {
 		t.Errorf("a refusal left %v", entries)
 	}
-	approve := approveIn(customs.OK(append(strings.Fields("member join customs "+rollOf(port)), clitest.Quick...)...))
+	approve := approveIn(customs.OK(append(strings.Fields("member join customs "+rollOf(port)), testnet.Quick...)...))
 	customs.Start()
 	port.Expect(approve+"0", 1, "no member with that fingerprint")
 	customs.Expect("call customs/echo bank/echo --key early --detach", 0)
@@ -101,7 +101,7 @@ func TestRecordKeyIsReplacedByHand(t *testing.T) {
 
 func TestNetworkWithoutRecordsGainsThem(t *testing.T) {
 	port, bank := founded(t, func(part *netfile.Network) { part.Members = nil })
-	for _, o := range []*clitest.Operator{port, bank} {
+	for _, o := range []*testnet.Operator{port, bank} {
 		o.Must(os.RemoveAll(filepath.Join(o.Layout.Keys, "members")))
 		o.Start()
 	}
@@ -148,7 +148,7 @@ func TestSuspendListAndRetire(t *testing.T) {
 
 func TestGatewayOnANewMachine(t *testing.T) {
 	port, _ := twoMembers(t)
-	machine := clitest.New(t)
+	machine := testnet.New(t)
 	machine.Expect("member fetch "+rollOf(port), 0)
 	key := strings.TrimSpace(machine.OK("member", "key", "port.gateway1"))
 	port.Expect(fmt.Sprintf("admin gateway add port port.gateway1 %s --key %s", spareAddress(port), key), 0)

@@ -8,16 +8,16 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func initMember(o *clitest.Operator, name string, flags ...string) (file string) {
+func initMember(o *testnet.Operator, name string, flags ...string) (file string) {
 	o.Helper()
-	o.OK(append(append([]string{"member", "init", name}, clitest.Quick...), flags...)...)
+	o.OK(append(append([]string{"member", "init", name}, testnet.Quick...), flags...)...)
 	return filepath.Join(o.Layout.Dir, name+".member.toml")
 }
 
-func readFile(o *clitest.Operator, path string) string {
+func readFile(o *testnet.Operator, path string) string {
 	o.Helper()
 	text, err := os.ReadFile(path)
 	o.Must(err)
@@ -27,7 +27,7 @@ func readFile(o *clitest.Operator, path string) string {
 // R16: a member with no ledger carries the others' routes, and can read nothing else of theirs.
 func TestRelaysOnlyMember(t *testing.T) {
 	t.Parallel()
-	ledgers, fleet := clitest.New(t), clitest.New(t)
+	ledgers, fleet := testnet.New(t), testnet.New(t)
 	assemble := []string{
 		"member", "assemble", initMember(ledgers, "port", "--relays", "0"),
 		initMember(ledgers, "bank", "--relays", "0"),
@@ -48,7 +48,7 @@ func TestRelaysOnlyMember(t *testing.T) {
 
 // R12: a route carries nothing until its destination has the source as a peer, under the right trust root.
 func TestPeerAddAndTrust(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("member add "+initMember(o, "bank", "--relays", "0")+" --ledger customs", 0, "customs add peer bank")
 	o.Start()
 	o.Expect("call port/echo bank/echo", 1, "bank is not a peer of port")
@@ -74,7 +74,7 @@ func TestPeerAddAndTrust(t *testing.T) {
 }
 
 func TestCommandsAtOnceLoseNothing(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("admin service add customs/desk echo", 0)
 	// The file is the user's: it has comments, a mode of its own, and a link to it.
 	target := filepath.Join(t.TempDir(), "harbour.toml")
@@ -86,7 +86,7 @@ func TestCommandsAtOnceLoseNothing(t *testing.T) {
 	const each = 4
 	lines := []string{
 		"admin rotate port", "admin relay remove relay-0",
-		"member add " + initMember(clitest.New(t), "bank", "--relays", "0"),
+		"member add " + initMember(testnet.New(t), "bank", "--relays", "0"),
 	}
 	for i := range each {
 		lines = append(lines, fmt.Sprint("admin relay add extra-", i),

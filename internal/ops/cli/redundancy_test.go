@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // The ledger still makes blocks, and the next restart of any other validator would halt it.
 func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
-	o := clitest.Running(t, "--ledgers", "port", "--engine", "comet", "--relays", "1", "--block-ms", "100")
+	o := testnet.Running(t, "--ledgers", "port", "--engine", "comet", "--relays", "1", "--block-ms", "100")
 	o.Eventually("doctor", "0 problems")
 
 	keys, aside := o.Layout.SigningKeys(o.Network().Ledger("port"), 2), filepath.Join(o.TempDir(), "validators")
@@ -32,7 +32,7 @@ func TestDoctorNamesAValidatorThatFollowsButDoesNotSign(t *testing.T) {
 }
 
 func TestDoctorNamesASuspendedRouteUntilItIsResumed(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("admin", "peer", "suspend", "port", "customs")
 	o.Eventually("doctor", "suspended route: port -> customs", "ferry admin peer resume port customs", "1 problem")
 	o.Expect("status", 0, "port -> customs", "SUSPENDED")

@@ -13,11 +13,11 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // logs waits until a process's log has the text.
-func logs(o *clitest.Operator, process, want string) {
+func logs(o *testnet.Operator, process, want string) {
 	o.Helper()
 	for deadline := time.Now().Add(time.Minute); !strings.Contains(readFile(o, o.Layout.Log(process)),
 		want); time.Sleep(20 * time.Millisecond) {
@@ -28,7 +28,7 @@ func logs(o *clitest.Operator, process, want string) {
 }
 
 func TestUnregisteredRelayIsRefused(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Stop("relay-0")
 	o.Expect("admin relay add half --ledger port", 0)
 	o.Start("half")
@@ -42,7 +42,7 @@ func TestUnregisteredRelayIsRefused(t *testing.T) {
 }
 
 func TestBadTokensAndOversizedRequestsAreRefused(t *testing.T) {
-	o := clitest.Running(t, "--service", "port/desk=echo")
+	o := testnet.Running(t, "--service", "port/desk=echo")
 	o.Expect("admin token create port clerk --services desk", 0)
 	clerk := " --token-file " + o.Layout.Token("port", "clerk")
 	o.Eventually("call port/desk customs/echo"+clerk, "verdict executed")
@@ -80,7 +80,7 @@ func TestBadTokensAndOversizedRequestsAreRefused(t *testing.T) {
 
 // R11
 func TestLedgerRefusesAnEmptyOrOldDisk(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	data, old, latest := o.Layout.NodeData("port.node0"), filepath.Join(t.TempDir(), "old"),
 		filepath.Join(t.TempDir(), "latest")
 	o.Stop("port.node0")

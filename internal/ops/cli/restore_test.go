@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func copyDir(o *clitest.Operator, from, to string) {
+func copyDir(o *testnet.Operator, from, to string) {
 	o.Helper()
 	o.Must(os.RemoveAll(to))
 	o.Must(exec.CommandContext(o.Context(), "cp", "-Rp", from, to).Run())
@@ -18,7 +18,7 @@ func copyDir(o *clitest.Operator, from, to string) {
 
 // Promises 1 and 6: every machine of port is lost but for one disk, and the keys come back from a backup.
 func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
-	o := clitest.Running(t, "--engine", "comet")
+	o := testnet.Running(t, "--engine", "comet")
 	defer o.LogOnFailure()
 	nodes, kept := []string{"port.node0", "port.node1", "port.node2", "port.node3"}, t.TempDir()
 	old, latest := filepath.Join(kept, "old"), filepath.Join(kept, "latest")
@@ -58,7 +58,7 @@ func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
 
 // The peer has restarted since it saw the later block, and the watermark went back with the data.
 func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	dirs := []string{o.Layout.NodeData("port.node0"), o.Layout.ProcessKeys("port.node0")}
 	o.Stop("port.node0")
 	for _, dir := range dirs {
@@ -77,7 +77,7 @@ func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) 
 // The ledger has no peer, so only its archive remembers it.
 func TestALedgerThatLostEveryDiskMakesNoSecondGenesisBesideItsArchive(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.OK("init", "--engine", "comet", "--ledgers", "port", "--relays", "1", "--block-ms", "20")
 	archive := t.TempDir()
 	text, err := os.ReadFile(o.Layout.File)
@@ -101,7 +101,7 @@ func TestALedgerThatLostEveryDiskMakesNoSecondGenesisBesideItsArchive(t *testing
 
 // Promises 1 and 6: customs saw nothing that the first validators signed, as when it upgrades after a rotation.
 func TestALedgerThatRotatedUnseenMakesNoSecondGenesis(t *testing.T) {
-	o := clitest.Running(t, "--engine", "comet")
+	o := testnet.Running(t, "--engine", "comet")
 	defer o.LogOnFailure()
 	port := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
 	customs := []string{"customs.node0", "customs.node1", "customs.node2", "customs.node3"}

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // listing gives each file under a directory with the time of its last change.
-func listing(o *clitest.Operator, dir string) (files []string) {
+func listing(o *testnet.Operator, dir string) (files []string) {
 	o.Must(filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err == nil {
 			files = append(files, path+" "+info.ModTime().String())
@@ -26,7 +26,7 @@ func listing(o *clitest.Operator, dir string) (files []string) {
 func TestANodeWithAStateDirectoryLeavesItsKeysAlone(t *testing.T) {
 	for engine, flags := range map[string][]string{"sim": nil, "comet": {"--engine", "comet", "--validators", "1"}} {
 		t.Run(engine, func(t *testing.T) {
-			o := clitest.Running(t, flags...)
+			o := testnet.Running(t, flags...)
 			o.Expect("call port/echo customs/echo --key before", 0, "executed")
 			o.Stop("port.node0")
 			keys, state := o.Layout.ProcessKeys("port.node0"), filepath.Join(t.TempDir(), "state")

@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // R16: the one survivor of 300 relays watches neither route, and its own turn to sweep comes after the call's deadline.
 func TestALoneSurvivorDoesNotWaitForItsTurn(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
-	o.OK(slices.Concat([]string{"init", "--relays", "300"}, clitest.Quick)...)
+	o := testnet.New(t)
+	o.OK(slices.Concat([]string{"init", "--relays", "300"}, testnet.Quick)...)
 	var names []string
 	for _, relay := range o.Network().Relays {
 		names = append(names, relay.Name)

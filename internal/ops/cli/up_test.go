@@ -13,10 +13,10 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { clitest.Main(m) }
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
 
 type upped struct {
 	Name, Metrics string
@@ -24,7 +24,7 @@ type upped struct {
 }
 
 // up runs `ferry up` until the returned function interrupts it.
-func up(o *clitest.Operator, flags ...string) (processes []upped, interrupt func()) {
+func up(o *testnet.Operator, flags ...string) (processes []upped, interrupt func()) {
 	o.Helper()
 	cmd := o.Command(o.Context(), append([]string{"up", "--json"}, flags...)...)
 	cmd.Stderr = o.Output()
@@ -48,10 +48,10 @@ func up(o *clitest.Operator, flags ...string) (processes []upped, interrupt func
 
 func TestTwoNetworksRunAndResume(t *testing.T) {
 	t.Parallel()
-	first, second := clitest.New(t), clitest.New(t)
+	first, second := testnet.New(t), testnet.New(t)
 	var interrupts []func()
-	for _, o := range []*clitest.Operator{first, second} {
-		o.OK(append([]string{"init", "--relays", "1"}, clitest.Quick...)...)
+	for _, o := range []*testnet.Operator{first, second} {
+		o.OK(append([]string{"init", "--relays", "1"}, testnet.Quick...)...)
 		processes, interrupt := up(o)
 		interrupts = append(interrupts, interrupt)
 		o.Expect("call port/echo customs/echo hello --key k", 0, "index 1", "verdict executed", `result "hello"`)
@@ -82,11 +82,11 @@ func TestTwoNetworksRunAndResume(t *testing.T) {
 
 func TestUpRunsOneHostsShare(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.OK(append([]string{"init", "--relays", "2", "--hosts", "127.0.0.1,localhost", "--base-port", "1"},
-		clitest.Quick...)...)
+		testnet.Quick...)...)
 	// Both names are this machine, so the ports come from a network that was made for it.
-	scratch := clitest.New(t)
+	scratch := testnet.New(t)
 	scratch.OK("init")
 	network := o.Network()
 	for i, l := range scratch.Network().Ledgers {
@@ -114,7 +114,7 @@ func TestCurlReachesAGateway(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	gateway := o.Network().Ledgers[0].Gateways[0]
 	token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))
 	o.Must(err)
@@ -139,7 +139,7 @@ func TestCurlReachesAGateway(t *testing.T) {
 
 func TestMistakesSayWhatToTry(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.Expect("status", 1, "no network file", "next: make one with `ferry init`")
 	o.Expect("init --ledgers port:0", 2, "NAME:COUNT")
 	o.Expect("init --service gate=nope", 2, "echo, worker, broken, refuses, stuck")

@@ -12,20 +12,20 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // patience bounds each wait for the page.
 const patience = time.Minute
 
 // serve runs `ferry console` and returns the address that it prints.
-func serve(o *clitest.Operator, flags ...string) string {
+func serve(o *testnet.Operator, flags ...string) string {
 	o.Helper()
 	url, _ := serveProcess(o, flags...)
 	return url
 }
 
-func serveProcess(o *clitest.Operator, flags ...string) (url string, server *os.Process) {
+func serveProcess(o *testnet.Operator, flags ...string) (url string, server *os.Process) {
 	o.Helper()
 	cmd := o.Command(o.Context(), append([]string{"console"}, flags...)...)
 	cmd.Stderr = o.Output()
@@ -39,12 +39,12 @@ func serveProcess(o *clitest.Operator, flags ...string) (url string, server *os.
 }
 
 type browser struct {
-	*clitest.Operator
+	*testnet.Operator
 	ctx context.Context
 }
 
 // browse opens a page in a window of a small laptop's size.
-func browse(o *clitest.Operator, url string) browser {
+func browse(o *testnet.Operator, url string) browser {
 	o.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { clitest.Main(m) }
+func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
 
 func TestItNamesAStallAPartitionAndAFrozenRoute(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	page := browse(o, serve(o))
 	page.shows("findings", "None seen.")
 
@@ -39,7 +39,7 @@ func TestItNamesAStallAPartitionAndAFrozenRoute(t *testing.T) {
 }
 
 func TestUsersTextStaysText(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	const markup = "<b>&key=#</b>"
 	o.OK("call", "port/echo", "customs/echo", markup, "--key", markup)
 	page := browse(o, serve(o))
@@ -50,7 +50,7 @@ func TestUsersTextStaysText(t *testing.T) {
 }
 
 func TestAMemberSeesOnlyItsOwnCalls(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo", "--key", "private")
 	keys := o.TempDir()
 	o.Must(os.Mkdir(filepath.Join(keys, "ledgers"), 0o700))
@@ -62,7 +62,7 @@ func TestAMemberSeesOnlyItsOwnCalls(t *testing.T) {
 }
 
 func TestDataNeedsTheToken(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	base, token, _ := strings.Cut(serve(o), "#")
 	for _, path := range []string{"api/overview", "api/trace?key=k"} {
 		for offered, want := range map[string]int{

@@ -7,12 +7,12 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
 func TestATraceKeepsUpAndTellsAll(t *testing.T) {
-	o := clitest.Running(t, "--service", "port/books=broken")
+	o := testnet.Running(t, "--service", "port/books=broken")
 	o.Expect("call port/books customs/echo forty-crates --key k --detach", 0)
 	page := browse(o, serve(o))
 	page.trace("k")
@@ -32,7 +32,7 @@ func TestATraceKeepsUpAndTellsAll(t *testing.T) {
 }
 
 func TestAPastedKeyIsFound(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	longest := strings.Repeat("k", limit.KeyBytes)
 	for _, key := range []string{"one", "two", `"two"`, "three", longest} {
 		o.OK("call", "port/echo", "customs/echo", "--key", key)
@@ -66,7 +66,7 @@ const inOrder = `(() => {
 })()`
 
 func TestATraceIsLegibleOnAPhoneWhateverItsKey(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	const key = "a\u2069\u202eb"
 	o.OK("call", "port/echo", "customs/echo", "--key", key)
 	page := browse(o, serve(o))

@@ -6,11 +6,11 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestADeadRelayIsCreditedWithNothing(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo")
 	page := browse(o, serve(o))
 	page.shows("relays", "relay-0 connected 2")
@@ -25,7 +25,7 @@ func TestADeadRelayIsCreditedWithNothing(t *testing.T) {
 }
 
 func TestAHungServerIsNotTakenForHealth(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	url, server := serveProcess(o)
 	page := browse(o, url)
 	page.shows("findings", "None seen.")
@@ -39,7 +39,7 @@ func TestAHungServerIsNotTakenForHealth(t *testing.T) {
 
 // A browser's tabs share six connections, and each tab here asks for two things that wait for the paused ledger.
 func TestAPausedLedgerLeavesEveryTabLive(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	url := serve(o)
 	first := browse(o, url)
 	o.Must(o.Group.Process("customs.node0").Signal(syscall.SIGSTOP))
@@ -63,7 +63,7 @@ func TestAPausedLedgerLeavesEveryTabLive(t *testing.T) {
 }
 
 func TestAChosenRelayHidesNoProblemAndIsDroppedWhenRemoved(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("admin", "relay", "add", "relay-1")
 	o.OK("admin", "peer", "suspend", "port", "customs")
 	page := browse(o, strings.Replace(serve(o), "#", "?relay=relay-1#", 1))
@@ -76,7 +76,7 @@ func TestAChosenRelayHidesNoProblemAndIsDroppedWhenRemoved(t *testing.T) {
 }
 
 func TestALedgerThatIsDownIsNotTakenForEmpty(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo", "--key", "there")
 	page := browse(o, serve(o))
 	page.shows("held", "No pair is held.")
@@ -100,7 +100,7 @@ func TestALedgerThatIsDownIsNotTakenForEmpty(t *testing.T) {
 
 // R5: the stall limit rolls back one head after another, and the pair is stalled throughout.
 func TestALastingStallDoesNotFlicker(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("admin service add customs/desk stuck --callers port/echo", 0)
 	o.Expect("admin service set customs/desk --stall-limit 4s", 0)
 	page := browse(o, serve(o))

@@ -7,11 +7,11 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestAViewSurvivesALinkAReloadAndBack(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo", "--key", "first")
 	o.OK("call", "port/echo", "customs/echo", "--key", "second &#")
 	page := browse(o, serve(o))
@@ -37,7 +37,7 @@ func TestAViewSurvivesALinkAReloadAndBack(t *testing.T) {
 }
 
 func TestARefreshLeavesFocusAndSelection(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Stall("stalled")
 	page := browse(o, serve(o))
 	page.shows("findings", "stalled pair")
@@ -52,7 +52,7 @@ func TestARefreshLeavesFocusAndSelection(t *testing.T) {
 }
 
 func TestTheMapTakesKeysAndTapsAboveTheFold(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.OK("call", "port/echo", "customs/echo")
 	page := browse(o, serve(o))
 	page.shows("totals", "2 of 2")
@@ -73,7 +73,7 @@ func TestTheMapTakesKeysAndTapsAboveTheFold(t *testing.T) {
 
 func TestLongNamesAreWholeAndUnsqueezedOnTheMap(t *testing.T) {
 	const east, west = "rotterdam-container-terminal-east-quay", "rotterdam-container-terminal-west-quay"
-	o := clitest.Running(t, "--ledgers", east+","+west)
+	o := testnet.Running(t, "--ledgers", east+","+west)
 	page := browse(o, serve(o))
 	page.shows("totals", "2 of 2")
 	// Text that is given a width to fit, or that leaves the map, is left out of what was read.

@@ -1,37 +1,28 @@
-// Package testnet runs a small network of real processes for a test, with the test binary as each node.
+// Package testnet runs a network of real processes for a test. An Operator drives it by the command line, as a person
+// would, and a Net adds the clients with which programs do. The test binary stands in for ferry, so its TestMain must
+// call Main.
 package testnet
 
 import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"os"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// patience turns a test that hangs into one that fails.
-const patience = 2 * time.Minute
-
-// Main is the body of TestMain. In a process that Start launched it runs the node and exits.
-func Main(m *testing.M, contracts map[string]contract.Contract) {
-	if launch.IsChild() {
-		cli.Main(cli.Options{Contracts: contracts})
-	}
-	os.Exit(m.Run())
-}
+// lifetime turns a test that hangs into one that fails.
+const lifetime = 2 * time.Minute
 
 // Ledger plans a simulated ledger with quick blocks, an echo service and the given others, each as its
 // name and its contract. Anyone may call them.
@@ -47,57 +38,40 @@ func Ledger(name string, services ...[2]string) netfile.LedgerPlan {
 
 // Net is a running network. Its processes are named like port.node0, port.gateway0 and relay-0.
 type Net struct {
-	*launch.Group
-	Layout  netfile.Layout
+	*Operator
 	Network *netfile.Network
 	// Ctx ends with the test, or when the test has hung.
 	Ctx context.Context
-	t   testing.TB
 }
 
 // Start runs the ledgers with their gateways and one relay until the test ends.
 func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	n := &Net{Group: &launch.Group{}, Layout: netfile.In(t.TempDir()), Ctx: ctx, t: t}
+	ctx, cancel := context.WithTimeout(context.Background(), lifetime)
+	n := &Net{Operator: New(t), Ctx: ctx}
+	t.Cleanup(cancel)
+	t.Cleanup(n.LogOnFailure)
 	var err error
 	n.Network, err = netfile.Generate(n.Layout, netfile.Plan{Name: "test", Ledgers: ledgers, Relays: 1})
 	n.Must(err)
-	t.Cleanup(func() {
-		cancel()
-		if err := n.Stop(); err != nil {
-			t.Error(err)
-		}
-		if t.Failed() {
-			for _, p := range n.Processes() {
-				log, _ := os.ReadFile(p.Log)
-				t.Logf("%s:\n%s", p.Name, log[max(0, len(log)-2000):])
-			}
-		}
-	})
-	n.Must(n.StartAll(ctx, launch.Specs(n.Layout, n.Network.Processes())))
+	n.Start()
 	return n
 }
 
-// Must ends the test if err is not nil.
-func (n *Net) Must(err error) {
-	n.t.Helper()
-	if err != nil {
-		n.t.Fatal(err)
-	}
-}
+// Process returns the latest process of a name.
+func (n *Net) Process(name string) *launch.Process { return n.Group.Process(name) }
 
 // Revive kills a process if it runs, and returns when it serves again.
 func (n *Net) Revive(name string) {
-	n.t.Helper()
-	p, err := n.Restart(name)
+	n.Helper()
+	p, err := n.Group.Restart(name)
 	n.Must(err)
 	n.Must(p.WaitReady(n.Ctx))
 }
 
 // Token returns the token that covers all of a ledger's services.
 func (n *Net) Token(ledger string) string {
-	n.t.Helper()
+	n.Helper()
 	token, err := identity.LoadToken(n.Layout.Token(ledger, netfile.AppToken))
 	n.Must(err)
 	return token
@@ -105,7 +79,7 @@ func (n *Net) Token(ledger string) string {
 
 // Gateways returns a ledger's gateways.
 func (n *Net) Gateways(ledger string) []client.Gateway {
-	n.t.Helper()
+	n.Helper()
 	gateways, err := client.Gateways(n.Layout.File, ledger)
 	n.Must(err)
 	return gateways
@@ -113,24 +87,24 @@ func (n *Net) Gateways(ledger string) []client.Gateway {
 
 // Client returns a client for all of a ledger's services.
 func (n *Net) Client(ledger string) *client.Client {
-	n.t.Helper()
+	n.Helper()
 	c, err := client.Open(n.Layout.File, ledger, n.Token(ledger))
 	n.Must(err)
-	n.t.Cleanup(c.Close)
+	n.Cleanup(c.Close)
 	return c
 }
 
 // Link returns the bare API of a ledger's first gateway.
 func (n *Net) Link(ledger, token string) *client.Link {
-	n.t.Helper()
+	n.Helper()
 	link, err := client.Dial(n.Gateways(ledger)[0], token)
 	n.Must(err)
-	n.t.Cleanup(link.Close)
+	n.Cleanup(link.Close)
 	return link
 }
 
 func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
-	n.t.Helper()
+	n.Helper()
 	key, err := identity.LoadKey(n.Layout.AdminKey(ledger))
 	n.Must(err)
 	return key
@@ -138,7 +112,7 @@ func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
 
 // Admin makes a change, and returns the height at which it took effect.
 func (n *Net) Admin(name string, change registry.Change) uint64 {
-	n.t.Helper()
+	n.Helper()
 	c, err := ledger.Dial(ledger.Config{
 		Network: n.Network.Name, Name: name, Key: n.adminKey(name), Logger: slog.New(slog.DiscardHandler),
 		Nodes: ledger.NodesOf(n.Network.Ledger(name)),
@@ -152,21 +126,21 @@ func (n *Net) Admin(name string, change registry.Change) uint64 {
 
 // Control returns the fault controls of a simulated ledger.
 func (n *Net) Control(ledger string) simv1connect.ControlServiceClient {
-	n.t.Helper()
+	n.Helper()
 	node := n.Network.Ledger(ledger).Nodes[0]
 	link, err := rpc.NewClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: n.adminKey(ledger)})
 	n.Must(err)
-	n.t.Cleanup(link.Close)
+	n.Cleanup(link.Close)
 	return simv1connect.NewControlServiceClient(link.Client)
 }
 
 // Until returns once the condition holds.
 func (n *Net) Until(what string, holds func() bool) {
-	n.t.Helper()
+	n.Helper()
 	for !holds() {
 		select {
 		case <-n.Ctx.Done():
-			n.t.Fatalf("gave up waiting until %s", what)
+			n.Fatalf("gave up waiting until %s", what)
 		case <-time.After(10 * time.Millisecond):
 		}
 	}

@@ -1,6 +1,4 @@
-// Package clitest drives the ferry command line from tests, on real processes, and stages the
-// failures that an operator has to diagnose. The test binary stands in for ferry, so its TestMain must call Main.
-package clitest
+package testnet
 
 import (
 	"bytes"
@@ -27,9 +25,9 @@ const asFerry = "FERRY_TEST_AS_FERRY"
 // patience bounds each wait, so that a test fails with its own message and does not hang.
 const patience = 90 * time.Second
 
-// Main runs the tests or, in a process that a test started, the command line.
-func Main(m *testing.M) {
-	MainWith(m, map[string]contract.Contract{
+// Troublesome has the contracts with which a test stages failures.
+func Troublesome() map[string]contract.Contract {
+	return map[string]contract.Contract{
 		"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
 		}},
@@ -39,11 +37,11 @@ func Main(m *testing.M) {
 		"refuses": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.New("the seal is broken")
 		}},
-	})
+	}
 }
 
-// MainWith is Main for tests that bring their own contracts.
-func MainWith(m *testing.M, contracts map[string]contract.Contract) {
+// Main is the body of TestMain. It runs the tests or, in a process that a test started, the command line.
+func Main(m *testing.M, contracts map[string]contract.Contract) {
 	MainOf(m, func() { cli.Main(cli.Options{Contracts: contracts}) })
 }
 
@@ -57,7 +55,7 @@ func MainOf(m *testing.M, main func()) {
 
 // Operator runs commands in one directory, as a person would.
 type Operator struct {
-	*testing.T
+	testing.TB
 	Layout netfile.Layout
 	Group  launch.Group
 	// Binary runs the commands, in place of the test's own if it is set.
@@ -65,8 +63,8 @@ type Operator struct {
 }
 
 // New returns an operator with an empty directory, whose processes stop with the test.
-func New(t *testing.T) *Operator {
-	o := &Operator{T: t, Layout: netfile.In(t.TempDir())}
+func New(t testing.TB) *Operator {
+	o := &Operator{TB: t, Layout: netfile.In(t.TempDir())}
 	t.Cleanup(func() {
 		if err := o.Group.Stop(); err != nil {
 			t.Error(err)
