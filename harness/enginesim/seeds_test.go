@@ -101,6 +101,10 @@ func build(t *testing.T, edits ...overlay.Edit) program {
 	if err != nil {
 		t.Fatal(err)
 	}
+	edits = append(edits, overlay.Edit{
+		File: filepath.Join(module, engine, "parcels.go"),
+		Old:  "const leastCollected = 25", New: fmt.Sprint("const leastCollected = ", largeSet),
+	})
 	dir := t.TempDir()
 	edited, err := overlay.Write(dir, append(seeded.Edits(strings.TrimSpace(string(goRoot)), module), edits...))
 	if err != nil {

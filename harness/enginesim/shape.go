@@ -20,7 +20,8 @@ type shape struct {
 	lies   lies
 }
 
-// largeSet is the fewest validators that have a collector, and they do only if they are near each other.
+// largeSet is the fewest validators that have a collector here, if they are near each other. The product needs more,
+// which would make a seed many times slower.
 const largeSet = 7
 
 func drawShape() shape {

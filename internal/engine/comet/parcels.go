@@ -10,8 +10,9 @@ import (
 )
 
 // A collector adds three one-way trips to a block, and saves each of n validators about 3n-9 messages. So it is only
-// for sets of leastCollected or more, and for a proposer that has a quorum near it.
-const leastCollected = 7
+// for a proposer that has a quorum near it, and from the size at which each saves as many milliseconds of CPU as the
+// block is later. See journal/large-sets.md.
+const leastCollected = 25
 
 func voteParcel(vote decide.Vote) courier.Message {
 	m := courier.Message{Height: vote.Height, Round: vote.Round, Block: vote.Block, Body: bft.EncodeVote(vote)}
