@@ -86,7 +86,7 @@ func (r *relay) suspectForEver(ctx context.Context) {
 
 // levelBy is when the route's ends should agree again, or zero if there is nothing to audit. It needs the lock.
 func (t *track) levelBy() time.Duration {
-	if !t.auditable() || t.told.unevenAt == 0 || t.core.Status().Dozing {
+	if !t.auditable() || t.told.unevenAt == 0 || t.core.Status().Leaning {
 		return 0
 	}
 	return decide.Due(t.to.timetable(), t.told.unevenAt, max(t.source.skew(), t.destination.skew()), 1) + auditGrace
@@ -233,7 +233,7 @@ func (p panel) ofSource(peer string, first, last account) string {
 
 func (p panel) ofDestination(peer string, first, last account) string {
 	switch {
-	case first.Dozing || last.Dozing:
+	case first.Leaning || last.Leaning:
 	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor >= min(first.cursor, last.cursor) }):
 		return "it claims a delivery from " + peer + " that they lack"
 	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor > last.cursor }):

@@ -281,7 +281,7 @@ func TestRelayMustBeOnTheRoster(t *testing.T) {
 }
 
 // R16: a standby stops watching cursors that a sibling vouches for, and still steps in on every route.
-func TestDozingStandbyStepsIn(t *testing.T) {
+func TestLeaningStandbyStepsIn(t *testing.T) {
 	// Of five destinations, two fall in one group.
 	n := newNetwork(t, 2, "a", "b", "c", "d", "e", "f")
 	var siblings []string
@@ -312,7 +312,7 @@ func TestDozingStandbyStepsIn(t *testing.T) {
 		}
 	}
 	n.await("the standby watches both", func() bool { return watched() == 2 })
-	n.await("it dozes on one", func() bool {
+	n.await("it leans on one", func() bool {
 		if n.ledgers[siblings[1]].receiver("a").Cursor.Segment == n.ledgers["a"].head(siblings[1]).GetSegment() {
 			block()
 		}

@@ -100,7 +100,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
 	t.core.SetStrain(t.relay.strained(now))
-	if t.core.Status().Dozing {
+	if t.core.Status().Leaning {
 		t.told.unevenAt = 0 // it is told no cursor
 	}
 	if event != nil {

@@ -30,7 +30,7 @@
 //     tried ever more rarely.
 //
 // Two refinements have files of their own. A standby leaves most cursors
-// unwatched while a sibling route vouches for the carrier (doze.go). And it
+// unwatched while a sibling route vouches for the carrier (lean.go). And it
 // waits longer while machines are busy (lateness.go).
 //
 // A relay ranked below the standbys is an adopter. It knows of a route only

@@ -212,8 +212,8 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 			r.role.reclaim(now)
 		}
 	case Nobody:
-		// The answer to a route that dozed names no carrier. It spares the siblings the same question.
-		if r.doze.roused && r.steppingIn && cursor.Pending > old.Pending {
+		// The answer to a route that leaned names no carrier. It spares the siblings the same question.
+		if r.lean.roused && r.steppingIn && cursor.Pending > old.Pending {
 			r.sawProgress(now)
 		}
 	case Self:

@@ -33,11 +33,11 @@ const (
 	minHoldOff    = 10 * time.Second
 	maxHoldOff    = 160 * time.Second
 
-	// secondedToDoze keeps a sparse route, whose siblings often have no segment
-	// to vouch with, from dozing and waking by turns.
-	secondedToDoze = 3
-	// dozeBytes is the size of a delivery from which a route is busy.
-	dozeBytes = 48 << 10
+	// secondedToLean keeps a sparse route, whose siblings often have no segment
+	// to vouch with, from leaning and watching by turns.
+	secondedToLean = 3
+	// leanBytes is the size of a delivery from which a route is busy.
+	leanBytes = 48 << 10
 
 	// baseTimeout is how long a request may go unanswered, beyond round trips.
 	baseTimeout = 2 * time.Second

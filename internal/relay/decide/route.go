@@ -29,7 +29,7 @@ type Route struct {
 	headAt time.Duration
 	cursor Cursor
 	fork   fork
-	doze   doze
+	lean   lean
 	// doubtedUntil ends the inquiry that a sweep asked for.
 	doubtedUntil time.Duration
 
@@ -70,8 +70,8 @@ type Status struct {
 	Head, Pending uint64
 	// HeldBytes is the memory that waiting parcels take.
 	HeldBytes int
-	// Dozing says that the cursor is not watched.
-	Dozing bool
+	// Leaning says that the cursor is not watched.
+	Leaning bool
 	// Failures counts the attempts that have failed since the cursor last rose.
 	Failures int
 }
@@ -81,7 +81,7 @@ func (r *Route) Status() Status {
 	return Status{
 		Rank: r.role.rank, Carrying: r.role.carrying,
 		Head: r.head.Segment, Pending: r.cursor.Pending, HeldBytes: r.pipe.heldBytes,
-		Dozing: r.doze.asleep, Failures: r.failures,
+		Leaning: r.lean.leaning, Failures: r.failures,
 	}
 }
 
@@ -92,7 +92,7 @@ func (r *Route) Next(now time.Duration) Effects {
 	r.late = 0
 	r.expire(now, &fx)
 	if r.sourceUp && r.destinationUp {
-		r.dozeOrWake(&fx)
+		r.leanOrWatch(&fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
@@ -144,8 +144,8 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	}
 	lagging := r.head.Segment > r.cursor.Pending && !r.cursor.Blocked
 	overtaken := r.steppingIn && r.cursor.Pending > r.restingAt
-	// A route that dozed has only asked. Its sibling's word may have been held for longer than its own delivery.
-	if overtaken && !r.doze.roused {
+	// A route that leaned has only asked. Its sibling's word may have been held for longer than its own delivery.
+	if overtaken && !r.lean.roused {
 		r.role.falseAlarm(now)
 	}
 	if !lagging || overtaken {
@@ -167,8 +167,8 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	// The question queues behind the owner's delivery, if there is one. So a
 	// busy destination, or a pause of this relay, makes no duplicate.
 	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
-	r.doze.roused = r.doze.asleep
-	if !r.doze.asleep {
+	r.lean.roused = r.lean.leaning
+	if !r.lean.leaning {
 		r.fetchFrom(now, r.cursor.Pending, fx)
 	}
 }
@@ -217,7 +217,7 @@ func (r *Route) watch(now time.Duration, fx *Effects) {
 	}
 	if r.destinationUp && r.destination.wanted {
 		r.destination.start(now)
-		r.doze.asleep, r.doze.seconded = false, 0
+		r.lean.leaning, r.lean.seconded = false, 0
 		fx.WatchDestination = true
 	}
 }

@@ -159,7 +159,7 @@ func describe(fx decide.Effects) string {
 	add(fx.WatchSource == decide.Heads, "watch heads")
 	add(fx.WatchSource == decide.Deliveries, "watch deliveries")
 	add(fx.WatchDestination, "ask cursor")
-	add(fx.UnwatchDestination, "doze")
+	add(fx.UnwatchDestination, "lean")
 	add(fx.Vouch != 0, "vouch")
 	add(fx.DoubtSource, "doubt source")
 	add(fx.Fetch, "fetch after %d", fx.FetchAfter)

@@ -2,15 +2,15 @@ package decide
 
 import "time"
 
-// doze saves a standby most of its notices. The routes of a unit share their
+// lean saves a standby most of its notices. The routes of a unit share their
 // relays and their blocks, so one cursor that moves shows that the carrier got
 // the block and is at work. A route whose own notice keeps coming second stops
 // asking for it, and takes its sibling's word. Without that word it runs its
 // wait as usual. What it can then miss, a carrier that fails one route alone,
 // is left to the sweep.
-type doze struct {
-	asleep bool
-	// roused means that the last wait ran out while the route was asleep.
+type lean struct {
+	leaning bool
+	// roused means that the last wait ran out while the route was leaning.
 	roused bool
 	// vouchedAt is when the relay heard of the last block that a sibling vouched for; 0 for never.
 	vouchedAt time.Duration
@@ -21,11 +21,11 @@ type doze struct {
 }
 
 // Vouched reports the Effects.Vouch of another route of the same unit.
-func (r *Route) Vouched(heardAt time.Duration) { r.doze.vouchedAt = max(r.doze.vouchedAt, heardAt) }
+func (r *Route) Vouched(heardAt time.Duration) { r.lean.vouchedAt = max(r.lean.vouchedAt, heardAt) }
 
 // vouchedFor knows a block by when the relay heard of it, since its deliveries may be held for different times.
-func (d *doze) vouchedFor(heardAt, span time.Duration) bool {
-	return d.vouchedAt != 0 && heardAt-d.vouchedAt <= span
+func (l *lean) vouchedFor(heardAt, span time.Duration) bool {
+	return l.vouchedAt != 0 && heardAt-l.vouchedAt <= span
 }
 
 // sawProgress notes that a higher-ranked relay moved this route's cursor.
@@ -34,27 +34,27 @@ func (r *Route) sawProgress(now time.Duration) {
 	if r.cursor.Pending > r.head.Segment {
 		heardAt = now
 	}
-	switch d := &r.doze; {
-	case d.asleep || r.cursor.Pending < r.head.Segment:
-	case d.vouchedFor(heardAt, Wait(r.roundTrips, 0)+r.spread):
-		d.seconded++
+	switch l := &r.lean; {
+	case l.leaning || r.cursor.Pending < r.head.Segment:
+	case l.vouchedFor(heardAt, Wait(r.roundTrips, 0)+r.spread):
+		l.seconded++
 	default:
-		d.seconded, d.vouch = 0, heardAt
+		l.seconded, l.vouch = 0, heardAt
 	}
 }
 
-func (r *Route) dozeOrWake(fx *Effects) {
-	d := &r.doze
-	fx.Vouch, d.vouch = d.vouch, 0
+func (r *Route) leanOrWatch(fx *Effects) {
+	l := &r.lean
+	fx.Vouch, l.vouch = l.vouch, 0
 	// A busy route is always watched: its notices are a small part of its cost.
-	mayDoze := !r.role.carrying && !r.steppingIn && r.head.Size < dozeBytes && r.cursorKnown() && !r.cursor.Blocked
+	mayLean := !r.role.carrying && !r.steppingIn && r.head.Size < leanBytes && r.cursorKnown() && !r.cursor.Blocked
 	switch {
-	case !mayDoze:
-		r.destination.wanted = r.destination.wanted || d.asleep
-		d.asleep, d.seconded = false, 0
-	case !d.asleep && d.seconded >= secondedToDoze:
-		d.asleep, fx.UnwatchDestination = true, true
-	case d.asleep && r.head.Segment > r.cursor.Pending && d.vouchedFor(r.headAt, baseWait+r.spread):
+	case !mayLean:
+		r.destination.wanted = r.destination.wanted || l.leaning
+		l.leaning, l.seconded = false, 0
+	case !l.leaning && l.seconded >= secondedToLean:
+		l.leaning, fx.UnwatchDestination = true, true
+	case l.leaning && r.head.Segment > r.cursor.Pending && l.vouchedFor(r.headAt, baseWait+r.spread):
 		r.cursor = Cursor{Pending: r.head.Segment}
 	}
 }
