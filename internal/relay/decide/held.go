@@ -6,6 +6,10 @@ import (
 	"tidewater.example/ferry/internal/wire/hold"
 )
 
+// longestWay bounds what distance makes of a wait. The rest is for starved machines, which are as late with a release
+// as with anything else.
+const longestWay = 200 * time.Millisecond
+
 // SetTimetable reports when the destination's nodes pass on the deliveries that they hold.
 func (r *Route) SetTimetable(timetable hold.Timetable) { r.timetable = timetable }
 
@@ -14,9 +18,13 @@ func (r *Route) SetTimetable(timetable hold.Timetable) { r.timetable = timetable
 // that is long before the cut may be later still, since a takeover is then in time anyway.
 func Due(timetable hold.Timetable, since, wait, waits time.Duration) time.Duration {
 	onward := onwardPart(wait)
-	release := timetable.Release(since + wait - onward)
+	arrival := since + wait - onward
+	release := timetable.Release(arrival)
+	if release == arrival {
+		return since + waits*wait
+	}
 	spare := min(waits, Watchers-1)*timetable.Spare(release) + waits*min(onward, NodeSpread)
-	return max(since+waits*wait, release+max(waits*onward, spare))
+	return max(since+waits*wait, release+max(waits*max(onward, wait-longestWay), spare))
 }
 
 func onwardPart(wait time.Duration) time.Duration { return min(wait, max(NodeSpread, wait*2/5)) }

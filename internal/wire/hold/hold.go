@@ -25,9 +25,9 @@ const (
 	// longest spaces the releases before those two, so it bounds what a node's word can make a relay wait. The
 	// longer it is, the more of a route's deliveries travel under one header.
 	longest = 3 * time.Second
-	// maxLag keeps the earlier release in its place. A greater lag is that of starved machines, which would only
-	// be the worse for taking deliveries one by one.
-	maxLag = earlierLead - lastLead
+	// maxLag, with lastLead, covers the longest links. A greater lag is that of starved machines, which would only be
+	// the worse for taking deliveries one by one.
+	maxLag = 100 * time.Millisecond
 )
 
 // Timetable is a ledger's grid of cuts: any one of them, and the time between two. The zero value holds nothing.

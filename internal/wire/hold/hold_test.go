@@ -43,7 +43,7 @@ func TestALagBringsForwardOnlyTheLastRelease(t *testing.T) {
 	timetable := hold.Timetable{Cut: 1000 * ms, Interval: 1000 * ms}
 	for _, test := range []struct{ arrival, lag, wait time.Duration }{
 		{100, 0, 500}, {100, 200, 500}, {100, 5000, 500},
-		{650, 0, 250}, {650, 200, 50}, {650, 5000, 0},
+		{650, 0, 250}, {650, 80, 170}, {650, 5000, 150}, {850, 80, 0},
 		{950, 0, 0},
 	} {
 		if got := timetable.Wait(test.arrival*ms, test.lag*ms); got != test.wait*ms {
