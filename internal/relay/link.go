@@ -39,6 +39,8 @@ type link struct {
 	// tried is closed when the first stream has been answered or has failed.
 	tried chan struct{}
 	delay delay
+	// watched says that the ledger is the source of a route for which the relay is owner or standby.
+	watched atomic.Bool
 	// mayDoubtAt is when the nodes may next be compared.
 	mayDoubtAt atomic.Int64
 	// inquiredAt is when all the nodes were last asked anything, or zero.
@@ -51,18 +53,20 @@ type link struct {
 }
 
 func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
+	l := &link{
+		relay: r, name: name, nodes: nodes, fetches: make(chan struct{}, maxFetches), tried: make(chan struct{}),
+	}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
 		// A slow read is never sent to a second node: that would add to a busy machine or a full link.
 		Patience: fetchTimeout,
+		// Probes on all of a wide fleet's links would be as many packets as its deliveries.
+		Unprobed: func() bool { return !l.watched.Load() },
 	})
 	if err != nil {
 		return nil, err
 	}
-	l := &link{
-		relay: r, name: name, nodes: nodes, client: client,
-		fetches: make(chan struct{}, maxFetches), tried: make(chan struct{}),
-	}
+	l.client = client
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l, nil
 }

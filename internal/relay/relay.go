@@ -229,6 +229,7 @@ func (r *relay) apply(ctx context.Context, topology Topology) error {
 				ranks[unit] = r.rank(next, unit)
 			}
 			if source != destination && ranks[unit] < decide.Watchers {
+				source.watched.Store(true)
 				r.track(ends{source, destination}).step(nil)
 			}
 		}

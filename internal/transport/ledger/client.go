@@ -64,8 +64,9 @@ type Config struct {
 	Nodes         []Node
 	// Key is the client's own, to which the ledger gives a role.
 	Key ed25519.PrivateKey
-	// Ping is as in rpc.ClientConfig.
-	Ping time.Duration
+	// Ping and Unprobed are as in rpc.ClientConfig.
+	Ping     time.Duration
+	Unprobed func() bool
 	// Patience is how long a request waits for one node before it also asks the next. Zero means 750 ms.
 	Patience time.Duration
 	// OnDemand is for a process with many clients. The nodes are then compared only at Compare, and not all the time.
@@ -132,7 +133,7 @@ func Dial(config Config) (*Client, error) {
 	for _, at := range drawOrder(len(config.Nodes), max(entryNodes, c.witnesses)) {
 		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
-			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping,
+			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping, Unprobed: config.Unprobed,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)

@@ -160,16 +160,14 @@ func (c *conn) write() error {
 		if out == nil {
 			continue
 		}
-		if _, err := c.socket.Write(out); err != nil {
+		write := c.socket.Write
+		if padded {
+			write = c.writePadded
+		}
+		if _, err := write(out); err != nil {
 			return err
 		}
 		pool.Put(out)
-		if !padded {
-			continue
-		}
-		if _, err := c.socket.Write(padding); err != nil {
-			return err
-		}
 	}
 }
 

@@ -1,5 +1,7 @@
 package mux
 
+import "crypto/tls"
+
 // A server may leave a connection unread until WakeBytes have come, so that messages which are in no hurry wait in its
 // kernel and wake nobody. It may do so only once the client has sent a message that is Patient. From then on the client
 // follows all else with enough padding to wake it.
@@ -10,6 +12,27 @@ const WakeBytes = maxTextBytes
 // Patient is a message that can say whether it is in no hurry.
 type Patient interface{ GetTacit() bool }
 
-// padding is a pong, which any server ignores. It is written apart: a TLS record can be read only whole, and nothing
-// would wake the server for the end of one that had both.
+// padding is a pong, which any server ignores. It has a TLS record of its own: one can be read only whole, and
+// nothing would wake the server for the end of one that had both.
 var padding = append(header{WakeBytes, 0, kindPong}.append(nil), make([]byte, WakeBytes)...)
+
+func (c *conn) writePadded(frames []byte) (int, error) {
+	c.cork(true)
+	written, err := c.socket.Write(frames)
+	c.cork(false)
+	if err == nil {
+		_, err = c.socket.Write(padding)
+	}
+	return written, err
+}
+
+// cork lets the two records share a packet, on a connection from socket.Tune.
+func (c *conn) cork(on bool) {
+	secure, _ := c.socket.(*tls.Conn)
+	if secure == nil {
+		return
+	}
+	if tuned, able := secure.NetConn().(interface{ Cork(bool) }); able {
+		tuned.Cork(on)
+	}
+}

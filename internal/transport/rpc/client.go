@@ -38,6 +38,9 @@ type ClientConfig struct {
 	// Ping is the silence after which the server's process is probed; one that stays silent as long
 	// again is dropped, over HTTP after 5 s at most. Zero means 10 s, which suits a process with many links.
 	Ping time.Duration
+	// Unprobed, if set, is asked at each dial of a mux client whether nothing is awaited on the connection unasked. The
+	// kernel then sends no probes, so a cut shows only when the client next sends or pings.
+	Unprobed func() bool
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
 	Interceptors    []connect.ClientInterceptor
@@ -69,6 +72,9 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
 		if err != nil {
 			return nil, err
+		}
+		if config.Unprobed != nil && config.Unprobed() {
+			_ = raw.(*net.TCPConn).SetKeepAlive(false) // a failure costs only packets
 		}
 		ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 		defer cancel()

@@ -2,10 +2,10 @@
 // guarantees: TLS 1.3 with pinned keys, no compression, bounded messages, and no connection that outlives a silent
 // peer. Apps reach gateways over HTTP. Ferry's own processes reach ledgers in package mux's format.
 //
-// Silence is found at two levels. The kernel probes idle connections and gives up on unacknowledged
-// data, which finds a cut network within seconds and wakes no process. Pings find a peer whose
-// kernel answers though its process does not; each wakes both ends, so they are rare unless a client
-// with few connections asks for more.
+// Silence is found at two levels. The kernel gives up on unacknowledged data, and probes an idle connection on which
+// something is awaited. That finds a cut network within seconds and wakes no process. Pings find a peer whose kernel
+// answers though its process does not; each wakes both ends, so they are rare unless a client with few connections
+// asks for more.
 package rpc
 
 import (

@@ -46,7 +46,7 @@ func Dozer(ctx context.Context) func(on bool) {
 	}
 }
 
-// dozingConn is a server's connection. Only doze and requested accept a nil one.
+// dozingConn is a server's connection. Only doze, stopProbing and requested accept a nil one.
 type dozingConn struct {
 	net.Conn
 	slot *listen.Conn
@@ -84,6 +84,14 @@ func (c *dozingConn) doze(length time.Duration) {
 	c.dozing = true
 	c.wakeAt(dozeBytes)
 	c.alarm = time.AfterFunc(length, func() { c.rouse(0) })
+}
+
+// stopProbing is for a ledger's links, which are many and mostly idle. A server awaits nothing on them, and finds a
+// cut when it next sends or pings.
+func (c *dozingConn) stopProbing() {
+	if c != nil {
+		_ = c.slot.SetKeepAlive(false) // a failure costs only packets
+	}
 }
 
 func (c *dozingConn) requested() {

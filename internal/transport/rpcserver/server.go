@@ -174,7 +174,9 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if handlers.TryRLock() {
 					defer handlers.RUnlock()
-					framed.Serve(withDozer(ctx, conn), conn)
+					ctx := withDozer(ctx, conn)
+					dozerOf(ctx).stopProbing()
+					framed.Serve(ctx, conn)
 				}
 			},
 		}

@@ -25,6 +25,8 @@ type gatheringConn struct {
 	// held is nil unless records wait, and then timer runs.
 	held  []byte
 	timer *time.Timer
+	// corked makes every record wait as a full one does.
+	corked bool
 	// failed is the error of a write, which the timer has nobody to return to.
 	failed error
 }
@@ -44,7 +46,7 @@ func gather(conn net.Conn) net.Conn {
 func (c *gatheringConn) Write(record []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	full := len(record) >= recordBytes
+	full := c.corked || len(record) >= recordBytes
 	if len(c.held)+len(record) > gatherBytes {
 		c.flush()
 	}
@@ -65,6 +67,13 @@ func (c *gatheringConn) Write(record []byte) (int, error) {
 		return 0, c.failed
 	}
 	return len(record), nil
+}
+
+// Cork makes what is written next wait for the first write after it is turned off, so that they share a packet.
+func (c *gatheringConn) Cork(on bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = on
 }
 
 func (c *gatheringConn) flush() {

@@ -81,3 +81,17 @@ func TestNothingFollowsAHeldRecordThatWasLost(t *testing.T) {
 		}
 	})
 }
+
+func TestACorkedRecordSharesAWriteWithTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket := new(sink)
+		conn := gather(socket).(*gatheringConn)
+		conn.Cork(true)
+		_, _ = conn.Write([]byte("a"))
+		conn.Cork(false)
+		_, _ = conn.Write([]byte("b"))
+		if writes := socket.written(); len(writes) != 1 || string(writes[0]) != "ab" {
+			t.Errorf("the writes are %q", writes)
+		}
+	})
+}
