@@ -158,7 +158,8 @@ func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set fu
 		if !route.ValidName(peer) {
 			return connect.Errorf(connect.CodeInvalidArgument, "peer %.80q: a name is %s", peer, route.NameRule)
 		}
-		if watched[peer] = true; watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		watched[peer] = true
+		if watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
 			delete(watched, peer)
 		}
 		if err := checkCount("watched routes", len(watched), maxWatches); err != nil {

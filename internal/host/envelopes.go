@@ -22,7 +22,8 @@ type senders struct {
 func (s *senders) set(peer string, key route.PublicKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.byPeer[peer] = envelope.NewSender(key); key.IsZero() {
+	s.byPeer[peer] = envelope.NewSender(key)
+	if key.IsZero() {
 		delete(s.byPeer, peer)
 	}
 }

@@ -23,7 +23,8 @@ func (w watchers) set(box *outbox, watch *ledgerv1.Watch) {
 	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
 		list = append(list, watcher{box, watch.GetInterest() == ledgerv1.Interest_INTEREST_DELIVERIES})
 	}
-	if w[peer] = list; len(list) == 0 {
+	w[peer] = list
+	if len(list) == 0 {
 		delete(w, peer)
 	}
 }

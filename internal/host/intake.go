@@ -260,7 +260,8 @@ func (in *intake) announceAll() {
 func (in *intake) watch(box *outbox, watch *ledgerv1.Watch) {
 	peer := watch.GetPeer()
 	in.with(func(pool *mempool.Pool) {
-		if in.watchers.set(box, watch); watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
+		in.watchers.set(box, watch)
+		if watch.GetInterest() == ledgerv1.Interest_INTEREST_UNSPECIFIED {
 			return
 		}
 		now, registered := pool.Route(peer)

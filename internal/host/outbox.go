@@ -45,7 +45,8 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.heads = append(b.heads, head)
-	if b.bodyBytes += len(head.GetDelivery()); b.bodyBytes <= maxQueuedBytes &&
+	b.bodyBytes += len(head.GetDelivery())
+	if b.bodyBytes <= maxQueuedBytes &&
 		len(b.heads) <= b.keptHeads+queuedNotices {
 		return
 	}
@@ -67,7 +68,8 @@ func (b *outbox) addHead(head *ledgerv1.Head) {
 func (b *outbox) addCursor(cursor *ledgerv1.Cursor) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.cursors = append(b.cursors, cursor); len(b.cursors) <= b.keptCursors+queuedNotices {
+	b.cursors = append(b.cursors, cursor)
+	if len(b.cursors) <= b.keptCursors+queuedNotices {
 		return
 	}
 	latest := lastOfEachPeer(b.cursors)

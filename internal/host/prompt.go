@@ -95,7 +95,8 @@ func (p *prompter) wave() {
 		}
 	}
 	wait := sweep.WaveInterval
-	if p.prompted = upTo; upTo == len(order) {
+	p.prompted = upTo
+	if upTo == len(order) {
 		p.prompted, wait = 0, sweep.Silence
 	}
 	p.timer.Reset(wait)

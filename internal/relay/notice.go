@@ -44,7 +44,8 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		if cursor.Answer != decide.NoAnswer {
 			t.told.offeredAt = 0
 		}
-		if t.told.accepted++; cursor.Answer != decide.Accepted {
+		t.told.accepted++
+		if cursor.Answer != decide.Accepted {
 			t.told.accepted = 0
 		}
 		t.core.Cursor(now, cursor)

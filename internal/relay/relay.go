@@ -200,7 +200,8 @@ func (r *relay) apply(ctx context.Context, topology Topology) error {
 		l := old.links[name]
 		if l == nil || !slices.Equal(l.nodes, nodes) {
 			var err error
-			if l, err = newLink(ctx, r, name, nodes); err != nil {
+			l, err = newLink(ctx, r, name, nodes)
+			if err != nil {
 				for _, l := range fresh {
 					l.close()
 				}

@@ -61,31 +61,41 @@ func (p *Pool) Admit(raw []byte) *Candidate {
 // Screen makes the checks that need no hashing, which settle nearly every duplicate and gap.
 func (p *Pool) Screen(raw []byte) *Candidate {
 	c := &Candidate{config: &p.config, raw: raw}
-	var err error
-	if len(raw) > 0 && (raw[0] == route.DeliveryTag || raw[0] == route.AnnouncementTag) {
-		var tx *txn.Tx
-		if tx, err = txn.Parse(p.config.Target, raw); err == nil {
-			return p.screenDelivery(tx)
-		}
-	} else if len(raw) > 0 && raw[0] == member.Tag {
+	switch {
+	case len(raw) > 0 && (raw[0] == route.DeliveryTag || raw[0] == route.AnnouncementTag):
+		p.screenDelivery(c)
+	case len(raw) > 0 && raw[0] == member.Tag:
 		p.screenRecord(c)
-	} else if c.Session, c.sequence, err = txn.Peek(raw); err == nil {
-		p.placeBatch(c)
+	default:
+		p.screenBatch(c)
 	}
-	c.refuse(err)
 	return c
 }
 
-// screenDelivery is Screen for a delivery or an announcement.
-func (p *Pool) screenDelivery(tx *txn.Tx) *Candidate {
-	c := &Candidate{config: &p.config, raw: tx.Raw, entry: entry{tx: tx}}
+// screenDelivery is for an announcement too.
+func (p *Pool) screenDelivery(c *Candidate) {
+	tx, err := txn.Parse(p.config.Target, c.raw)
+	if err != nil {
+		c.refuse(err)
+		return
+	}
+	c.entry.tx = tx
 	if tx.Delivery != nil {
 		c.Peer, c.Offered = tx.Delivery.Seal.Source, tx.Delivery.Seal.Head.Segment
 	} else {
 		c.Peer = tx.Announcement.Ledger
 	}
 	p.placeDelivery(c)
-	return c
+}
+
+func (p *Pool) screenBatch(c *Candidate) {
+	var err error
+	c.Session, c.sequence, err = txn.Peek(c.raw)
+	if err != nil {
+		c.refuse(err)
+		return
+	}
+	p.placeBatch(c)
 }
 
 func (p *Pool) placeDelivery(c *Candidate) *lane {
@@ -140,24 +150,43 @@ func (c *Candidate) Verify() {
 	if c.config.NowMs != nil {
 		c.receiver.NowMs = c.config.NowMs()
 	}
-	var err error
-	if c.entry.tx != nil && c.entry.tx.Announcement != nil {
-		_, err = c.receiver.CheckKey(c.config.Verifiers, c.entry.tx.Announcement)
-	} else if c.entry.tx != nil {
-		if _, err = c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery); errors.Is(err, route.ErrFork) {
-			c.forked, err = true, nil
-		}
-	} else if c.entry.tx, err = txn.Parse(c.config.Target, c.raw); err == nil &&
-		c.entry.tx.Steps() > c.config.MaxBatchOps() {
-		err = fmt.Errorf("a batch of %d operations is over the limit of %d", c.entry.tx.Steps(), c.config.MaxBatchOps())
-	} else if err == nil && c.entry.tx.Record != nil {
-		_, err = netfile.PartOf(c.entry.tx.Record)
-	} else if err == nil && c.config.Accept != nil {
-		err = c.config.Accept(c.entry.tx)
+	if err := c.verify(); err != nil {
+		c.refuse(err)
+		return
 	}
-	if c.refuse(err); err == nil {
-		c.entry.load = loadOf(c.entry.tx)
+	c.entry.load = loadOf(c.entry.tx)
+}
+
+func (c *Candidate) verify() error {
+	switch tx := c.entry.tx; {
+	case tx == nil:
+		return c.verifySigned()
+	case tx.Announcement != nil:
+		_, err := c.receiver.CheckKey(c.config.Verifiers, tx.Announcement)
+		return err
 	}
+	_, err := c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery)
+	if errors.Is(err, route.ErrFork) {
+		c.forked = true
+		return nil
+	}
+	return err
+}
+
+// verifySigned is for a batch or a member's record, which Screen did not parse.
+func (c *Candidate) verifySigned() error {
+	tx, err := txn.Parse(c.config.Target, c.raw)
+	c.entry.tx = tx
+	switch {
+	case err != nil:
+	case tx.Steps() > c.config.MaxBatchOps():
+		err = fmt.Errorf("a batch of %d operations is over the limit of %d", tx.Steps(), c.config.MaxBatchOps())
+	case tx.Record != nil:
+		_, err = netfile.PartOf(tx.Record)
+	case c.config.Accept != nil:
+		err = c.config.Accept(tx)
+	}
+	return err
 }
 
 // Add decides a verified candidate. The pool may have changed since Screen, so it is placed again.
@@ -165,22 +194,35 @@ func (p *Pool) Add(c *Candidate) {
 	if c.Admission != 0 {
 		return
 	}
-	if record := c.entry.tx.Record; record != nil {
-		if p.placeRecord(c, record); c.Admission == 0 {
+	switch tx := c.entry.tx; {
+	case tx.Record != nil:
+		p.placeRecord(c, tx.Record)
+		if c.Admission == 0 {
 			p.records.push(c.entry)
 		}
-	} else if c.entry.tx.Batch == nil {
-		if l := p.placeDelivery(c); c.Admission == 0 {
-			if c.refuse(p.extend(l, c.entry)); c.Admission == 0 {
-				c.raw = l.entries[len(l.entries)-1].tx.Raw
-			}
+	case tx.Batch != nil:
+		s := p.placeBatch(c)
+		if c.Admission == 0 {
+			s.extend(c.entry)
 		}
-	} else if s := p.placeBatch(c); c.Admission == 0 {
-		s.extend(c.entry)
+	default:
+		p.addDelivery(c)
 	}
 	if c.Admission == 0 {
 		c.Admission = Accepted
 	}
+}
+
+func (p *Pool) addDelivery(c *Candidate) {
+	l := p.placeDelivery(c)
+	if c.Admission != 0 {
+		return
+	}
+	if err := p.extend(l, c.entry); err != nil {
+		c.refuse(err)
+		return
+	}
+	c.raw = l.entries[len(l.entries)-1].tx.Raw
 }
 
 // refuse decides the candidate, unless err is nil.

@@ -126,7 +126,8 @@ func (p *Pool) Advance(state State) {
 	heads := make([]*txn.Tx, len(queues))
 	steps := 0
 	for i, q := range queues {
-		if steps += q.steps; len(q.entries) > 0 {
+		steps += q.steps
+		if len(q.entries) > 0 {
 			heads[i] = q.entries[0].tx
 		}
 	}
@@ -136,7 +137,10 @@ func (p *Pool) Advance(state State) {
 	for i, q := range queues {
 		if len(q.entries) == 0 || q.entries[0].tx != heads[i] {
 			q.waited = 0
-		} else if q.waited++; q.waited >= LapseBlocks {
+			continue
+		}
+		q.waited++
+		if q.waited >= LapseBlocks {
 			*q, lapsed = queue{}, true
 		}
 	}

@@ -45,7 +45,8 @@ func (p *Pool) Plan() *Plan {
 		for _, e := range q.entries {
 			// A queue's claim doubles with each block that passes it over.
 			// Records come next after the lanes, and go with the deliveries.
-			if sum = sum.plus(e.load); i <= plan.lanes {
+			sum = sum.plus(e.load)
+			if i <= plan.lanes {
 				plan.deliveries = append(plan.deliveries, turn{e, i, sum.bytes >> q.waited})
 			} else {
 				plan.batches = append(plan.batches, turn{e, i, sum.steps >> q.waited})

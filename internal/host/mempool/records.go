@@ -10,9 +10,11 @@ import (
 // screenRecord decides all that it can of a member's record without checking the signature.
 func (p *Pool) screenRecord(c *Candidate) {
 	record, err := member.Decode(c.raw)
-	if c.refuse(err); err == nil {
-		p.placeRecord(c, record)
+	if err != nil {
+		c.refuse(err)
+		return
 	}
+	p.placeRecord(c, record)
 }
 
 // placeRecord lets one record of each member wait, which bounds the queue and what a member can put in a block.

@@ -30,7 +30,8 @@ type Lateness struct {
 
 // Observe takes an Effects.Late.
 func (l *Lateness) Observe(now, late time.Duration) {
-	if late = min(late, maxAllowance); late > l.faded(now) {
+	late = min(late, maxAllowance)
+	if late > l.faded(now) {
 		l.peak, l.at = late, now
 	}
 }

@@ -45,7 +45,8 @@ func (r *role) standDown(now time.Duration) {
 func (r *role) won() { r.losses, r.holdOff = 0, 0 }
 
 func (r *role) lost(now time.Duration) {
-	if r.losses++; r.losses < lossesToYield || !r.carrying {
+	r.losses++
+	if r.losses < lossesToYield || !r.carrying {
 		return
 	}
 	r.carrying = false
