@@ -26,6 +26,8 @@ const (
 	recentBytes   = 64 << 20
 	// A partial content is written once it adds this much. Less adds little to the sync at the slot.
 	leastPartBytes = 256 << 10
+	// recentBufferBytes stays in the processor's cache while a record passes through, and most of a batch passes by.
+	recentBufferBytes = 64 << 10
 )
 
 // A record is its height, kind and length, then its bytes, then a checksum of both.
@@ -60,7 +62,8 @@ type recentFile struct {
 	// height is that of its records, which end at end.
 	height, end int64
 	// start is the last partial content among them, or nil.
-	start *content
+	start  *content
+	buffer *bufio.Writer
 }
 
 type kept struct {
@@ -80,6 +83,7 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 	}
 	for i := range r.files {
 		path := filepath.Join(dir, fmt.Sprint("recent-", i))
+		r.files[i].buffer = bufio.NewWriterSize(nil, recentBufferBytes)
 		if r.files[i].File, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
 		}
@@ -160,7 +164,8 @@ func (r *recent) fileOf(height int64) *recentFile {
 func (file *recentFile) write(kind byte, parts ...[]byte) error {
 	height := file.height
 	size := sizeOf(parts)
-	sum, out := crc32.New(castagnoli), bufio.NewWriterSize(io.NewOffsetWriter(file, file.end), min(size+64, 256<<10))
+	sum, out := crc32.New(castagnoli), file.buffer
+	out.Reset(io.NewOffsetWriter(file, file.end))
 	both := io.MultiWriter(sum, out)
 	// The buffer keeps its first error for Flush.
 	_, _ = both.Write(binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, uint64(height)), kind),
