@@ -11,15 +11,14 @@ import (
 
 // pins are the states that peers are copying, one at most for each.
 type pins struct {
-	mu   sync.Mutex
+	// mu is held for reading while a chunk is made.
+	mu   sync.RWMutex
 	held map[identity.PublicKey]*pin
 }
 
 type pin struct {
 	export *store.Export
 	expiry *time.Timer
-	// holders counts the requests that read it, and the peer itself.
-	holders int
 }
 
 // set renews or replaces a peer's pin. Height 0 only ends it.
@@ -38,7 +37,7 @@ func (p *pins) set(peer identity.PublicKey, from *store.Store, height uint64) er
 	if err != nil {
 		return err
 	}
-	held := &pin{export: export, holders: 1}
+	held := &pin{export: export}
 	held.expiry = time.AfterFunc(pinLife, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -52,19 +51,12 @@ func (p *pins) set(peer identity.PublicKey, from *store.Store, height uint64) er
 
 // read lends a peer's pinned state.
 func (p *pins) read(peer identity.PublicKey, height uint64, use func(*store.Export) error) error {
-	p.mu.Lock()
+	p.mu.RLock()
+	defer p.mu.RUnlock()
 	held := p.held[peer]
 	if held == nil || held.export.Height() != height {
-		p.mu.Unlock()
 		return fmt.Errorf("block %d is not pinned: %w", height, store.ErrNoState)
 	}
-	held.holders++
-	p.mu.Unlock()
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		held.release()
-	}()
 	return use(held.export)
 }
 
@@ -76,18 +68,11 @@ func (p *pins) close() {
 	}
 }
 
-// drop and release need the lock.
+// drop needs the lock.
 func (p *pins) drop(peer identity.PublicKey) {
 	if held := p.held[peer]; held != nil {
 		delete(p.held, peer)
 		held.expiry.Stop()
-		held.release()
-	}
-}
-
-func (p *pin) release() {
-	p.holders--
-	if p.holders == 0 {
-		p.export.Release()
+		held.export.Release()
 	}
 }

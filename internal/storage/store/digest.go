@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"net"
 	"runtime"
@@ -63,21 +64,15 @@ func (d *Draft) SortedDigest() [sha256.Size]byte {
 		keys.add(w.key(&w.entries[at]))
 	}
 	hash := sha256.New()
-	buffer := append(make([]byte, 0, 8*largeValueBytes), sortedDigestPrefix...)
+	out := bufio.NewWriter(hash) // Neither fails.
+	_, _ = out.WriteString(sortedDigestPrefix)
 	for _, i := range keys.order() {
 		e := &w.entries[w.written[i]]
-		if e.value == nil && d.parent.get(e.tag, w.key(e)) == nil {
-			continue
+		if e.value != nil || d.parent.get(e.tag, w.key(e)) != nil {
+			_, _ = out.Write(appendHead(out.AvailableBuffer(), w.key(e), len(e.value)))
+			_, _ = out.Write(e.value)
 		}
-		buffer = appendHead(buffer, w.key(e), len(e.value))
-		if len(buffer)+len(e.value) < cap(buffer)-largeValueBytes {
-			buffer = append(buffer, e.value...)
-			continue
-		}
-		hash.Write(buffer)
-		hash.Write(e.value)
-		buffer = buffer[:0]
 	}
-	hash.Write(buffer)
+	_ = out.Flush()
 	return [sha256.Size]byte(hash.Sum(nil))
 }
