@@ -12,8 +12,8 @@ import (
 // overloaded only if its queue grows while late calls leave it. It is then limited to the calls that will leave, at
 // their recent pace, in the usual time and a little more. That little keeps the stretch at work.
 type flow struct {
-	// open counts the calls in it.
-	open int
+	// open counts the calls in it. No limit is below least.
+	open, least int
 	// moved is when some last left, and stay how long they may take under a limit.
 	moved time.Time
 	stay  time.Duration
@@ -28,7 +28,7 @@ type delay struct {
 	// left and seconds give the pace, and offered counts each service's calls. All fade over a stay.
 	left, seconds float64
 	offered       map[*Usage]float64
-	// limit is zero until the queue has grown.
+	// limit is zero until the queue has grown too long.
 	limit   int
 	refused time.Time
 }
@@ -50,9 +50,13 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 	case !drained || now.Sub(d.refused) < f.stay:
 		d.fade(math.Exp(-since.Seconds() / f.stay.Seconds()))
 		d.left, d.seconds, d.shortest = d.left+float64(left), d.seconds+since.Seconds(), min(d.shortest, f.open)
-		grown := f.open > d.shortest+max(d.shortest/growthToLimit, leastLimit)
-		if d.limit > 0 || late && grown {
-			d.setLimit(f.stay, drained)
+		tooLong := f.open > max(f.least, d.passing(f.stay+burstWait))
+		switch {
+		case d.limit > 0 && drained:
+			// With the queue gone it is the limit that sets the pace, so it must open by itself.
+			d.limit = max(d.passing(f.stay), d.limit+d.limit/4)
+		case d.limit > 0 || late && f.hasGrown() && tooLong:
+			d.limit = max(d.passing(f.stay), f.least)
 		}
 	default:
 		f.delay = nil
@@ -69,13 +73,13 @@ func (d *delay) fade(kept float64) {
 	}
 }
 
-// setLimit opens faster than the pace would once the queue is gone, since the limit is then what sets the pace.
-func (d *delay) setLimit(stay time.Duration, drained bool) {
-	paced := max(leastLimit, int(d.left/max(d.seconds, 0.001)*stay.Seconds()))
-	if drained {
-		paced = max(paced, d.limit+d.limit/4)
-	}
-	d.limit = paced
+// passing is how many calls leave in a time, at the recent pace.
+func (d *delay) passing(span time.Duration) int {
+	return int(d.left * span.Seconds() / max(d.seconds, 0.001))
+}
+
+func (f *flow) hasGrown() bool {
+	return f.delay != nil && f.open > f.delay.shortest+f.delay.shortest/growthToLimit
 }
 
 // isSilent says that the flow is cut off or stalled, which is no overload.
@@ -154,8 +158,9 @@ func (p *peerFlow) arrive(now time.Time, limits Limits) {
 		return
 	}
 	p.open -= left
-	// Under a limit calls wait behind each other, which must not pass for distance. The least limit has no queue.
-	queued := p.limit(now) > leastLimit
+	// A wait behind other calls must not pass for distance. Under the least limit there is none.
+	limit := p.limit(now)
+	queued := limit > p.least || limit == 0 && p.hasGrown()
 	switch {
 	case p.usual == 0:
 		p.usual = age

@@ -52,9 +52,11 @@ const (
 	longestSpacing = 4 * time.Second
 	// leastBlock stands in for a shorter interval, which one sync could fill.
 	leastBlock = time.Second
-	// A late flow is limited once it has grown by one part in so many, and by leastLimit, below which no limit goes.
+	// A late flow is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
 	growthToLimit = 4
-	leastLimit    = 4
+	burstWait     = 3 * time.Second
+	// The least limits. A thin route has only a few calls on their way.
+	leastLedgerLimit, leastPeerLimit = 1024, 4
 	// A flow that nothing has left for so many stays has no limit.
 	silentStays = 3
 	// A peer's usual time falls by this part of the difference with each block, and rises by this.
