@@ -86,12 +86,14 @@ func (c *callStream) send(ctx context.Context) {
 			case <-ctx.Done():
 				return
 			}
-			if c.hold(ctx); ctx.Err() != nil {
+			c.hold(ctx)
+			if ctx.Err() != nil {
 				return
 			}
 		}
 		var flights []flight
-		if flights, more = c.take(); len(flights) == 0 {
+		flights, more = c.take()
+		if len(flights) == 0 {
 			continue
 		}
 		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights)), WantPlan: c.pace.Ask(time.Now())}
@@ -149,8 +151,9 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		delete(c.flights, a.Position)
 		c.answer(f, a)
 		progress = progress || a.Height > 0
-		if cause := a.Failure.GetCause(); a.Fate == ferryv1.Fate_FATE_UNKNOWN &&
-			cause != ferryv1.Cause_CAUSE_FORGOTTEN || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
+		cause := a.Failure.GetCause()
+		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
+		if lostTrack || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
 			err = errors.New(a.Failure.GetMessage())
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // Gateway is a gateway's address and the key that it must prove.
@@ -152,10 +153,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 		if silent {
 			last, patience = errSilent, min(2*patience, maxPatience)
 		}
-		select {
-		case <-time.After(max(pause, retryAfter(failure))):
-		case <-ctx.Done():
-		}
+		wake.Sleep(ctx, max(pause, retryAfter(failure)))
 		pause = min(2*pause, maxPause)
 	}
 	if last != nil {
@@ -166,7 +164,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 
 // ask is retry for a request that is safe to repeat.
 func ask[Request, Response any](ctx context.Context, c *Client, req Request,
-	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Response, error),
+	method func(service, context.Context, Request) (Response, error),
 ) (res Response, err error) {
 	err = c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
 		res, err = method(a, ctx, req)
@@ -183,7 +181,7 @@ type responses[Response any] interface {
 // follow opens a stream, and passes its responses to handle until either fails. An error from handle
 // also ends the retries.
 func follow[Request, Response any, Stream responses[Response]](ctx context.Context, a *attempt, req Request,
-	method func(ferryv1connect.GatewayServiceClient, context.Context, Request) (Stream, error),
+	method func(service, context.Context, Request) (Stream, error),
 	handle func(Response) error,
 ) error {
 	stream, err := method(a, ctx, req)

@@ -23,10 +23,10 @@ const (
 	// maxRequestBytes is where a request is cut, well inside what a gateway reads.
 	maxRequestBytes   = 1 << 20
 	callOverheadBytes = 256
-	// After a refusal for want of room a chain has at least leastWindow calls out, and each call that
-	// ends makes way for windowGrowth more. So a stuck pair resends little, and a freed one is soon at full rate.
-	leastWindow  = 16
-	windowGrowth = 16
+	// After a refusal for want of room a chain has at least leastAllowed calls out, and each call that
+	// ends makes way for allowedGrowth more. So a stuck pair resends little, and a freed one is soon at full rate.
+	leastAllowed  = 16
+	allowedGrowth = 16
 )
 
 // chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
@@ -37,8 +37,8 @@ type chain struct {
 	gone, next int
 	// queued says that the chain is in the pipeline's ready list; paused, that it waits out a refusal.
 	queued, paused bool
-	// window is how many of calls may be out, or zero for all. goneAtRefusal is gone when it last shrank.
-	window, goneAtRefusal int
+	// allowed is how many of calls may be out, or zero for all. goneAtRefusal is gone when it last shrank.
+	allowed, goneAtRefusal int
 	// last is the key that its next call must follow.
 	last string
 	// broken says that the call which last left its front had failed.
@@ -52,8 +52,8 @@ func (c *chain) sendable() int {
 	switch {
 	case c.paused:
 		return 0
-	case c.window > 0:
-		return min(c.window, len(c.calls))
+	case c.allowed > 0:
+		return min(c.allowed, len(c.calls))
 	}
 	return len(c.calls)
 }
@@ -65,7 +65,7 @@ func (c *chain) goBack(p *Pending, full bool) {
 	}
 	c.next = p.place - c.gone
 	if full {
-		c.window, c.goneAtRefusal = max(leastWindow, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
+		c.allowed, c.goneAtRefusal = max(leastAllowed, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
 	}
 }
 
@@ -97,7 +97,8 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	own := call.Key != ""
 	var err error
 	if !own {
-		if call.Key, err = l.client.NewKey(ctx); err != nil && ctx.Err() != nil {
+		call.Key, err = l.client.NewKey(ctx)
+		if err != nil && ctx.Err() != nil {
 			return nil, &CallError{Err: err}
 		}
 	}
@@ -108,7 +109,8 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
 	}
-	if p.share, err = l.room.take(ctx, p.pair(), p.size()); err != nil {
+	p.share, err = l.room.take(ctx, p.pair(), p.size())
+	if err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
 	l.mu.Lock()
@@ -118,8 +120,8 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 		l.giveUp(p, ErrClosed)
 	}
 	l.enqueue(p.chain)
-	if l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size(); l.addedCalls >= pace.FullCalls ||
-		l.addedBytes >= pace.FullBytes {
+	l.addedCalls, l.addedBytes = l.addedCalls+1, l.addedBytes+p.size()
+	if l.addedCalls >= pace.FullCalls || l.addedBytes >= pace.FullBytes {
 		wake.Raise(l.full)
 	}
 	return p, nil
@@ -296,11 +298,8 @@ func (c *Client) settle(ctx context.Context, call *ferryv1.Call, refused error) 
 	case status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
 		return Saved{}, &CallError{Key: call.Key, Err: refused}
 	case !sameContent(call, status):
-		conflict := &ferryv1.Failure{
-			Cause: ferryv1.Cause_CAUSE_CONFLICT, Retry: ferryv1.Retry_RETRY_NEW_KEY,
-			Message: "the key belongs to a call with other content",
-		}
-		return Saved{}, &CallError{Key: call.Key, Err: refusal(conflict)}
+		const why = "the key belongs to a call with other content"
+		return Saved{}, &CallError{Key: call.Key, Err: &Refusal{Cause: ferryv1.Cause_CAUSE_CONFLICT, Message: why}}
 	}
 	return Saved{Key: call.Key, Index: status.GetIndex(), Height: status.GetSavedHeight(), Duplicate: true}, nil
 }
@@ -333,8 +332,8 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 	for len(c.calls) > 0 && c.calls[0].finished {
 		// Only the first call's failure dooms the next: those before a later one may yet be saved.
 		c.broken = c.calls[0].err != nil
-		if c.window > 0 {
-			c.window = min(c.window+windowGrowth-1, roomBytes/callOverheadBytes)
+		if c.allowed > 0 {
+			c.allowed = min(c.allowed+allowedGrowth-1, roomBytes/callOverheadBytes)
 		}
 		c.calls[0] = nil
 		c.calls, c.gone, c.next = c.calls[1:], c.gone+1, max(c.next-1, 0)

@@ -79,6 +79,12 @@ func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, 
 	return []byte(res.Proof), nil
 }
 
+// ListCalls returns a page of the ended calls that req asks for, oldest first. While the page has a Next,
+// even if it has no calls, ask again with that as the cursor.
+func (c *Client) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
+	return ask(ctx, c, req, service.ListCalls)
+}
+
 // Query runs the read-only handler of a service's contract on finalized state.
 func (c *Client) Query(ctx context.Context, name string, input []byte) ([]byte, error) {
 	res, err := read(ctx, c, &ferryv1.QueryRequest{Service: name, Input: input}, service.Query)
@@ -108,7 +114,8 @@ func (c *Client) Outcomes(
 				if len(res.Outcomes) > 0 {
 					c.hear(res.Height)
 				}
-				if broke = !yield(res, nil); broke {
+				broke = !yield(res, nil)
+				if broke {
 					return context.Canceled
 				}
 				return nil

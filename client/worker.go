@@ -80,7 +80,7 @@ func (c *Client) Work(ctx context.Context, worker Worker) error {
 	group, ctx := errgroup.WithContext(ctx)
 	w := &work{
 		Worker: worker, client: c, ctx: ctx, group: group, voting: semaphore.NewWeighted(maxVoteRequests),
-		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]mark{}, reserved: reservations{},
+		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]decision{}, reserved: reservations{},
 	}
 	group.Go(func() error { return c.retry(ctx, w.followVerdicts) })
 	group.Go(func() error { return c.retry(ctx, w.followOffers) })
@@ -103,11 +103,11 @@ type work struct {
 	// moved is closed and replaced when the cursor moves.
 	moved chan struct{}
 	// decided holds the latest committed decision of each pair that an offer might still trail.
-	decided  map[pairName]mark
+	decided  map[pairName]decision
 	reserved reservations
 }
 
-type mark struct{ index, height uint64 }
+type decision struct{ index, height uint64 }
 
 func nameOf(pair *ferryv1.Pair) pairName {
 	return pairName{pair.GetFrom(), pair.GetTo(), pair.GetLane()}
@@ -122,7 +122,7 @@ func (w *work) commit(res *ferryv1.VerdictsResponse) error {
 	defer w.mu.Unlock()
 	for _, d := range res.Decisions {
 		pair := nameOf(d.Pair)
-		w.decided[pair] = mark{d.Index, res.Height}
+		w.decided[pair] = decision{d.Index, res.Height}
 		w.reserved.releaseThrough(pair, d.Index)
 	}
 	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
@@ -180,7 +180,7 @@ func (w *work) answer(res *ferryv1.OffersResponse) error {
 	if len(runs) > 0 {
 		// Later responses are read at this height or above, so they cannot trail these decisions.
 		w.mu.Lock()
-		maps.DeleteFunc(w.decided, func(_ pairName, m mark) bool { return m.height <= runs[0].Height })
+		maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= runs[0].Height })
 		w.mu.Unlock()
 	}
 	return w.send(req)

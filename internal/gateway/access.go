@@ -62,7 +62,8 @@ func (g *gateway) replace(r *registry.Registry) {
 		for _, service := range token.Services {
 			t.services[service], t.only = true, service
 		}
-		if t.all = t.services["*"]; t.all || len(t.services) != 1 {
+		t.all = t.services["*"]
+		if t.all || len(t.services) != 1 {
 			t.only = ""
 		}
 	}
@@ -113,7 +114,8 @@ func (t *grant) service(name string) (string, *ferryv1.Failure) {
 
 // registered is grant.service for a request that would otherwise wait for ever on a mistyped name.
 func (g *gateway) registered(t *grant, name string) (service, contract string, failure *ferryv1.Failure) {
-	if service, failure = t.service(name); failure != nil {
+	service, failure = t.service(name)
+	if failure != nil {
 		return "", "", failure
 	}
 	contract, ok := g.access.Load().contracts[service]

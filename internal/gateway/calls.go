@@ -64,7 +64,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	case o := <-outcome:
 		fillOutcome(res.Outcome, &o.Outcome, encoding)
 		return res, nil
-	case <-g.feed.whenLost():
+	case <-g.feed.whileReached().Done():
 	case <-ctx.Done():
 	}
 	return nil, unseen()

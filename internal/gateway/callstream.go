@@ -64,7 +64,8 @@ func (s *callStream) receive(ctx context.Context) error {
 			s.box.Signal()
 			return nil
 		}
-		if err = errors.Join(t.ended(), err); err != nil {
+		err = errors.Join(t.ended(), err)
+		if err != nil {
 			return err
 		}
 		rpcserver.Doze(ctx, app.doze(time.Now(), req.WantPlan, s.submitter.AppHold))

@@ -33,7 +33,8 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 			continue
 		}
 		// One failure may only mean that this process was paused.
-		if failures++; failures > 1 && ctx.Err() == nil {
+		failures++
+		if failures > 1 && ctx.Err() == nil {
 			g.setContact(err)
 		}
 		quiet.Reset(lastRetry)

@@ -80,7 +80,8 @@ func render(body []byte, encoding ferryv1.Encoding) (raw []byte, text string, va
 		return body, "", nil
 	}
 	if encoding == ferryv1.Encoding_ENCODING_JSON && checkJSON(body, maxJSONDepth) == nil {
-		if value = new(structpb.Value); protojson.Unmarshal(body, value) == nil {
+		value = new(structpb.Value)
+		if protojson.Unmarshal(body, value) == nil {
 			return nil, "", value
 		}
 	}
@@ -96,7 +97,8 @@ func checkJSON(data []byte, maxDepth int) error {
 		case c == '"':
 			i = endOfString(data, i)
 		case c == '{' || c == '[':
-			if depth, items = depth+1, items+1; depth > maxDepth {
+			depth, items = depth+1, items+1
+			if depth > maxDepth {
 				return errors.New("the JSON is nested too deeply; send such a payload as text")
 			}
 		case c == '}' || c == ']':

@@ -41,7 +41,8 @@ func (g *gateway) resume(ctx context.Context, from *ferryv1.Cursor) (*ferryv1.Cu
 	var markMs int64
 	if mark := from.GetMark(); mark != "" {
 		digits, ours := strings.CutPrefix(mark, g.markPrefix())
-		if markMs, _ = strconv.ParseInt(digits, 10, 64); !ours || markMs <= 0 {
+		markMs, _ = strconv.ParseInt(digits, 10, 64)
+		if !ours || markMs <= 0 {
 			return nil, foreignCursor("its mark is %.200q", mark)
 		}
 	}
@@ -52,7 +53,8 @@ func (g *gateway) resume(ctx context.Context, from *ferryv1.Cursor) (*ferryv1.Cu
 	if err != nil {
 		return nil, err
 	}
-	if start.Mark = g.mark(entered, timeMs); markMs != 0 && start.Mark != from.Mark {
+	start.Mark = g.mark(entered, timeMs)
+	if markMs != 0 && start.Mark != from.Mark {
 		return nil, foreignCursor("it has passed another block %d", entered)
 	}
 	return start, nil

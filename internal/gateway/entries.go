@@ -43,7 +43,8 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 			Timeout: time.Duration(call.TimeoutMs) * time.Millisecond,
 		}})
 		e := &entries[len(entries)-1]
-		if e.Op.Service, e.Failure = t.service(call.From); e.Failure == nil {
+		e.Op.Service, e.Failure = t.service(call.From)
+		if e.Failure == nil {
 			e.Op.Body, e.Failure = bodyOf(call.Payload, call.Text, call.Json)
 		}
 		check(e, call.Lane)

@@ -23,11 +23,16 @@ type feed struct {
 	bytes    int
 	// grown is closed and replaced at each block.
 	grown chan struct{}
-	// lost is closed while the ledger cannot be reached.
-	lost chan struct{}
+	// contact ends when the ledger cannot be reached, and is replaced when it can again.
+	contact context.Context
+	lose    context.CancelFunc
 }
 
-func newFeed() *feed { return &feed{grown: make(chan struct{}), lost: make(chan struct{})} }
+func newFeed() *feed {
+	f := &feed{grown: make(chan struct{})}
+	f.contact, f.lose = context.WithCancel(context.Background())
+	return f
+}
 
 func (f *feed) height() uint64 { return f.last.Load() }
 
@@ -54,35 +59,24 @@ func (f *feed) start(height uint64, timeMs int64, age time.Duration) {
 
 var errLost = errors.New("the ledger cannot be reached")
 
-// whenLost returns a channel that is closed once no block can be expected.
-func (f *feed) whenLost() <-chan struct{} {
+// whileReached returns a context that ends once no block can be expected.
+func (f *feed) whileReached() context.Context {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.lost
+	return f.contact
 }
 
-func (f *feed) isLost() bool {
-	select {
-	case <-f.whenLost():
-		return true
-	default:
-		return false
-	}
-}
-
-// setLost reports whether that is news. Only one goroutine calls it.
+// setLost reports whether that is news.
 func (f *feed) setLost(lost bool) bool {
-	if lost == f.isLost() {
-		return false
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	wasLost := f.contact.Err() != nil
 	if lost {
-		close(f.lost)
-	} else {
-		f.lost = make(chan struct{})
+		f.lose()
+	} else if wasLost {
+		f.contact, f.lose = context.WithCancel(context.Background())
 	}
-	return true
+	return lost != wasLost
 }
 
 func blockBytes(b *ledgerv1.Block) int { return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) }
@@ -106,7 +100,7 @@ func (f *feed) publish(block *ledgerv1.Block) {
 func (f *feed) await(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	for ctx.Err() == nil {
 		f.mu.Lock()
-		last, grown, lost := f.height(), f.grown, f.lost
+		last, grown, lost := f.height(), f.grown, f.contact.Done()
 		var block *ledgerv1.Block
 		if height <= last && last-height < uint64(len(f.blocks)) {
 			block = f.blocks[len(f.blocks)-1-int(last-height)]

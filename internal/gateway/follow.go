@@ -82,7 +82,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 	}}
 	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		block := res.Block
-		if g.feed.isLost() {
+		if g.feed.whileReached().Err() != nil {
 			quiet.Reset(0)
 		} else {
 			quiet.Reset(g.quietWait())

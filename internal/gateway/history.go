@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -27,7 +26,8 @@ func (g *gateway) blocks(
 			// It stops at a block whose registry the gateway has seen.
 			from, err = old(from, g.feed.height())
 		default:
-			if err = grantOf(ctx).ended(); err == nil {
+			err = grantOf(ctx).ended()
+			if err == nil {
 				from, err = from+1, visit(block)
 			}
 		}
@@ -112,16 +112,8 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 // followOld reads blocks from the ledger, for a caller that has a turn.
 func (g *gateway) followOld(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	defer cancel()
-	watcher.Go(func() {
-		select {
-		case <-g.feed.whenLost():
-			cancel()
-		case <-ctx.Done():
-		}
-	})
+	defer context.AfterFunc(g.feed.whileReached(), cancel)()
 	err := g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if err := grantOf(ctx).ended(); err != nil {
 			return err

@@ -16,7 +16,7 @@ const (
 	maxOpenRequests = 1 << 16
 	maxUploadBytes  = 32 * maxRequestBytes
 	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
-	// link to the ledger carries, and megabytes of window, for as long as its app does not read.
+	// link to the ledger carries, and megabytes of buffer, for as long as its app does not read.
 	maxHistoryReads = 32
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16

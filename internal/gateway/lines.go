@@ -62,7 +62,8 @@ func (s *lineStream) SendHeaders() error {
 }
 
 func (s *lineStream) Send(message any) (err error) {
-	if s.line, err = (protojson.MarshalOptions{}).MarshalAppend(s.line[:0], message.(proto.Message)); err != nil {
+	s.line, err = (protojson.MarshalOptions{}).MarshalAppend(s.line[:0], message.(proto.Message))
+	if err != nil {
 		return err
 	}
 	_ = s.SendHeaders()

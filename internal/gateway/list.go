@@ -45,7 +45,8 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		return nil, cause.Error(failure)
 	}
 	var err error
-	if p.start, err = g.resume(ctx, req.Cursor); err != nil {
+	p.start, err = g.resume(ctx, req.Cursor)
+	if err != nil {
 		return nil, err
 	}
 	height, timeMs := g.feed.tip()
@@ -66,7 +67,8 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
 	req := p.req
 	// A service that was removed still has its history, so the name need not be registered.
-	if p.service, failure = t.service(req.Service); failure != nil {
+	p.service, failure = t.service(req.Service)
+	if failure != nil {
 		return failure
 	}
 	var qualified bool
@@ -101,13 +103,15 @@ func (p *page) add(block *ledgerv1.Block) error {
 		if err != nil {
 			return fmt.Errorf("events of block %d: %w", block.Height, err)
 		}
-		if position++; block.Height == p.start.Height && position <= p.start.Position ||
+		position++
+		if block.Height == p.start.Height && position <= p.start.Position ||
 			block.TimeUnixMs < p.req.SinceUnixMs {
 			continue
 		}
 		if call := p.pick(&ended); call != nil {
 			call.Height, call.TimeUnixMs = block.Height, block.TimeUnixMs
-			if p.res.Calls = append(p.res.Calls, call); len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) {
+			p.res.Calls = append(p.res.Calls, call)
+			if len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) {
 				return endBefore(block.Height, position)
 			}
 		}

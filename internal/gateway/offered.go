@@ -42,7 +42,8 @@ func (o *offered) restart() {
 // answer notes that the worker has dealt with the offers up to an index.
 func (o *offered) answer(index uint64, now time.Time) {
 	o.age(now)
-	if index = min(index, o.sent); index > o.answered {
+	index = min(index, o.sent)
+	if index > o.answered {
 		o.recent, o.answered = o.recent+index-o.answered, index
 	}
 }
@@ -62,8 +63,9 @@ func (o *offered) age(now time.Time) {
 // room is how many more calls may be offered. An unpaced stream is bound only by maxUndecided.
 func (o *offered) room(maxUndecided uint64, paced bool) uint64 {
 	room := maxUndecided - min(maxUndecided, o.sent-o.decided)
-	if window := firstOffers + o.recent; paced {
-		room = min(room, window-min(window, o.sent-o.answered))
+	if paced {
+		unanswered := firstOffers + o.recent
+		room = min(room, unanswered-min(unanswered, o.sent-o.answered))
 	}
 	return min(room, maxRunOffers)
 }

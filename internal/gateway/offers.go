@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -61,7 +62,7 @@ func (g *gateway) Offers(
 		return err
 	}
 	s := &offerStream{
-		gateway: g, stream: stream, service: service, encoding: req.Encoding, wake: make(chan struct{}, 1),
+		gateway: g, stream: stream, service: service, encoding: req.Encoding, wake: wake.NewSignal(),
 		height: req.MinHeight, pairs: map[caller]*offered{}, relist: true,
 	}
 	defer g.offering.add(s)()
@@ -86,13 +87,6 @@ func (g *gateway) Offers(
 		}
 	})
 	return group.Wait()
-}
-
-func (s *offerStream) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
 }
 
 func (s *offerStream) pair(from caller) *offered {
@@ -124,7 +118,7 @@ func (s *offerStream) review(o *offered) {
 func (s *offerStream) note(block *ledgerv1.Block) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.signal()
+	defer wake.Raise(s.wake)
 	s.turn, s.blocked = append(s.turn, s.blocked...), nil
 	s.relist = s.relist || s.unlisted
 	s.unsure = s.unsure || s.shift.standingBy()
@@ -165,8 +159,9 @@ func (s *offerStream) answered(ballot *ferryv1.Ballot) {
 	o := s.pairs[callerOf(ballot.Pair)]
 	if o != nil && len(ballot.Votes) > 0 && ballot.Round == s.shift.Round(o.round) {
 		o.answer(ballot.Votes[len(ballot.Votes)-1].Index, time.Now())
-		if s.review(o); o.queued {
-			s.signal()
+		s.review(o)
+		if o.queued {
+			wake.Raise(s.wake)
 		}
 	}
 }

@@ -22,7 +22,8 @@ func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, servic
 	if from := addressOf(full.From); from.Service != "" && from.Ledger != g.name {
 		local, remote = &full.To, from
 	}
-	if service, failure = t.service(*local); failure != nil {
+	service, failure = t.service(*local)
+	if failure != nil {
 		return nil, "", false, failure
 	}
 	if !route.ValidName(service) || !route.ValidName(remote.Ledger) || !route.ValidName(remote.Service) ||
@@ -38,7 +39,8 @@ func (g *gateway) refOf(
 	t *grant, req *ferryv1.LookupRequest,
 ) (ref *ledgerv1.CallRef, service string, failure *ferryv1.Failure) {
 	if req.Pair == nil && req.Index == 0 && req.Key != "" && len(req.Key) <= limit.KeyBytes {
-		if service, failure = t.service(req.Service); failure == nil && !route.ValidName(service) {
+		service, failure = t.service(req.Service)
+		if failure == nil && !route.ValidName(service) {
 			failure = cause.Invalid("service %.80q: a name is %s", service, route.NameRule)
 		}
 		return &ledgerv1.CallRef{Service: service, Key: req.Key}, service, failure
@@ -79,7 +81,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			select {
 			case o := <-outcome:
 				res.Call, res.Height, failure = g.lookup(ctx, ref, o.height)
-			case <-g.feed.whenLost():
+			case <-g.feed.whileReached().Done():
 				failure = g.unreachable()
 			case <-ctx.Done():
 				return nil, ctx.Err()
@@ -102,7 +104,8 @@ func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv
 	pairs := make([]*ferryv1.Pair, len(req.Pairs))
 	for i, pair := range req.Pairs {
 		var failure *ferryv1.Failure
-		if pairs[i], _, _, failure = g.ends(grantOf(ctx), pair); failure != nil {
+		pairs[i], _, _, failure = g.ends(grantOf(ctx), pair)
+		if failure != nil {
 			return nil, cause.Error(failure)
 		}
 	}

@@ -56,7 +56,8 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 			if err != nil {
 				return fmt.Errorf("events of block %d: %w", block.Height, err)
 			}
-			if position++; block.Height == start.Height && position <= start.Position {
+			position++
+			if block.Height == start.Height && position <= start.Position {
 				continue
 			}
 			if item, content := s.pick(e, position-1); item != nil {

@@ -45,7 +45,8 @@ func (u *upload) Read(into []byte) (int, error) {
 	if u.own == nil || n == 0 {
 		return n, err
 	}
-	if u.charged += int64(n); !u.all.take(u.own, int64(n)) {
+	u.charged += int64(n)
+	if !u.all.take(u.own, int64(n)) {
 		u.refused.Store(true)
 		return 0, errUploadsFull
 	}

@@ -34,8 +34,8 @@ func (w *waiters) watch(service, key string) (outcome <-chan settled, stop func(
 	return c, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.byKey[name] = slices.DeleteFunc(w.byKey[name],
-			func(other chan settled) bool { return other == c }); len(w.byKey[name]) == 0 {
+		w.byKey[name] = slices.DeleteFunc(w.byKey[name], func(other chan settled) bool { return other == c })
+		if len(w.byKey[name]) == 0 {
 			delete(w.byKey, name)
 		}
 	}

@@ -46,8 +46,8 @@ type admission struct {
 
 func newAdmission(limits Limits) admission {
 	return admission{
-		limits: limits, ledger: flow{least: leastLedgerLimit}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
-		refusals: map[*flow]*ferryv1.Failure{},
+		limits: limits, ledger: flow{least: leastLedgerLimit}, services: map[string]*Usage{},
+		peers: map[string]*peerFlow{}, refusals: map[*flow]*ferryv1.Failure{},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
 			limits.Calls, limits.Bytes)),
@@ -159,15 +159,16 @@ func (a *admission) observe(block *ledgerv1.Block, answered int, waited time.Dur
 		spacing := max(a.limits.Interval, min(now.Sub(a.ledger.moved), longestSpacing))
 		a.ledger.advance(now, answered, spacing+a.limits.Finality, waited-a.limits.Finality, a.limits)
 	}
+	if len(a.peers) == 0 {
+		return nil
+	}
 	var moved []*peerFlow
 	for outcome, err := range event.Outcomes(block.Outcomes) {
 		if err != nil {
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}
-		// A call that ran out of time has waited for its own pair.
-		timedOut := outcome.Reason == contract.Expired || outcome.Reason == contract.Stalled
 		p := a.peers[outcome.Peer]
-		if p == nil || timedOut || outcome.SavedHeight < p.reached {
+		if p == nil || outcome.SavedHeight < p.reached {
 			continue
 		}
 		if p.ended == 0 {
@@ -177,6 +178,7 @@ func (a *admission) observe(block *ledgerv1.Block, answered int, waited time.Dur
 			p.reached, p.ended = outcome.SavedHeight, 0
 		}
 		p.ended++
+		p.answered = p.answered || outcome.Reason != contract.Expired && outcome.Reason != contract.Stalled
 	}
 	for _, p := range moved {
 		p.arrive(now, a.limits)

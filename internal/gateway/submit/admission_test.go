@@ -29,6 +29,7 @@ type model struct {
 	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
 	held, sent, stuck []modelCall
 	stalling          bool
+	reason            contract.Reason
 
 	// These are since the last reset.
 	refused  map[string]int
@@ -83,7 +84,8 @@ func (m *model) block() {
 			m.stuck = append(m.stuck, call)
 			continue
 		}
-		outcome := event.Outcome{Place: event.Place{Peer: call.op.Peer.Ledger}, SavedHeight: call.height}
+		outcome := event.Outcome{SavedHeight: call.height, Reason: m.reason}
+		outcome.Peer = call.op.Peer.Ledger
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 		room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
 	}
@@ -224,6 +226,18 @@ func TestAnOverloadedPeerThatIsCutOffHasItsWholeWindowAgainR8(t *testing.T) {
 	m.run(60, capacity)
 	if len(m.refused) > 0 {
 		t.Errorf("%v were refused", m.refused)
+	}
+}
+
+func TestCallsThatExpireAtADeadWorkerSetNoLimitAndAreForgotten(t *testing.T) {
+	m := newModel(t)
+	m.run(10, 10)
+	m.reason, m.way = contract.Expired, 10*time.Second
+	for rate := range 200 {
+		m.run(1, 10+rate)
+	}
+	if p := m.peers["bank"]; len(m.refused) > 0 || len(p.saved) > 10 || p.open != len(m.sent) {
+		t.Errorf("%v were refused, and %d calls of %d blocks are remembered", m.refused, p.open, len(p.saved))
 	}
 }
 

@@ -125,6 +125,8 @@ type peerFlow struct {
 	// reached is the last block that has saved a call with an outcome, and ended counts that block's new outcomes.
 	reached uint64
 	ended   int
+	// answered is false if all of those ran out of time, which says nothing of how long the way is.
+	answered bool
 }
 
 type savedCalls struct {
@@ -153,11 +155,11 @@ func (p *peerFlow) arrive(now time.Time, limits Limits) {
 		}
 		left, p.saved = left+first.count, p.saved[1:]
 	}
-	p.ended = 0
-	if left == 0 {
+	timed := left > 0 && p.answered
+	p.open, p.ended, p.answered = p.open-left, 0, false
+	if !timed {
 		return
 	}
-	p.open -= left
 	// A wait behind other calls must not pass for distance. Under the least limit there is none.
 	limit := p.limit(now)
 	queued := limit > p.least || limit == 0 && p.hasGrown()
