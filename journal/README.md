@@ -99,3 +99,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [baseline](baseline.md): the first full run, and where its time went.
 - [separate-machines](separate-machines.md): where relays stand, and what more hosts buy.
 - [first-release-figures](first-release-figures.md): the first release's figures.
+- [trimming](trimming.md): what was deleted, what was kept, and why.

@@ -123,7 +123,8 @@ func (h *Host) Offer(raw []byte, carrier string) (admission ledgerv1.Admission, 
 // Parse is txn.Parse, but does no work twice for a transaction that is in the mempool.
 func (h *Host) Parse(raw []byte) (*txn.Tx, error) {
 	var tx *txn.Tx
-	if h.intake.with(func(pool *mempool.Pool) { tx = pool.Find(raw) }); tx != nil {
+	h.intake.with(func(pool *mempool.Pool) { tx = pool.Find(raw) })
+	if tx != nil {
 		return tx, nil
 	}
 	return txn.Parse(h.limits.Target, raw)

@@ -48,8 +48,9 @@ func (p *prompter) join(key registry.Key, box *outbox) (leave func()) {
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if s.outboxes = slices.DeleteFunc(s.outboxes,
-			func(other *outbox) bool { return other == box }); len(s.outboxes) == 0 {
+		s.outboxes = slices.DeleteFunc(s.outboxes,
+			func(other *outbox) bool { return other == box })
+		if len(s.outboxes) == 0 {
 			delete(p.relays, key)
 		}
 		if len(p.relays) == 0 {

@@ -82,7 +82,8 @@ func each[Item, Answer any](what string, items []Item, answer func(Item) (Answer
 		if err != nil {
 			return nil, refuseRead(err)
 		}
-		if answers[i], total = got, total+size; total > maxReadBytes {
+		answers[i], total = got, total+size
+		if total > maxReadBytes {
 			return nil, connect.Errorf(connect.CodeResourceExhausted,
 				"the answers to %d %s are over %d bytes; ask for %d or fewer", len(items), what,
 				maxReadBytes, max(i, 1))
@@ -121,7 +122,8 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 		}
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()
-			if response.Deliveries += count; admission != int(mempool.Accepted) {
+			response.Deliveries += count
+			if admission != int(mempool.Accepted) {
 				response.DuplicateDeliveries += count
 			}
 		}
@@ -207,7 +209,8 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 				return nil, refuseRead(err)
 			}
 			response.Inboxes = append(response.Inboxes, inbox)
-			if size += proto.Size(inbox); size >= enoughInboxBytes {
+			size += proto.Size(inbox)
+			if size >= enoughInboxBytes {
 				break
 			}
 		}

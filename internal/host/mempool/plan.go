@@ -72,7 +72,8 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 			if !stopped[t.queue] && block.bytes+t.bytes <= plan.config.BlockBytes && fits(t) {
 				fate = take(t.tx)
 			}
-			switch stopped[t.queue] = fate != Taken; fate {
+			stopped[t.queue] = fate != Taken
+			switch fate {
 			case Taken:
 				block, had[t.queue] = block.plus(t.load), had[t.queue].plus(t.load)
 			case Failed:

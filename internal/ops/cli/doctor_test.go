@@ -7,12 +7,12 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // diagnoses checks that doctor fails with exactly these findings, each written "kind: subject".
-func diagnoses(o *clitest.Operator, want string, flags ...string) {
+func diagnoses(o *testnet.Operator, want string, flags ...string) {
 	o.Helper()
 	stdout, _, code := o.Try(append([]string{"doctor", "--json"}, flags...)...)
 	var diagnosis inspect.Diagnosis
@@ -27,7 +27,7 @@ func diagnoses(o *clitest.Operator, want string, flags ...string) {
 }
 
 // keysOf makes a keys directory with one ledger's admin key alone, as that member would have.
-func keysOf(o *clitest.Operator, ledger string) string {
+func keysOf(o *testnet.Operator, ledger string) string {
 	o.Helper()
 	dir := o.TempDir()
 	o.Must(os.Mkdir(filepath.Join(dir, "ledgers"), 0o700))
@@ -37,7 +37,7 @@ func keysOf(o *clitest.Operator, ledger string) string {
 
 // R5
 func TestStalledPair(t *testing.T) {
-	o := clitest.Running(t, "--service", "customs/clerk=worker")
+	o := testnet.Running(t, "--service", "customs/clerk=worker")
 	diagnoses(o, "")
 	o.Stall("first")
 	o.Expect("call port/echo customs/desk --lane 7 --key second --detach", 0, "index 2")
@@ -63,7 +63,7 @@ func TestStalledPair(t *testing.T) {
 
 // R6
 func TestFailingHandlerIsWaived(t *testing.T) {
-	o := clitest.Running(t, "--service", "port/books=broken")
+	o := testnet.Running(t, "--service", "port/books=broken")
 	o.Expect("call port/books customs/echo --key k --detach", 0)
 	o.Eventually("trace k", "verdict executed", "waiting settled", "the books are closed")
 	diagnoses(o, "failing handler: port/books -> customs/echo")
@@ -77,7 +77,7 @@ func TestFailingHandlerIsWaived(t *testing.T) {
 
 // R4 and R16
 func TestPartition(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("call port/echo customs/echo", 0)
 	heal := o.Partition("k")
 	diagnoses(o, "neglected route: port -> customs")
@@ -100,7 +100,7 @@ func TestPartition(t *testing.T) {
 
 // R15: a ledger that is restored together with its watermark signs a fork.
 func TestFrozenRoute(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Freeze("k")
 	o.Expect("status port customs", 0, "FROZEN")
 	o.Expect("doctor", 1, "`ferry admin thaw customs port`")

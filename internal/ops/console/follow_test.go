@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestItFollowsTheNetworkFileAndTheAdminKey(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	page := browse(o, serve(o))
 	page.shows("findings", "None seen.")
 
@@ -38,8 +38,8 @@ func TestItFollowsTheNetworkFileAndTheAdminKey(t *testing.T) {
 // The console has a copy of the network file to itself, so no process keeps members' records for it.
 func TestItLearnsOfAMemberThatJoins(t *testing.T) {
 	t.Parallel()
-	port, bank := clitest.New(t), clitest.New(t)
-	port.OK(slices.Concat([]string{"member", "init", "port", "--relays", "1"}, clitest.Quick)...)
+	port, bank := testnet.New(t), testnet.New(t)
+	port.OK(slices.Concat([]string{"member", "init", "port", "--relays", "1"}, testnet.Quick)...)
 	port.OK("member", "assemble", port.Layout.Dir+"/port.member.toml")
 	port.Start()
 	file, err := os.ReadFile(port.Layout.File)
@@ -52,7 +52,7 @@ func TestItLearnsOfAMemberThatJoins(t *testing.T) {
 	var roll struct{ Address, Fingerprint string }
 	port.Decode(port.OK("member", "list", "--json"), &roll)
 	joined := bank.OK(slices.Concat([]string{"member", "join", "bank", roll.Address, roll.Fingerprint, "--relays", "1"},
-		clitest.Quick)...)
+		testnet.Quick)...)
 	bank.Start()
 	port.OK(strings.Fields(regexp.MustCompile(`member approve \S+ [0-9a-f-]+`).FindString(joined))...)
 	page.shows("totals", "2 of 2")
