@@ -97,9 +97,10 @@ func (b *bodies) list(most int) (ids []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for id := range b.held {
-		if most--; most >= 0 {
-			ids = append(ids, id[:]...)
+		if len(ids) == most*len(id) {
+			break
 		}
+		ids = append(ids, id[:]...)
 	}
 	return ids
 }

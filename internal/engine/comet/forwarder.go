@@ -3,7 +3,6 @@ package comet
 import (
 	"context"
 	"crypto/sha256"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,7 +99,8 @@ func (f *forwarder) spread(nodes int) uint64 {
 
 // setOpen says whether to take peers' transactions. On opening it asks for those that it let pass.
 func (f *forwarder) setOpen(open bool) {
-	if was := f.open.Swap(open); open && !was {
+	was := f.open.Swap(open)
+	if open && !was {
 		for _, from := range f.connected() {
 			f.ask(from)
 		}
@@ -181,17 +181,22 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		case againMessage:
 			f.offer(from, f.bodies.get(r.Hash()).raw, "")
 		case fetchMessage:
-			c := f.recent.content(r.Int(), r.Hash())
-			for c != nil && r.Len() > 0 {
-				if place := r.UpTo(math.MaxInt32); r.Err() != nil || place >= uint64(len(c.bodies)) {
-					c = nil
-				} else {
-					link.Send([]byte{bodyMessage}, c.bodies[place])
-				}
-			}
+			f.sendBodies(link, &r)
 		case bodyMessage:
 			f.bodies.add(r.Rest(), 0)
 		}
+	}
+}
+
+// sendBodies answers a fetchMessage, up to the first place that the manifest lacks.
+func (f *forwarder) sendBodies(link *mesh.Link, r *codec.Reader) {
+	c := f.recent.content(r.Int(), r.Hash())
+	for c != nil && r.Len() > 0 {
+		place := r.Uint()
+		if r.Err() != nil || place >= uint64(len(c.bodies)) {
+			return
+		}
+		link.Send([]byte{bodyMessage}, c.bodies[place])
 	}
 }
 
@@ -199,7 +204,8 @@ func (f *forwarder) offer(from *feed, raw []byte, carrier string) {
 	if len(raw) == 0 || !f.open.Load() {
 		return
 	}
-	if admission, _ := f.host.Offer(raw, carrier); admission == ledgerv1.Admission_ADMISSION_GAP {
+	admission, _ := f.host.Offer(raw, carrier)
+	if admission == ledgerv1.Admission_ADMISSION_GAP {
 		f.ask(from)
 	}
 }

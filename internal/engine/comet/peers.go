@@ -131,7 +131,8 @@ func (n *node) receive(m message) error {
 	switch m.kind {
 	case reportMessage:
 		var heard decide.Report
-		if valid := json.Unmarshal(m.body, &heard) == nil; valid {
+		invalid := json.Unmarshal(m.body, &heard)
+		if invalid == nil {
 			n.core.Hear(m.peer, heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 		}
@@ -179,7 +180,8 @@ func (n *node) take(m message) error {
 			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
-		if taken := b.takeProposal(m); taken != nil {
+		taken := b.takeProposal(m)
+		if taken != nil {
 			n.follow(taken.Block, m.peer)
 		}
 	case m.kind == draftMessage:

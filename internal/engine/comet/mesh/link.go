@@ -58,7 +58,8 @@ func newLink(conn *tls.Conn, peer int, lane Lane, watched bool, tamper Tamper) *
 func (l *Link) Send(head, body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queued += queuedBytes + len(head) + len(body); l.queued > l.lane.MaxQueuedBytes {
+	l.queued += queuedBytes + len(head) + len(body)
+	if l.queued > l.lane.MaxQueuedBytes {
 		l.Drop()
 		return
 	}
