@@ -68,6 +68,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [relay-memory](relay-memory.md): a relay's resident size.
 - [transport](transport.md): why links to a ledger do not use HTTP/2.
 - [wake-ups](wake-ups.md): what a process pays beside its work.
+- [large-sets](large-sets.md): what grows with the square of the validators.
 
 ## Gateways
 

@@ -144,4 +144,4 @@ The published runs of `consortium` are of 9878453. One more, of 5fa6498 and with
   block can be decided. It would save a trip and the decision's sync, about 4.5 ms a hop on these hosts. But a validator could then sign two headers at one height,
   which the watermark, the check for a diverging node and a start's standing all take for a fault.
 - **Checking each vote once.** The driver and CometBFT both do. That is 2% of the validators' CPU with 250 ms blocks, and under 1% at the peak. CometBFT takes no
-  key of another type, so it would need its vote sets replaced.
+  key of another type, so it would need its vote sets replaced. That was [wrong](large-sets.md#the-memo).
