@@ -21,7 +21,7 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 		for state.Get("last") == nil {
 			time.Sleep(time.Millisecond)
 		}
-	case order == "overflow-late":
+	case strings.HasPrefix(order, "overflow-"):
 		overflow(order)
 	}
 	return []byte("answered"), nil
@@ -56,11 +56,22 @@ func TestEndlessQueriesTakeTwoThreadsAtMostAndEndAtTheirNextRead(t *testing.T) {
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
 }
 
-func TestAQueryThatEndedTheProcessIsNotRunAgain(t *testing.T) {
+func TestAQueryEndsItsNodeTwiceAtMostWhateverItsInputs(t *testing.T) {
 	o := running(t, "sim")
-	o.Expect("query customs/desk overflow-late --wait 2s", 1)
-	until(o, "its node", func() string { return ending(nodes(o)[0]) }, "ended")
-	o.Start()
-	o.Eventually("query customs/desk overflow-late", "ended a node's process on this input")
+	endNode := func(input string) {
+		o.Expect("query customs/desk "+input+" --wait 2s", 1)
+		until(o, "its node", func() string { return ending(nodes(o)[0]) }, "ended")
+		o.Start()
+		o.Eventually("query customs/desk "+input, "ended a node's process on this input")
+	}
+	endNode("overflow-at-once")
 	o.Expect("query customs/desk behave", 0, "answered")
+	endNode("overflow-late")
+	o.Expect("query customs/desk overflow-at-once", 1, "ended a node's process on this input")
+	o.Expect("query customs/desk overflow-again", 1, "takes no input until the node is restarted")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
+
+	o.Stop(nodes(o)[0].Name)
+	o.Start()
+	o.Eventually("query customs/desk behave", "answered")
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,9 +23,6 @@ const (
 	queryLooks = 10
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2
-	// longQueryFile names the last run that lasted a look, and queryFrame is on the stack of every run.
-	longQueryFile = "long-query"
-	queryFrame    = "broker.(*View).QueryContract"
 )
 
 // queryID is the hash of a service and an input.
@@ -38,10 +33,7 @@ type queryID = [sha256.Size]byte
 type queries struct {
 	broker *broker.Broker
 	logger *slog.Logger
-	// note is empty if the node has no place for it.
-	note string
-	// fatal is the run that ended the last process, or zero.
-	fatal queryID
+	fatal  fatalQueries
 
 	mu    sync.Mutex
 	lanes map[string]*queryLane
@@ -56,16 +48,10 @@ type queryLane struct {
 }
 
 func newQueries(config Config) *queries {
-	q := &queries{broker: config.Broker, logger: config.Logger, lanes: map[string]*queryLane{}}
-	if config.Stuck.Dir == "" {
-		return q
+	return &queries{
+		broker: config.Broker, logger: config.Logger, fatal: recallFatalQueries(config.Stuck, config.Logger),
+		lanes: map[string]*queryLane{},
 	}
-	q.note = filepath.Join(config.Stuck.Dir, longQueryFile)
-	if strings.Contains(config.Stuck.Crash, queryFrame) {
-		noted, _ := os.ReadFile(q.note) // there is none if the run was quick
-		copy(q.fatal[:], noted)
-	}
-	return q
 }
 
 // answer runs a service's Query handler on one input. The state is not read after it returns.
@@ -74,6 +60,9 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 		return nil, broker.ErrNoQuery
 	}
 	id := sha256.Sum256(append(codec.AppendBytes(nil, service), input...))
+	if err := q.fatal.refusal(service, id); err != nil {
+		return nil, err
+	}
 	if err := q.enter(ctx, service, id); err != nil {
 		return nil, err
 	}
@@ -91,9 +80,10 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 			close(ended)
 		})
 		defer kv.Catch(&unreadable)
+		labelQuery(ctx, service, id)
 		output, refusal = q.broker.View(state).QueryContract(service, input)
 	}()
-	for looked := 0; looked < queryLooks; looked++ {
+	for range queryLooks {
 		select {
 		case <-ended:
 			if unreadable != nil {
@@ -101,9 +91,6 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 			}
 			return output, refusal
 		case <-looks.C:
-		}
-		if looked == 0 && q.note != "" {
-			_ = os.WriteFile(q.note, id[:], 0o600) // without it a fatal run is only run again
 		}
 	}
 	q.change(service, func(overdue map[queryID]bool) {
@@ -150,8 +137,6 @@ func (q *queries) tryEnter(service string, id queryID) (busy <-chan struct{}, er
 	overdue, running := lane.overdue[id]
 	full := len(lane.overdue) >= queriesAtOnce
 	switch {
-	case id == q.fatal:
-		return nil, refuseQuery(service, "ended a node's process on this input")
 	case overdue:
 		return nil, refuseQuery(service, "has not returned for this input")
 	case full && !slices.Contains(slices.Collect(maps.Values(lane.overdue)), false):
