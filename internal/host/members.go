@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -51,6 +52,10 @@ func (s memberService) Exchange(
 				receiver, _, _ := r.Receiver(peer.Name)
 				response.Roots[peer.Name] = receiver.Root.Encode()
 			}
+		}
+		if sender := current.Peer(request.GetSender()); sender != nil {
+			encoded, _ := json.Marshal(sender.Accept) // a struct of numbers
+			_ = json.Unmarshal(encoded, &response.Accepts)
 		}
 		if name := request.GetRetiring(); name != "" {
 			caller, _ := rpcserver.Caller(ctx)

@@ -17,6 +17,8 @@ import (
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // echoes starts a chain and a simulated ledger that can call each other's echo, with one relay.
@@ -101,21 +103,25 @@ func TestTheAdminIsRefusedWhatTheChainCouldNotUse(t *testing.T) {
 	}
 }
 
-// A peer's admin can raise what it sends without the chain's, and terms are never lowered.
+// With tools of its own, a peer can raise what it sends without the chain's admin, and terms are never lowered.
 func TestABacklogFitsTheChainWhateverThePeersTerms(t *testing.T) {
 	n := echoes(t, 1)
-	key := n.layout.AdminKey("bank")
-	must(t, os.Rename(key, key+".elsewhere"))
-	n.ferry("admin", "peer", "raise", "port", "bank", "--send", "delivery_bytes=4194304")
+	portAdmin, err := admin.Dial(n.Network, n.layout, n.Ledger("port"))
+	must(t, err)
+	defer portAdmin.Close()
+	_, err = portAdmin.EditPeer(n.ctx, "bank", func(bank *registry.Peer) error {
+		bank.Send.DeliveryBytes = 4 << 20
+		return nil
+	})
+	must(t, err)
 	n.group.Process("relay-0").Kill()
 	port := n.client("port")
 	var last client.Saved
 	for range 8 {
-		var err error
 		last, err = port.Send(n.ctx, client.Call{From: "echo", To: "bank/echo", Payload: make([]byte, 200<<10)})
 		must(t, err)
 	}
 	n.restart("relay-0")
-	_, err := port.Await(n.ctx, "echo", last)
+	_, err = port.Await(n.ctx, "echo", last)
 	must(t, err)
 }

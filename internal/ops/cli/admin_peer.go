@@ -12,9 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -50,7 +52,7 @@ func (a *app) peerRaiseCommand() *cobra.Command {
 		Short: "Raise the terms with a peer",
 		Long: `Raise the terms with a peer. Terms are never lowered.
 
-The receiving ledger raises --accept first. A sender that raises --send before that is frozen by its peer.`,
+The receiving ledger raises --accept first. Until its nodes say that it has, --send is refused.`,
 		Example: "  ferry admin peer raise customs port --accept pair_calls=500000\n  ferry admin peer raise port " +
 			"customs --send pair_calls=500000",
 		Args: Arguments(2, 2),
@@ -91,32 +93,31 @@ func checkOrderable(ctx context.Context, client *admin.Admin, deliveryBytes int6
 	return nil
 }
 
-// checkAccepted refuses terms for sending that would get a ledger frozen (R15). It can tell only if the
-// peer's admin key is here too, since no other member can read the peer's registry.
+// checkAccepted refuses terms for sending that would get a ledger frozen (R15). Terms are never lowered, so one
+// honest node of the peer is enough, however far behind it is.
 func (s *session) checkAccepted(ctx context.Context, sender, peer string, send map[string]int64) error {
-	if len(send) == 0 || !s.administers(peer) {
+	if len(send) == 0 {
 		return nil
 	}
-	return s.asAdmin(peer, func(client *admin.Admin) error {
-		theirs, err := client.Current(ctx)
-		if err != nil {
-			return err
+	theirs, err := findLedger(s.network, peer)
+	if err != nil {
+		return err
+	}
+	answers, err := directory.Exchange(ctx, theirs.Nodes, nil,
+		&memberv1.ExchangeRequest{Sender: sender, Held: directory.Held(s.network)})
+	if err != nil {
+		return hint.Next(fmt.Errorf("ask %s what it accepts: %w", peer, err),
+			"nothing was sent: run this again when its nodes answer")
+	}
+	for term, value := range send {
+		if !answers.Agree(func(answer *memberv1.ExchangeResponse) bool { return answer.GetAccepts()[term] >= value }) {
+			return hint.Next(fmt.Errorf("%s does not say that it accepts %s=%d from %s, and might freeze it for that",
+				peer, term, value, sender),
+				"its admin first runs `ferry admin peer raise%s %s %s --accept %s=%d`, with its nodes on this release",
+				s.pathFlags(), peer, sender, term, value)
 		}
-		var accepted map[string]int64
-		if registered := theirs.Peer(sender); registered != nil {
-			encoded, _ := json.Marshal(registered.Accept) // a struct of numbers
-			_ = json.Unmarshal(encoded, &accepted)
-		}
-		for term, value := range send {
-			if value > accepted[term] {
-				return hint.Next(fmt.Errorf("%s accepts only %s=%d from %s, and would freeze it for more", peer, term,
-					accepted[term], sender),
-					"first run `ferry admin peer raise%s %s %s --accept %s=%d`", s.pathFlags(), peer,
-					sender, term, value)
-			}
-		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // setTerms sets terms by the names that they have in files and in JSON.

@@ -42,11 +42,13 @@ func TestServicesCallersAndTokens(t *testing.T) {
 
 	o.Expect("admin peer raise customs port --accept pair_calls=5", 1, "cannot be lowered")
 	o.Expect("admin peer raise customs port --accept pairs=300000", 2, "unknown field")
-	o.Expect("admin peer raise port customs --send pair_calls=300000", 1, "customs accepts only pair_calls=262144",
-		"--accept pair_calls=300000")
+	raiseSend := "admin peer raise port customs --send pair_calls=300000 --keys " + adminKeyOnly(o, "port")
+	o.Expect(raiseSend, 1, "customs does not say that it accepts", "--accept pair_calls=300000")
 	o.Expect("admin peer raise customs port --accept pair_calls=300000", 0)
-	o.Expect("admin peer raise port customs --send pair_calls=300000", 0)
+	o.Expect(raiseSend, 0)
 	o.Expect("admin show customs", 0, "port quorum 262144/300000", "clerk desk")
+	o.Stop("customs.node0")
+	o.Expect(strings.Replace(raiseSend, "300000", "400000", 1), 1, "ask customs what it accepts", "nothing was sent")
 }
 
 // R16: relays and gateways are replaced while the network runs.

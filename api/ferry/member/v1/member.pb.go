@@ -33,7 +33,9 @@ type ExchangeRequest struct {
 	// Also answer with the trust roots.
 	Roots bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
 	// The member that asks whether its route has drained.
-	Retiring      string `protobuf:"bytes,4,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	Retiring string `protobuf:"bytes,4,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	// The peer that asks what it may send.
+	Sender        string `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *ExchangeRequest) GetRetiring() string {
 	return ""
 }
 
+func (x *ExchangeRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
 type ExchangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -107,7 +116,9 @@ type ExchangeResponse struct {
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The ledger has no open call to the retiring member, and will save none. Of a peer, it says so only to
 	// a caller that holds the peer's record key.
-	Drained       bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The terms that the ledger accepts from the sender, by their names in the network file.
+	Accepts       map[string]int64 `protobuf:"bytes,6,rep,name=accepts,proto3" json:"accepts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +186,13 @@ func (x *ExchangeResponse) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *ExchangeResponse) GetAccepts() map[string]int64 {
+	if x != nil {
+		return x.Accepts
+	}
+	return nil
 }
 
 type OpenPairsRequest struct {
@@ -466,22 +484,27 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"o\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\x87\x01\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
 	"\x05roots\x18\x03 \x01(\bR\x05roots\x12\x1a\n" +
-	"\bretiring\x18\x04 \x01(\tR\bretiring\"\xf6\x01\n" +
+	"\bretiring\x18\x04 \x01(\tR\bretiring\x12\x16\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\"\xfc\x02\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
 	"\x05roots\x18\x03 \x03(\v2,.ferry.member.v1.ExchangeResponse.RootsEntryR\x05roots\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
-	"\adrained\x18\x05 \x01(\bR\adrained\x1a8\n" +
+	"\adrained\x18\x05 \x01(\bR\adrained\x12H\n" +
+	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
+	"\fAcceptsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"<\n" +
 	"\x10OpenPairsRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"S\n" +
@@ -515,7 +538,7 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 	return file_ferry_member_v1_member_proto_rawDescData
 }
 
-var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ferry_member_v1_member_proto_goTypes = []any{
 	(*ExchangeRequest)(nil),    // 0: ferry.member.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),   // 1: ferry.member.v1.ExchangeResponse
@@ -526,24 +549,26 @@ var file_ferry_member_v1_member_proto_goTypes = []any{
 	(*ValidatorsRequest)(nil),  // 6: ferry.member.v1.ValidatorsRequest
 	(*ValidatorsResponse)(nil), // 7: ferry.member.v1.ValidatorsResponse
 	nil,                        // 8: ferry.member.v1.ExchangeResponse.RootsEntry
-	(*v1.PairStatus)(nil),      // 9: ferry.v1.PairStatus
+	nil,                        // 9: ferry.member.v1.ExchangeResponse.AcceptsEntry
+	(*v1.PairStatus)(nil),      // 10: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	8, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	9, // 1: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0, // 2: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
-	2, // 3: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	6, // 4: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	4, // 5: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
-	1, // 6: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	3, // 7: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	7, // 8: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	5, // 9: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8,  // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	9,  // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
+	10, // 2: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 3: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
+	2,  // 4: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
+	6,  // 5: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	4,  // 6: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	1,  // 7: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	3,  // 8: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	7,  // 9: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	5,  // 10: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ferry_member_v1_member_proto_init() }
@@ -557,7 +582,7 @@ func file_ferry_member_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
