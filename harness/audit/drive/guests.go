@@ -145,7 +145,7 @@ func (v *visit) join(ctx context.Context) (hosts roll, err error) {
 			return err
 		}
 		args := []string{
-			"member", "join", v.name, hosts.Address, hosts.Fingerprint, "--hosts", machine,
+			"member", "join", v.name, hosts.Address, hosts.Fingerprint, "--hosts", machine, "--engine", "sim",
 			"--service", history.Porter + "=" + escrow.Name,
 		}
 		for _, m := range hosts.Members {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +36,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
 	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
-	flags.StringVar(&f.ledger.Engine, "engine", netfile.Sim,
-		"the ledger engine: sim, comet, or one that this binary adds")
+	flags.StringVar(&f.ledger.Engine, "engine", "",
+		"the ledger engine: sim, comet, or one that this binary adds (default comet with --hosts, and else sim)")
 	flags.StringToStringVar(&f.ledger.Chain, "chain", nil,
 		"`setting=value` that tells an added engine how to reach its chain")
 	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
@@ -57,9 +58,14 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	if min(f.ledger.ValidatorCount, f.ledger.GatewayCount, f.ledger.BlockMS) < 1 {
 		return plan, usageError{errors.New("--validators, --gateways and --block-ms must be at least 1")}
 	}
+	// Replicas outlive a disk only on other machines. On loopback they would all share one.
+	usualEngine := netfile.Sim
+	if len(plan.Hosts) > 0 {
+		usualEngine = netfile.Comet
+	}
 	for _, name := range ledgers {
 		ledger := f.ledger
-		ledger.Name = name
+		ledger.Name, ledger.Engine = name, cmp.Or(ledger.Engine, usualEngine)
 		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
 	}

@@ -74,7 +74,7 @@ func New(t testing.TB) *Operator {
 }
 
 // Quick are the flags of `init` for ledgers that keep tests short.
-var Quick = []string{"--block-ms", "100", "--finality-ms", "20"}
+var Quick = []string{"--engine", "sim", "--block-ms", "100", "--finality-ms", "20"}
 
 // Running starts the ledgers port and customs and the relay relay-0, and marks the test as parallel.
 // The flags go to `init`.
