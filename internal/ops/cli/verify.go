@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,14 +56,16 @@ func provenCallOf(source, destination string, pair route.Pair, index uint64, rea
 func (a *app) verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "verify FILE",
-		Short:   "Check a proof, or a freeze's evidence, offline, against the validators in the network file",
+		Short:   "Check a proof, or a freeze's evidence, against the validators in the network file",
 		GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
 	payloadFile := cmd.Flags().String("payload",
 		"", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
 			"stores that")
 	cmd.Flags().StringSlice("validators", nil,
-		"trust these `keys`, a later set of the ledger's validators, instead of its first")
+		"trust these `keys` as the ledger's validators, instead of the latest in the network file")
+	cmd.Flags().Bool(trustRetired, false,
+		"also trust validators who have retired or may have unbonded, although their keys could sign anything")
 	cmd.Flags().StringSlice("frozen-by-validators", nil,
 		"for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -99,16 +101,19 @@ func (a *app) verifyCommand() *cobra.Command {
 			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the " +
 				"proof of a call")}
 		}
-		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, sets[0])}
 		if untrusted.Format == proof.VerdictFormat {
-			return a.verifyVerdict(cmd, network, trusted, &untrusted)
+			return a.verifyVerdict(cmd, network, sets, &untrusted)
 		}
-		check := func(trusted proof.Trust) (*proof.Proven, error) {
-			return proof.Verify(a.verifiers(), trusted, &untrusted)
+		var proven *proof.Proven
+		check := func(trusted proof.Trust) (err error) {
+			proven, err = proof.Verify(a.verifiers(), trusted, &untrusted)
+			return err
 		}
-		proven, err := check(trusted)
-		if err != nil {
-			return cmp.Or(tooOld(a.firstOf(network, trusted.Ledger), trusted, "validators", check), notProven(err))
+		confirm := func(ctx context.Context, ledger proof.Ledger) error {
+			return proof.Confirm(ctx, ledger, proven.Height, untrusted.Outcomes)
+		}
+		if err := a.believe(cmd, network, source, sets, check, confirm); err != nil {
+			return err
 		}
 		if withPayload {
 			payload, err := os.ReadFile(*payloadFile)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,12 +55,16 @@ func (a *app) verifyEvidence(
 		return hint.Next(fmt.Errorf("the file is not evidence: %w", err), "make it with `ferry admin evidence`")
 	}
 	var failure error
-	for _, validators := range sets {
-		trusted := proof.Trust{Network: network.Name, Ledger: source.Name, Root: network.TrustRoot(source, validators)}
+	for set, validators := range slices.Backward(sets) {
+		trusted := trustIn(network, source, validators)
 		sealed, err := proof.VerifySeal(a.verifiers(), trusted, &untrusted)
 		failure = err
 		if err != nil {
 			continue
+		}
+		// The ledger cannot be asked, since the block may be one that it denies.
+		if !a.mayTrust(cmd, trusted, set == len(sets)-1) {
+			return hint.Next(retiredError(source.Name), retiredAdvice)
 		}
 		seal, block := &sealed.Seal, sealed.Block
 		freeze, height, err := a.verifyFreeze(cmd, network, seal, &untrusted)
@@ -94,20 +99,21 @@ func (a *app) verifyFreeze(
 	if err != nil {
 		return route.Freeze{}, 0, err
 	}
-	trusted := proof.Trust{
-		Network: network.Name, Ledger: destination.Name, Root: network.TrustRoot(destination, sets[0]),
+	latest, trusted := trustIn(network, destination, sets[len(sets)-1]), trustIn(network, destination, sets[0])
+	check := func(trusted proof.Trust) error {
+		_, _, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
+		return err
 	}
 	freeze, height, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
 	if err != nil {
 		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w",
 			untrusted.Ledger, err)
-		check := func(trusted proof.Trust) (route.Freeze, error) {
-			freeze, _, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
-			return freeze, err
-		}
 		older := tooOld(a.firstOf(network, by), trusted, "frozen-by-validators", check)
 		return route.Freeze{}, 0,
 			cmp.Or(older, hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by))
+	}
+	if !a.mayTrust(cmd, latest, check(latest) == nil) {
+		return route.Freeze{}, 0, hint.Next(retiredError(by), retiredAdvice)
 	}
 	return freeze, height, nil
 }

@@ -13,12 +13,10 @@ import (
 //
 // Such a proof is not accepted: nothing leads back from later validators to earlier ones, and a record names its
 // first set on the word of the record key alone (R20).
-func tooOld[Proven any](
-	first *netfile.Network, trusted proof.Trust, flag string, check func(proof.Trust) (Proven, error),
-) error {
+func tooOld(first *netfile.Network, trusted proof.Trust, flag string, check func(proof.Trust) error) error {
 	l := first.Ledger(trusted.Ledger)
 	trusted.Root = first.TrustRoot(l, l.Validators)
-	if _, err := check(trusted); err != nil {
+	if check(trusted) != nil {
 		return nil //nolint:nilerr // The caller has the failure to report.
 	}
 	older := fmt.Errorf("NOT proven: it is older than the validators of %s that are trusted here, and holds "+

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/proof"
@@ -25,21 +26,25 @@ type verifiedVerdict struct {
 }
 
 func (a *app) verifyVerdict(
-	cmd *cobra.Command, network *netfile.Network, trusted proof.Trust, untrusted *proof.Proof,
+	cmd *cobra.Command, network *netfile.Network, sets [][]identity.PublicKey, untrusted *proof.Proof,
 ) error {
 	if cmd.Flags().Changed("payload") {
 		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the " +
 			"destination's proof of a verdict")}
 	}
-	check := func(trusted proof.Trust) (*proof.ProvenVerdict, error) {
-		return proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
+	var proven *proof.ProvenVerdict
+	check := func(trusted proof.Trust) (err error) {
+		proven, err = proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
+		return err
 	}
-	proven, err := check(trusted)
-	if err != nil {
-		return cmp.Or(tooOld(a.firstOf(network, trusted.Ledger), trusted, "validators", check), notProven(err))
+	confirm := func(ctx context.Context, ledger proof.Ledger) error {
+		return proof.Confirm(ctx, ledger, proven.Height, untrusted.Verdicts)
+	}
+	if err := a.believe(cmd, network, network.Ledger(untrusted.Ledger), sets, check, confirm); err != nil {
+		return err
 	}
 	result := verifiedVerdict{
-		provenCall: provenCallOf(proven.Peer, trusted.Ledger, proven.Pair, proven.Index, proven.Reason),
+		provenCall: provenCallOf(proven.Peer, untrusted.Ledger, proven.Pair, proven.Index, proven.Reason),
 		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
 	}
 	return Print(cmd, result, result.write)
