@@ -2,6 +2,7 @@ package broker
 
 import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -45,8 +46,7 @@ func (v *View) Drained(peer string) bool {
 const maxPairsRead = 10_000
 
 // OpenPairs lists this ledger's pairs that have calls to a peer with no verdict yet. It reads on from a
-// position, which starts at zero, and returns the next, or zero at the end. It does not see a pair that has saved
-// no call since rules version 1.
+// position, which starts at zero, and returns the next, or zero at the end. It sees only pairs that have a number.
 func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus, next uint64) {
 	last := v.memory().pairs
 	after = min(after, last)
@@ -63,4 +63,20 @@ func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus,
 		}
 	}
 	return open, next
+}
+
+// OpenUnnumberedPairs lists the rest, which have saved no call since rules version 1. Only their keys name them.
+func (v *View) OpenUnnumberedPairs(
+	peer string, keysWith func(prefix []byte) ([][]byte, error),
+) (open []*ferryv1.PairStatus, err error) {
+	keys, err := keysWith(codec.AppendBytes(codec.AppendBool([]byte{tagPair}, true), peer))
+	for _, key := range keys {
+		if v.reader.Get(key) == nil {
+			continue // It is from a later block.
+		}
+		if p := v.pairByID(key[1:]); p.number == 0 && p.outbound > p.received {
+			open = append(open, v.pairStatus(p))
+		}
+	}
+	return open, err
 }

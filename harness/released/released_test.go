@@ -46,6 +46,7 @@ func TestANetworkGoesOnFromAReleasedBuildsData(t *testing.T) {
 			n.checkCounters()
 			n.checkKeys()
 			n.checkProofs()
+			n.Expect("admin peer calls bank carrier", 0, `"desk-2"`, `"sealed"`, `"last"`)
 			n.finishOpenCalls()
 			n.thaw()
 			n.checkOutcomes()

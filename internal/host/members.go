@@ -67,6 +67,11 @@ func (s memberService) Exchange(
 	})
 }
 
+// keyLister is the store of one of Ferry's own engines. No other ever ran rules version 1.
+type keyLister interface {
+	Keys(prefix []byte) ([][]byte, error)
+}
+
 func (s memberService) OpenPairs(
 	ctx context.Context, request *memberv1.OpenPairsRequest,
 ) (*memberv1.OpenPairsResponse, error) {
@@ -75,6 +80,13 @@ func (s memberService) OpenPairs(
 	}
 	return read(service(s), func(r reading) (*memberv1.OpenPairsResponse, error) {
 		pairs, next := r.OpenPairs(request.GetPeer(), request.GetAfter())
+		if own, isOwn := s.config.Blocks.(keyLister); isOwn && request.GetAfter() == 0 {
+			unnumbered, err := r.OpenUnnumberedPairs(request.GetPeer(), own.Keys)
+			if err != nil {
+				return nil, err
+			}
+			pairs = append(pairs, unnumbered...)
+		}
 		return &memberv1.OpenPairsResponse{Pairs: pairs, Next: next}, nil
 	})
 }

@@ -82,6 +82,24 @@ func (e *Export) Chunk(from []byte, size int) (chunk, next []byte, err error) {
 	return chunk, next, classify(err)
 }
 
+// Keys lists the keys of the last block's state that have a prefix.
+func (s *Store) Keys(prefix []byte) (keys [][]byte, err error) {
+	e, err := s.Export(s.Height())
+	if err != nil {
+		return nil, err
+	}
+	defer e.Release()
+	for key, value := range overlay(e.recentFrom(prefix), e.snapshot.epoch.tables.scan(prefix, &err)) {
+		if !bytes.HasPrefix(key, prefix) {
+			break
+		}
+		if value != nil {
+			keys = append(keys, slices.Clone(key))
+		}
+	}
+	return keys, classify(err)
+}
+
 func (e *Export) recentFrom(from []byte) []write {
 	recent := e.recent()
 	at, _ := slices.BinarySearchFunc(recent, from, func(w write, key []byte) int { return bytes.Compare(w.key, key) })
