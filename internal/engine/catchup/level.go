@@ -71,14 +71,10 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 	}
 	err = s.follow(ctx, found, atLeast)
 	if errors.Is(err, errGone) && found.agreed > s.store.Height() {
-		return s.copyState(ctx, func() error {
-			// Time has passed, and the peers have moved on.
-			later, err := s.survey(ctx)
-			if err != nil {
-				return err
-			}
-			return s.follow(ctx, later, atLeast)
-		})
+		if err := s.copyState(ctx); err != nil {
+			return err
+		}
+		return s.level(ctx, atLeast)
 	}
 	if errors.Is(err, errGone) {
 		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop the nodes and give `ferry restore` the "+

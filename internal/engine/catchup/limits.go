@@ -20,7 +20,7 @@ const (
 	// complaintInterval spaces the log lines of a node that cannot catch up.
 	complaintInterval = 10 * time.Second
 
-	// pinLife is how long a peer's pin lasts after it last asked for it.
-	pinLife    = 30 * time.Second
-	pinRenewal = pinLife / 4
+	// pinLife is how long a peer's pin lasts after it last asked for it, and so the longest cut that a copy outlasts.
+	pinLife    = 2 * time.Minute
+	pinRenewal = 7500 * time.Millisecond
 )

@@ -6,9 +6,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
@@ -17,8 +19,8 @@ import (
 
 const chunkDomain = "ferry/chunk/v1"
 
-// copyState replaces the state with a recent one of the peers'. They keep the blocks that follow it until then returns.
-func (s *session) copyState(ctx context.Context, then func() error) error {
+// copyState replaces the state with a recent one of the peers'. They keep the blocks that follow, which it takes too.
+func (s *session) copyState(ctx context.Context) error {
 	found, err := s.survey(ctx)
 	if err != nil {
 		return err
@@ -38,7 +40,43 @@ func (s *session) copyState(ctx context.Context, then func() error) error {
 		return fmt.Errorf("copy the state of block %d: %w", height, err)
 	}
 	s.config.Logger.Info("copied the state", "height", height, "bytes", size, "took", time.Since(started))
-	return then()
+	return s.whilePinned(ctx, height, func() error {
+		// Time has passed, and the peers have moved on.
+		later, err := s.survey(ctx)
+		if err != nil {
+			return err
+		}
+		return s.follow(ctx, later, 0)
+	})
+}
+
+// whilePinned repeats a step of a copy, so that a link or a peer which fails for a while costs nothing that was copied.
+// It gives up once the peers' pins are lost, or would have expired.
+func (s *session) whilePinned(ctx context.Context, height uint64, step func() error) error {
+	for expiry := time.Now().Add(pinLife); ; {
+		err := step()
+		if err == nil || s.store.Err() != nil || time.Now().After(expiry) || s.pinIsLost(ctx, height) {
+			return err
+		}
+		select {
+		case <-time.After(lastRetry):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// pinIsLost reports whether enough peers answer for a new copy, and too few of them have the state of this one.
+func (s *session) pinIsLost(ctx context.Context, height uint64) bool {
+	answers, err := askAll(ctx, s.links, s.witnesses(), func(ctx context.Context, peer *link) (bool, error) {
+		_, err := peer.Pin(ctx, &catchupv1.PinRequest{Height: height})
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return false, nil
+		}
+		return true, err
+	})
+	maps.DeleteFunc(answers, func(_ *link, pinned bool) bool { return !pinned })
+	return err == nil && len(answers) < s.witnesses()
 }
 
 // pin has every peer that can keep the state of a height, until unpin.
@@ -94,7 +132,11 @@ func (s *session) copyChunks(ctx context.Context, height uint64, add func([]byte
 	reader := &chunkReader{ctx: ctx, height: height}
 	defer reader.running.Wait()
 	for from, more := []byte(nil), true; more; more = len(from) > 0 {
-		response, err := s.chunk(ctx, reader, from)
+		var response *catchupv1.ReadStateResponse
+		err := s.whilePinned(ctx, height, func() (err error) {
+			response, err = s.chunk(ctx, reader, from)
+			return err
+		})
 		if err != nil {
 			return 0, cmp.Or(adding.Wait(), err)
 		}
