@@ -64,4 +64,7 @@ func TestTrustIsRenewedOrExpires(t *testing.T) {
 	proof, err := n.client("bank").Prove(n.ctx, "payment", load.sent[1].Key())
 	must(t, errors.Join(err, os.WriteFile(file, proof, 0o600)))
 	n.ferry("verify", file)
+	if said := n.complaint("verify", file, "--keys", t.TempDir()); !strings.Contains(said, "may have unbonded") {
+		t.Errorf("from an expired root, with no way to ask the chain, verify says %q", said)
+	}
 }
