@@ -48,7 +48,7 @@ func (a *app) believe(
 	case err == nil:
 		return nil
 	case errors.Is(err, proof.ErrDisowned):
-		return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it: it is forged, or of a history that is gone")
+		return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it: it is forged, or of a lost history")
 	}
 	return hint.Next(fmt.Errorf("%w, and the ledger has not confirmed it: %w", retiredError(l.Name), err),
 		"run this with its admin key while it is up, or %s", retiredAdvice)
