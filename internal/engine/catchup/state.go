@@ -51,7 +51,7 @@ func (s *session) copyState(ctx context.Context) error {
 }
 
 // whilePinned repeats a step of a copy, so that a link or a peer which fails for a while costs nothing that was copied.
-// It gives up once the peers' pins are lost, or would have expired.
+// It gives up once the peers' pins are lost, or would have expired. See journal/caveats.md.
 func (s *session) whilePinned(ctx context.Context, height uint64, step func() error) error {
 	for expiry := time.Now().Add(pinLife); ; {
 		err := step()
