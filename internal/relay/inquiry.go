@@ -8,9 +8,9 @@ import (
 // An inquiry, which is an audit or a comparison, opens a connection to every node of a ledger. On starved machines
 // every link gives a reason for one, and the handshakes then cost more than the carrying. So a relay has a budget.
 const (
-	// The budget holds leastInquiries and one more for every linksPerInquiry, which covers the loss of several hosts.
-	leastInquiries, linksPerInquiry = 8, 8
-	inquiryEvery                    = 4 * time.Second
+	// The budget holds mostInquiries, which covers the loss of a host, and gains one in every inquiryEvery.
+	mostInquiries = 8
+	inquiryEvery  = 4 * time.Second
 	// rewardInquiries are earned by catching a liar: its own, and those at the other ends of its routes.
 	rewardInquiries = 4
 )
@@ -22,11 +22,11 @@ type inquiries struct {
 	wholeAt time.Duration
 }
 
-func (b *inquiries) spend(now time.Duration, links int) bool {
+func (b *inquiries) spend(now time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	after := max(b.wholeAt, now) + inquiryEvery
-	if after-now > time.Duration(leastInquiries+links/linksPerInquiry)*inquiryEvery {
+	if after-now > mostInquiries*inquiryEvery {
 		return false
 	}
 	b.wholeAt = after
@@ -43,7 +43,7 @@ func (b *inquiries) reward() {
 func (l *link) mayInquire(now time.Duration) bool {
 	last := time.Duration(l.inquiredAt.Load())
 	free := len(l.nodes) == 1 || last != 0 && now-last < ping
-	if !free && !l.relay.inquiries.spend(now, len(l.relay.view.Load().links)) {
+	if !free && !l.relay.inquiries.spend(now) {
 		return false
 	}
 	l.inquiredAt.Store(int64(now))

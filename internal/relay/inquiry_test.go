@@ -26,7 +26,7 @@ func TestTroubleOnEveryLinkOpensFewConnections(t *testing.T) {
 			t.Errorf("%s, %d links may ask all their nodes, want %d", when, got, want)
 		}
 	}
-	const whole = leastInquiries + 200/linksPerInquiry
+	const whole = mostInquiries
 	check("at first", time.Second, whole)
 	check("while their connections are open", 2*time.Second, whole)
 	check("a little later", time.Second+inquiryEvery, whole+1)
