@@ -55,7 +55,11 @@ func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
 // run serves the connection until it fails or its context ends.
 func (c *conn) run() {
 	var halves sync.WaitGroup
-	halves.Go(func() { c.fail(c.read()) })
+	halves.Go(func() {
+		err := c.read()
+		c.drainPatient(err)
+		c.fail(err)
+	})
 	halves.Go(func() { c.fail(c.write()) })
 	c.fail(c.watch())
 	// Closing TLS politely would wait for a peer that may not be reading.

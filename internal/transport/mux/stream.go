@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	pool "github.com/libp2p/go-buffer-pool"
@@ -31,6 +32,8 @@ type stream struct {
 	credit     int
 	// finished means that the connection has forgotten the call.
 	finished bool
+	// patient says that a Patient message has been received. It needs no lock.
+	patient atomic.Bool
 }
 
 // A parcel is a message that has arrived. One that is too large has only its length.
@@ -103,6 +106,9 @@ func (s *stream) Receive(message any) error {
 	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {
 		return connect.Errorf(connect.CodeInvalidArgument, "cannot decode the message: %v", err)
 	}
+	if isPatient(message) {
+		s.patient.Store(true)
+	}
 	return nil
 }
 
@@ -153,7 +159,7 @@ func (s *stream) encode(message proto.Message) error {
 		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
 	}
 	c.out, s.credit = out, s.credit-length-messageCharge
-	if patient, able := message.(Patient); able && patient.GetTacit() {
+	if isPatient(message) {
 		c.mayDoze = true
 	} else {
 		c.urgent = true
