@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func query(state contract.Reader, input []byte) ([]byte, error) {
@@ -28,7 +28,7 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 }
 
 func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
-	onEachEngine(t, func(o *clitest.Operator) {
+	onEachEngine(t, func(o *testnet.Operator) {
 		for range 3 {
 			o.Expect("query customs/desk hang", 1, "the Query handler of desk has not returned")
 		}

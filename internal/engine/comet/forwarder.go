@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // These are the first bytes of the messages on the lane for transactions.
@@ -150,7 +150,7 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		switch r := codec.NewReader(message[1:]); message[0] {
 		case forwardMessage, runMessage:
 			position, carrier, raw := r.Uint(), string(r.Bytes()), r.Rest()
-			if len(carrier) > route.MaxNameBytes {
+			if len(carrier) > limit.NameBytes {
 				continue // the transaction would keep the whole message in memory
 			}
 			if position >= told+receiptBytes {

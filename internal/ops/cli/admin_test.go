@@ -9,11 +9,11 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/cli/clitest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestServicesCallersAndTokens(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Expect("admin service add customs/desk nope", 1, `no contract "nope"`)
 	o.Expect("admin service add customs/desk echo", 0, "final at height")
 	o.Expect("admin service add customs/desk echo", 0, "already so")
@@ -53,8 +53,8 @@ func TestServicesCallersAndTokens(t *testing.T) {
 
 // R16: relays and gateways are replaced while the network runs.
 func TestReplaceRelayAndGateway(t *testing.T) {
-	o := clitest.Running(t)
-	scratch := clitest.New(t)
+	o := testnet.Running(t)
+	scratch := testnet.New(t)
 	scratch.OK("init")
 	o.Expect("admin relay add second", 0, "port add relay second", "customs add relay second")
 	o.Expect("admin gateway add port door "+scratch.Network().Ledgers[0].Gateways[0].Address, 0, "certificate: ")
@@ -68,7 +68,7 @@ func TestReplaceRelayAndGateway(t *testing.T) {
 	o.Expect("status port customs", 0, "second")
 }
 
-func adminKeyOnly(o *clitest.Operator, ledger string) (keys string) {
+func adminKeyOnly(o *testnet.Operator, ledger string) (keys string) {
 	elsewhere := netfile.In(o.TempDir())
 	o.Must(identity.WriteSecret(elsewhere.AdminKey(ledger), []byte(readFile(o, o.Layout.AdminKey(ledger)))))
 	return elsewhere.Keys
@@ -77,12 +77,12 @@ func adminKeyOnly(o *clitest.Operator, ledger string) (keys string) {
 // R14: members found a network, one rotates, and a third joins. None ever sees another's keys.
 func TestMembersFoundAndJoin(t *testing.T) {
 	t.Parallel()
-	member := func(name string) (*clitest.Operator, string) {
-		o := clitest.New(t)
-		o.OK(append([]string{"member", "init", name, "--name", "harbour", "--relays", "1"}, clitest.Quick...)...)
+	member := func(name string) (*testnet.Operator, string) {
+		o := testnet.New(t)
+		o.OK(append([]string{"member", "init", name, "--name", "harbour", "--relays", "1"}, testnet.Quick...)...)
 		return o, filepath.Join(o.Layout.Dir, name+".member.toml")
 	}
-	file := func(o *clitest.Operator) []byte {
+	file := func(o *testnet.Operator) []byte {
 		content, err := os.ReadFile(o.Layout.File)
 		o.Must(err)
 		return content
@@ -130,9 +130,9 @@ func TestMembersFoundAndJoin(t *testing.T) {
 // R14 on CometBFT, where each validator is a process.
 func TestCometLedgerRotatesAndHalts(t *testing.T) {
 	t.Parallel()
-	o := clitest.New(t)
+	o := testnet.New(t)
 	o.OK("member", "init", "bank", "--engine", "comet", "--block-ms", "200", "--relays", "1")
-	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, clitest.Quick...)...)
+	o.OK(append([]string{"member", "init", "port", "--relays", "0"}, testnet.Quick...)...)
 	o.OK("member", "assemble", filepath.Join(o.Layout.Dir, "bank.member.toml"),
 		filepath.Join(o.Layout.Dir, "port.member.toml"))
 	o.Start()
@@ -145,7 +145,7 @@ func TestCometLedgerRotatesAndHalts(t *testing.T) {
 
 // A removal that timed out may have taken effect, and is run again.
 func TestARemovalCanBeRepeatedButNotMistyped(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	o.Eventually("admin show port", "SERVICE")
 	before, err := os.ReadFile(o.Layout.File)
 	o.Must(err)

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/cli/clitest"
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // R14
 func TestAProofVerifiesOfflineAcrossARotation(t *testing.T) {
-	o := clitest.Running(t)
+	o := testnet.Running(t)
 	file := func(name, content string) string {
 		path := filepath.Join(o.TempDir(), name)
 		o.Must(os.WriteFile(path, []byte(content), 0o600))
