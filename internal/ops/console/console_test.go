@@ -71,11 +71,18 @@ func TestDataNeedsTheToken(t *testing.T) {
 			request, err := http.NewRequestWithContext(o.Context(), http.MethodGet, base+path, nil)
 			o.Must(err)
 			request.Header.Set("Authorization", "Bearer "+offered)
-			response, err := http.DefaultClient.Do(request)
-			o.Must(err)
-			o.Must(response.Body.Close())
-			// The first reading may not be there yet.
-			if response.StatusCode != want && (want != http.StatusOK || response.StatusCode != http.StatusNoContent) {
+			var response *http.Response
+			ask := func() {
+				response, err = http.DefaultClient.Do(request)
+				o.Must(err)
+				o.Must(response.Body.Close())
+			}
+			ask()
+			// An answer with no content has already waited for the first reading.
+			for want == http.StatusOK && response.StatusCode == http.StatusNoContent {
+				ask()
+			}
+			if response.StatusCode != want {
 				t.Errorf("%s with the token %q: %s", path, offered, response.Status)
 			}
 		}
