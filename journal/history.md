@@ -42,3 +42,17 @@ The difference in CPU is noise.
 - The index was closed when a validator unloaded its state to catch up, and the validator then crashed. Only a scenario
   that wiped a disk showed it.
 - Flushing the index after every span left a month of blocks unindexed after half a minute. A backlog now gathers in memory.
+
+## A test that starved
+
+The test of power cuts once gave up after 60 s in ten of its fifty cuts, under the race detector with all packages running. I suspected a hang after a cut, and then
+slow syncs. But one of the ten was a plain first start, they were the cuts with the most work, and a trace showed 2 s of syncs in all.
+
+A third of the time was the kernel's, in flushing other cores' page tables. The detector maps fresh shadow memory for each large allocation, and each of its pages
+interrupts every core that the process runs on. So 32 cuts at once shared one queue, and each one's limit timed them all. I reproduced 11 s, and not 60.
+
+| Two runs each, at a load of about 110 | Page faults | Slowest cut, s |
+|---|---|---|
+| Before | 1.19 and 1.22 million | 7.0, 7.4 |
+| An object is read into memory that is allocated once | 0.68, 0.69 | 6.2, 5.9 |
+| And four cuts run at a time, with the same limit | 0.67, 0.66 | 1.1, 1.1 |

@@ -55,7 +55,8 @@ type Archive struct {
 	// ownSlot is this node's place for a manifest, and lastSlot the last node's. Slot 0 is anyone's.
 	ownSlot, lastSlot int
 	// cache holds some small parts that were read lately, each in the slot that its digest picks.
-	cache [cachedParts]atomic.Pointer[opened]
+	cache     [cachedParts]atomic.Pointer[opened]
+	checksums checksums
 }
 
 // opened is a part's blocks, still encoded.
@@ -112,26 +113,6 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 	return block, nil
 }
 
-// Lost returns the heights in a manifest whose parts are missing or damaged now, whatever was read before.
-// It reads only the parts that have a block from one height to another.
-func (a *Archive) Lost(ctx context.Context, m Manifest, from, to uint64) (heights []uint64, err error) {
-	for first, p := range m.placed {
-		if first > to || first+p.blocks <= from {
-			continue
-		}
-		_, err := measure(ctx, a.bucket, a.partName(first, p), p, m.mostBytes(p))
-		if IsLoss(err) {
-			a.cached(p).Store(nil)
-			for i := range p.blocks {
-				heights = append(heights, first+i)
-			}
-		} else if err != nil {
-			return nil, objectError(a.partName(first, p), err)
-		}
-	}
-	return heights, nil
-}
-
 func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part) (*opened, error) {
 	key := a.WithKey(m).key
 	if len(key) == 0 {
@@ -141,6 +122,7 @@ func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part
 	if err != nil {
 		return nil, err
 	}
+	a.checksums.note(p, object)
 	content, err := unseal(key, a.place(first), object)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"crypto/sha256"
-	"io"
 )
 
 // slackBytes covers a part's encryption, and the attestation and timings in which copies of a block differ.
@@ -41,13 +40,8 @@ func (a *Archive) getPart(ctx context.Context, from bucket, m Manifest, first ui
 
 // measure returns the size of an object that has the part's digest, and keeps none of it.
 func measure(ctx context.Context, from bucket, name string, p part, mostBytes int64) (int64, error) {
-	passing, _, err := from.open(ctx, name)
-	if err != nil {
-		return 0, err
-	}
-	defer passing.Close()
 	digest := sha256.New()
-	size, err := io.Copy(digest, io.LimitReader(passing, mostBytes))
+	size, err := stream(ctx, from, name, mostBytes, digest)
 	if err == nil && [sha256.Size]byte(digest.Sum(nil)) != p.digest {
 		return 0, ErrDamaged
 	}
