@@ -33,9 +33,9 @@ Each row is one pair of runs, and adds to the row above. The machine's load move
 
 So it ends at **1.11 to 1.12, just short**. The profiles tell each change's own gain better than the ratios do. The checkpoint's search went, and so
 did over half of the compaction. Freeing fell from 6.9 s to 2.4, and to about 1.2 with the checksum. The extra reads fell from 3.4 s to 1.2.
-Forgetting itself is now 0.4 s. What remains is spread over those three and larger records, and most of it would be there under any keys.
+Forgetting itself is now 0.4 s. What remains is spread over those three and larger records, and I think that most of it would be there under any keys.
 
-The last two runs used CRC-32C, which a lying node could match. What was kept is `maphash` under a seed that stays in the process. It was timed alone only.
+The last two runs used CRC-32C, which a lying node could match. What was kept is `maphash` under a seed that stays in the process. Timed alone, it does 7.5 GB/s, against 20 and SHA-256's 1.3.
 
 ## A second's keys in one write
 

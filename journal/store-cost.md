@@ -57,7 +57,7 @@ change, and 1.25 times after it. Relays and gateways, which do not age, rose 1.0
 figures. Compaction fell from 4.1% of the old window's profile to 1.5%.
 
 The whole scenario, on a machine of its own, then gave **1.35 times, against 1.25 for 7ef977a** on another: one run each. Relays and gateways did not rise, so that is no
-noise of the machine. Its old window expires keys six times as fast as it makes them, which the cut runs did not. Nobody has profiled it.
+noise of the machine. Its old window expires keys six times as fast as it makes them, which the cut runs did not. [A later entry](expired-keys.md) profiles it.
 
 That profile also showed a cost of age that has nothing to do with keys. Before freeing each file of history, a node read its whole span back from the
 archive, for 3.7% of its CPU. It now does so before a span's first file, and then reads only what it is about to free.
