@@ -40,6 +40,17 @@ func holdAt(moment string) {
 }
 """
 
+MARKER = """
+
+var markedPaths sync.Map
+
+func markPath(name string) {
+	if _, marked := markedPaths.LoadOrStore(name, true); !marked {
+		_ = os.WriteFile(name+".reached", nil, 0o666)
+	}
+}
+"""
+
 COMET, STORE = "internal/engine/comet", "internal/storage/store"
 
 # A goroutine is held on entering the function.
@@ -52,6 +63,19 @@ MOMENTS = {
     "publishing": (COMET, "func (b *blocks) attest("),  # a quorum has signed
     "storing": (STORE, "func (s *Store) Commit("),  # the block may have been published, and is not in the store
     "filing": (STORE, "func (s *Store) Attest("),  # it is in the store, and its attestation is not
+}
+
+# The first process to come to one of these statements leaves a file, which shows that the load has reached it.
+PATHS = {
+    "joining": ("internal/host/parked.go", "return parked{newer.peer, joined, newer.from}"),
+    "forgetting-a-second": ("broker/seconds.go", "b.store.Delete(s.head)"),
+    "forgetting-a-key": ("broker/seconds.go", "b.store.Delete(b.keys.whole(id.bytes[:]))"),
+    "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
+    "cancelling-in-a-run": ("broker/runs.go", "from := b.runFrom(p, index)"),
+    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", 'return t, a.refusal(&a.ledger, "")'),
+    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "return t, a.refusal(&t.peer.flow,"),
+    "collecting": (f"{COMET}/courier/courier.go", "c.passedOn[stage] = true"),
+    "bypassing-a-collector": (f"{COMET}/courier/courier.go", "c.bypassCollector()\n\t}\n\tif c.waits()"),
 }
 
 # Each planted bug leaves out some syncs.
@@ -68,7 +92,7 @@ def build_released() -> None:
        " && go -C source build -o $PWD/released ./harness/audit && rm -r source")
 
 
-def build(mode: str) -> None:
+def build(mode: str, collect: bool) -> None:
     source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
     texts = {ROOT / "harness" / program / "shift.go": SHIFTER for program in ("audit", "auditliar")}
 
@@ -86,6 +110,12 @@ def build(mode: str) -> None:
         assert len(found) == 1, f"{package} has no {function}"
         path, old = found[0]
         patch(path, old, f'{old}\tholdAt("{moment}")\n')
+    for name, (file, statement) in PATHS.items():
+        path = ROOT / file
+        texts[path.with_name("marker.go")] = f'package {path.parent.name}\n\nimport ("os"; "sync"){MARKER}'
+        patch(path, statement, f'markPath("{name}"); {statement}')
+    if collect:
+        patch(ROOT / COMET / "parcels.go", "const leastCollected = ", "const leastCollected = 4 // not ")
     for file, sync in BUGS.get(mode, []):
         patch(ROOT / file, sync, "error(nil)")
     overlay = {}

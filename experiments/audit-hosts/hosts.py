@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 from typing import Any
 
 sys.dont_write_bytecode = True
@@ -163,7 +164,38 @@ UPGRADE_FAULTS: list[tuple[Any, ...]] = [
     (206, resume, [5]),
 ]
 
-RUNS = {"--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
+# For 40 s each, sim-0 sends sim-1 more than its blocks take, and comet-0 is offered more than its own take, also while
+# pauses halve their number. Then all is quiet, and no call may be refused for load.
+OVERLOAD_FAULTS: list[tuple[Any, ...]] = [
+    (26, unplug, [1]), (28, start, [1]),
+    *((at + late, fault, VALIDATORS) for at in range(42, 58, 2) for late, fault in ((0, pause), (1.2, resume))),
+    (60, unplug, [3]), (62, start, [3]), (68, restart, [7]),
+    (74, unplug, VALIDATORS), (76, start, VALIDATORS),
+]
+OVERLOAD = "-peaks sim-0,comet-0 -peak-for 40s -hot 4000 -spread 200 -stories 20 -settle 3m"
+
+# Several blocks of the simulated ledgers fall in one of the others', whose nodes then join deliveries and lose them.
+UNEVEN_FAULTS: list[tuple[Any, ...]] = [
+    *((at + late, fault, [VALIDATORS[at // 10 % 4]]) for at in range(10, 50, 10)
+      for late, fault in ((0, unplug), (2, start))),
+    (52, pause, [3]), (58, resume, [3]), (62, cut, out_of([4])), (70, heal), (74, cut, into([5])), (82, heal),
+    (86, unplug, [10]), (90, start, [10]), (94, cut, (VALIDATORS, [11])), (102, heal),
+    (106, unplug, [0, 1]), (108, start, [0, 1]), (116, unplug, VALIDATORS), (118, start, VALIDATORS),
+    (130, replace, [6]), (150, pause, [3]), (156, resume, [3]),
+]
+
+# The interval and the steps of a block, where a schedule changes them.
+BLOCKS = {"--large-blocks": {"sim-0": (2000, 200000), "sim-1": (2000, 200000)},
+          "--overload": {"sim-1": (500, 1200), "comet-0": (500, 1600)},
+          "--uneven": {"sim-0": (100, 20000), "sim-1": (200, 20000), "comet-1": (1500, 20000)}}
+
+# A run fails unless it comes to these paths of build.py.
+MUST_REACH = {"": ["forgetting-a-second", "forgetting-a-key", "ending-a-group", "cancelling-in-a-run"],
+              "--overload": ["refusing-for-the-ledger"], "--uneven": ["joining"],
+              "--upgrade": ["forgetting-a-second", "cancelling-in-a-run"]}
+
+RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 150s {OVERLOAD}"), "--uneven": (UNEVEN_FAULTS, f"-for 165s {DISK_PEAK}"),
+        "--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
         "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}"),
         "--liars": (LIAR_FAULTS, f"-for 220s -liars {','.join(LIARS)} {LIAR_PEAK}"),
@@ -194,23 +226,24 @@ def main() -> None:
     if os.environ.get("AUDIT_HOSTS") != "private":
         os.environ["AUDIT_HOSTS"] = "private"
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
-    mode = " ".join(sys.argv[1:])
+    collect = "--collect" in sys.argv
+    mode = " ".join(flag for flag in sys.argv[1:] if flag != "--collect")
     if mode not in RUNS:
-        sys.exit(f"usage: hosts.py [{' | '.join(filter(None, RUNS))}]")
+        sys.exit(f"usage: hosts.py [{' | '.join(filter(None, RUNS))}] [--collect]")
     minio = shutil.which("minio") if mode == "--bucket" else ""
     if minio is None:
         sys.exit("--bucket needs minio on the PATH")
     os.chdir(tempfile.mkdtemp(prefix="audit-hosts"))
     os.chmod(".", 0o1777)  # A node that is held says so in a file here.
     print("logs are in", os.getcwd(), flush=True)
-    build(mode)
+    build(mode, collect)
     if mode == "--upgrade":
         build_released()
     wire()
     liars.extend(LIARS if mode == "--liars" else [])
     server = serve(minio) if minio else None
     try:
-        plan("released" if mode == "--upgrade" else "audit", mode == "--large-blocks",
+        plan("released" if mode == "--upgrade" else "audit", BLOCKS.get(mode, {}),
              URL if server else os.path.abspath("archive"))
         if mode == "--upgrade":
             outdated.update(name for host in HOSTS for _, name in processes[host])
@@ -225,6 +258,11 @@ def main() -> None:
             server.kill()
         subprocess.call("rm -rf *.img *.backup archive audit auditliar released", shell=True)
     complaints.extend(f"{name} ended by itself, with status {status}" for name, status in ended.items())
+    complaints.extend(f"{name} voted twice" for name in sorted(double_voters() - set(liars)))
+    reached = sorted(path.stem for path in Path().glob("*.reached"))
+    print("reached:", *reached, "; voted twice:", *sorted(double_voters()), flush=True)
+    wanted = MUST_REACH.get(mode, []) + (["collecting", "bypassing-a-collector"] if collect else [])
+    complaints.extend(f"the load never came to {name}" for name in wanted if name not in reached)
     sys.exit("\n".join(complaints) or failed)
 
 

@@ -1,6 +1,7 @@
 """Twelve imitated hosts in the working directory, and the faults that can befall them."""
 import fcntl
 import os
+import re
 import signal
 import struct
 import subprocess
@@ -48,17 +49,21 @@ def user(host: int) -> int:
     return 0 if host == LOAD else 2000 + host
 
 
-def plan(program: str, large_blocks: bool, archive: str) -> None:
+def plan(program: str, blocks: dict[str, tuple[int, int]], archive: str) -> None:
+    """blocks has the interval and the steps of the ledgers that differ from the default."""
     def hosts(numbers: Hosts) -> str:
         return ",".join(map(address, numbers))
 
     sh(f"./{program} plan -dir net -sims 3 -comets 2 -relays 30 -node-hosts {hosts(SIMS + VALIDATORS * 2)}"
        f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}"
        f" -archive {archive}")
-    if large_blocks:
-        for path in Path("net/network.toml"), Path("net/own/network.toml"):
-            text = path.read_text().replace("block_ms = 500\n", "block_ms = 2000\n", 2)
-            path.write_text(text.replace("block_steps = 20000\n", "block_steps = 200000\n", 2))
+    for path in Path("net/network.toml"), Path("net/own/network.toml"):
+        parts = path.read_text().split("[[ledgers]]")
+        for name, (ms, steps) in blocks.items():
+            n = next(n for n, part in enumerate(parts) if f"\nname = '{name}'\n" in part)
+            parts[n] = parts[n].replace("block_ms = 500\n", f"block_ms = {ms}\n")
+            parts[n] = parts[n].replace("block_steps = 20000\n", f"block_steps = {steps}\n")
+        path.write_text("[[ledgers]]".join(parts))
     network = tomllib.loads(Path("net/network.toml").read_text())
     numbers = {address(host): host for host in [*HOSTS, LOAD]}
     for ledger in network["ledgers"]:
@@ -335,3 +340,11 @@ def out_of(hosts: Hosts) -> Direction:
 
 def into(hosts: Hosts) -> Direction:
     return out_of(hosts)[::-1]
+
+
+def double_voters() -> set[str]:
+    """Names the nodes whose keys have signed two conflicting votes, by any node's log."""
+    line = re.compile(r"signed two conflicting votes.*?validator\W+([0-9a-f]{64})")
+    keys = {key for log in Path().glob("*.log") for key in line.findall(log.read_text(errors="replace"))}
+    holders = {file.stem: file.parts[3] for file in Path("net/keys/processes").glob("*/validators/*.key")}
+    return {holders.get(key, key) for key in keys}

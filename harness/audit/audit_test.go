@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"go/build"
@@ -94,6 +95,17 @@ func TestPromises(t *testing.T) {
 			}
 			cancel()
 		}
+
+		// A starved machine needs longer to bring about all that the judge requires.
+		for began := time.Now(); time.Since(began) < load.Settle; blocks("sim-0", 10) {
+			ctx, cancel := context.WithTimeout(t.Context(), load.Settle)
+			missing := judge.Judge(watch.Sketch(ctx)).Unprovoked()
+			cancel()
+			if len(missing) == 0 {
+				break
+			}
+			t.Logf("the load goes on, for %q", missing)
+		}
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -104,6 +116,11 @@ func TestPromises(t *testing.T) {
 		t.Error(err)
 	}
 	m.kill(m.names...)
+	for _, name := range m.names {
+		if log, _ := os.ReadFile(m.log(name)); bytes.Contains(log, []byte("signed two conflicting votes")) {
+			t.Errorf("%s saw a validator vote twice", name)
+		}
+	}
 }
 
 func TestTheAuditImportsOnlyPublicPackages(t *testing.T) {

@@ -122,7 +122,7 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 	last, cancel := context.WithTimeout(ctx, load.Settle)
 	defer cancel()
 	for _, l := range d.ledgers {
-		readers.Go(func() { l.reread(last) })
+		readers.Go(func() { l.rereadAll(last) })
 	}
 	readers.Wait()
 	for _, l := range d.ledgers {
@@ -272,6 +272,27 @@ func (w *Watch) Answers(ctx context.Context, ledger, name string) error {
 		}
 		return err
 	})
+}
+
+// Sketch returns the history so far, while the load goes on. Its calls may be open and its parts of different moments,
+// so it shows what has taken place and not whether that was right.
+func (w *Watch) Sketch(ctx context.Context) *history.History {
+	d := w.driver
+	d.mutex.Lock()
+	sketch := d.history // Its lists only grow.
+	d.mutex.Unlock()
+	sketch.Ledgers = map[string]*history.Ledger{}
+	var readers sync.WaitGroup
+	for _, l := range d.ledgers {
+		record := &history.Ledger{Terms: l.Terms}
+		sketch.Ledgers[l.Name] = record
+		readers.Go(func() {
+			l.reread(ctx, &record.Final, l.height.Load)
+			record.Live = record.Final
+		})
+	}
+	readers.Wait()
+	return &sketch
 }
 
 func (w *Watch) ledger(name string) *ledger {

@@ -21,7 +21,8 @@ const (
 )
 
 // pipeline streams calls on one pair without waiting, each naming the one before. At the first that
-// is not saved, it goes back to that call at another gateway.
+// is not saved, it goes back to that call at another gateway. After a refusal for load it first hears the other
+// answers, or it would never learn of the calls that got in, and would fill the gateway with those again.
 type pipeline struct {
 	*ledger
 	to          string
@@ -61,6 +62,10 @@ func (l *ledger) pipelines(ctx, starting context.Context, group *sync.WaitGroup)
 			}
 		}
 	}
+}
+
+func forLoad(cause ferryv1.Cause) bool {
+	return cause == ferryv1.Cause_CAUSE_GATEWAY_FULL || cause == ferryv1.Cause_CAUSE_BACKPRESSURE
 }
 
 // grow adds the calls that are due.
@@ -117,9 +122,14 @@ func (p *pipeline) stream(ctx, growing context.Context) error {
 
 	ticker := time.NewTicker(max(10*time.Millisecond, time.Second/time.Duration(p.rate)))
 	defer ticker.Stop()
+	var refusal error
+	answered, draining := 0, false
 	for growing.Err() == nil || p.firstUnsure < len(p.calls) {
 		select {
 		case <-ticker.C:
+			if draining {
+				continue
+			}
 			if growing.Err() == nil {
 				p.grow()
 			}
@@ -141,21 +151,24 @@ func (p *pipeline) stream(ctx, growing context.Context) error {
 				g.shun()
 				return fmt.Errorf("%s ended the stream", g.Name)
 			}
-			var refusal error
 			for _, answer := range response.Answers {
 				silence.Reset(patience)
 				if answer.Position >= uint64(len(attempts)) || attempts[answer.Position].Ended != 0 {
 					p.found("stream answers", g.Name, "one answer to each call", answer.String())
 					continue
 				}
-				if p.answer(&attempts[answer.Position], answer); answer.Fate != ferryv1.Fate_FATE_SAVED {
+				a := &attempts[answer.Position]
+				p.answer(a, answer)
+				answered++
+				if a.Fate != ferryv1.Fate_FATE_SAVED && refusal == nil {
 					refusal = fmt.Errorf("%s answered %v", g.Name, answer)
+					draining = forLoad(a.Cause)
 				}
 			}
 			for p.firstUnsure < base+len(attempts) && attempts[p.firstUnsure-base].Fate == ferryv1.Fate_FATE_SAVED {
 				p.firstUnsure++
 			}
-			if refusal != nil {
+			if refusal != nil && (!draining || answered == len(attempts)) {
 				return refusal
 			}
 		}

@@ -45,10 +45,13 @@ func (l *ledger) prove(ctx context.Context) error {
 		}
 		proof := history.Proof{Service: event.Pair.From, Key: event.Key, Stated: wire.Outcome(l.Name, file.Record),
 			Rotations: len(file.Rotations)}
-		var err error
-		if proof.Verified, err = l.verify(ctx, text); err != nil {
+		byDefault, defaultErr := l.verify(ctx, text)
+		alone, aloneErr := l.verify(ctx, text, offline)
+		err := errors.Join(defaultErr, aloneErr)
+		if err != nil {
 			return err
 		}
+		proof.Verified = byDefault && alone
 		if last {
 			if proof.Forgeries, err = l.forge(ctx, fields, "record", "path", "outcomes"); err != nil {
 				return err
@@ -59,8 +62,11 @@ func (l *ledger) prove(ctx context.Context) error {
 	return nil
 }
 
+// offline has `ferry verify` go by signatures alone, also those of validators whom the audit has since rotated out.
+const offline = "--trust-retired"
+
 // verify reports whether `ferry verify` accepts a file.
-func (l *ledger) verify(ctx context.Context, text []byte) (bool, error) {
+func (l *ledger) verify(ctx context.Context, text []byte, flags ...string) (bool, error) {
 	file, err := os.CreateTemp("", "ferry-audit-proof")
 	if err != nil {
 		return false, err
@@ -70,7 +76,7 @@ func (l *ledger) verify(ctx context.Context, text []byte) (bool, error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return false, err
 	}
-	err = l.network.Ferry(ctx, "verify", file.Name())
+	err = l.network.Ferry(ctx, append([]string{"verify", file.Name()}, flags...)...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		return false, nil
 	}
@@ -84,7 +90,7 @@ func (l *ledger) forge(ctx context.Context, file map[string]any, fields ...strin
 		altered := maps.Clone(file)
 		altered[field] = value
 		text, _ := json.Marshal(altered)
-		verified, failure := l.verify(ctx, text)
+		verified, failure := l.verify(ctx, text, offline)
 		if err = errors.Join(err, failure); verified {
 			passed = append(passed, name)
 		}

@@ -46,16 +46,22 @@ func (l *ledger) watch(ctx context.Context, group *sync.WaitGroup) {
 	})
 }
 
-// reread reads the ledger's books and streams again from their start.
-func (l *ledger) reread(ctx context.Context) {
-	view := &l.record.Final
+// rereadAll reads the ledger again, as far as its live readers came.
+func (l *ledger) rereadAll(ctx context.Context) {
+	live := &l.record.Live
+	l.reread(ctx, &l.record.Final, func() uint64 {
+		return max(live.Outcomes.Next.Height, live.Verdicts.Next.Height, live.Sales.Next.Height)
+	})
+}
+
+// reread reads the ledger's books from their start, and then its streams through a height.
+func (l *ledger) reread(ctx context.Context, view *history.View, height func() uint64) {
 	view.Books = newBooks()
 	for service, book := range view.Books {
 		l.unfinished("reading the book of "+l.service(service),
 			insist(ctx, func() error { return l.readBook(ctx, service, book) }))
 	}
-	through := max(l.record.Live.Outcomes.Next.Height, l.record.Live.Verdicts.Next.Height,
-		l.record.Live.Sales.Next.Height)
+	through := height()
 	for stream, open := range map[*history.Stream]source{
 		&view.Outcomes: outcomes, &view.Verdicts: verdicts, &view.Sales: sales,
 	} {

@@ -64,6 +64,8 @@ func (l *ledger) call(ctx, starting context.Context, group *sync.WaitGroup) {
 	every(200*time.Millisecond, func(n int) { errands[n%len(errands)](l, ctx, l.inventErrand(n)) })
 	every(50*time.Millisecond, func(n int) { l.trade(ctx, n) })
 	every(time.Second, func(n int) { l.outlive(ctx, starting, n) })
+	every(3*time.Second, func(n int) { l.crowd(ctx, starting, n) })
+	every(40*time.Second, func(n int) { l.linger(ctx, starting, n) })
 	every(15*time.Second, func(n int) { l.waive(ctx, n) })
 	every(3*time.Second, func(n int) { l.stall(starting, n) })
 	for _, peer := range l.peers() {

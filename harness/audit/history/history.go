@@ -5,10 +5,6 @@
 package history
 
 import (
-	"compress/gzip"
-	"encoding/json"
-	"errors"
-	"os"
 	"strings"
 	"time"
 
@@ -329,28 +325,3 @@ type Lie struct {
 
 // Early is the one kind of lie that comes true if an honest relay fills the gap before it.
 const Early = "delivered early"
-
-// Write saves the history as compressed JSON.
-func (h *History) Write(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	return errors.Join(json.NewEncoder(packed).Encode(h), packed.Close(), file.Close())
-}
-
-// Read loads what Write saved.
-func Read(path string) (*History, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	packed, err := gzip.NewReader(file)
-	if err != nil {
-		return nil, err
-	}
-	h := new(History)
-	return h, json.NewDecoder(packed).Decode(h)
-}

@@ -34,17 +34,27 @@ type Report struct {
 	Silences []string
 }
 
-// required is what a history must hold for a pass to mean something.
-var required = []string{
-	"executed", "REASON_REFUSED", "REASON_EXPIRED", "REASON_CANCELLED", "REASON_STALLED", "REASON_UNKNOWN_SERVICE",
-	"REASON_NOT_ALLOWED", "REASON_FAILED", "CAUSE_BACKPRESSURE", "CAUSE_CONFLICT", "CAUSE_WITHDRAWN",
-	"CAUSE_OUT_OF_ORDER", "CAUSE_CONTRACT", "duplicates", "unknown fates", "waivers", "handlers' calls",
-	"workers' verdicts", "new rounds", "readings", "counters", "proofs", "probes", "pulses", "rotations proven",
-	"stalls timed",
-	"stalls watched", "a pair full of bytes", "a caller's half full of bytes", "a callee's half full of bytes",
-	"deliveries decoded", "lies found invalid", "lies: replayed", "lies: reordered", "lies: misaddressed", "freezes",
-	"lies: pardoned evidence", "errands saved", "errands refused", "keys forgotten", "forgotten calls found", "sales",
-	"refused sales", "changes of shift", "calls listed", "KiB overheard",
+// A history must hold all of these for a pass to mean something. The load provokes the first kind by chance, and the
+// audit waits for the second or reads it at the end.
+var (
+	provoked = []string{
+		"executed", "REASON_REFUSED", "REASON_EXPIRED", "REASON_CANCELLED", "REASON_STALLED", "REASON_UNKNOWN_SERVICE",
+		"REASON_NOT_ALLOWED", "REASON_FAILED", "CAUSE_BACKPRESSURE", "CAUSE_CONFLICT", "CAUSE_WITHDRAWN",
+		"CAUSE_OUT_OF_ORDER", "CAUSE_CONTRACT", "duplicates", "unknown fates", "waivers", "handlers' calls",
+		"workers' verdicts", "new rounds", "readings", "counters", "pulses", "stalls timed", "stalls watched",
+		"a pair full of bytes", "a caller's half full of bytes", "a callee's half full of bytes", "deliveries decoded",
+		"lies found invalid", "lies: replayed", "lies: reordered", "lies: misaddressed", "errands saved",
+		"errands refused", "keys forgotten", "forgotten calls found", "sales", "refused sales", "changes of shift",
+		"KiB overheard",
+	}
+	awaited = []string{"proofs", "probes", "rotations proven", "freezes", "lies: pardoned evidence", "calls listed"}
+)
+
+// Unprovoked lists what the load has yet to bring about.
+func (r *Report) Unprovoked() []string { return r.unseen(provoked) }
+
+func (r *Report) unseen(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return r.Seen[name] > 0 })
 }
 
 // Err is nil if no promise was broken and every kind of event took place.
@@ -53,10 +63,8 @@ func (r *Report) Err() error {
 	if len(r.Violations) > 0 {
 		errs = append(errs, fmt.Errorf("broken: %s", strings.Join(slices.Sorted(maps.Keys(r.Violations)), ", ")))
 	}
-	for _, name := range required {
-		if r.Seen[name] == 0 {
-			errs = append(errs, fmt.Errorf("the run was too short or too light to include %s", name))
-		}
+	for _, name := range r.unseen(slices.Concat(provoked, awaited)) {
+		errs = append(errs, fmt.Errorf("the run was too short or too light to include %s", name))
 	}
 	return errors.Join(errs...)
 }
@@ -147,7 +155,7 @@ func Judge(h *history.History) *Report {
 		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls,
 		j.checkLongStalls,
 		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors,
-		j.checkListings,
+		j.checkListings, j.checkLoad,
 	} {
 		check()
 	}

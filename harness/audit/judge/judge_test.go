@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"encoding/json"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +73,13 @@ func (s sample) refuseLater(cause ferryv1.Cause) {
 	s.Attempts = append(s.Attempts, a)
 }
 
+// refuseAtRest adds a refusal long after the last call.
+func (s sample) refuseAtRest(cause ferryv1.Cause) {
+	s.refuseLater(cause)
+	a := &s.Attempts[len(s.Attempts)-1]
+	a.Key, a.Height, a.Began, a.Ended = "unsaved", 1<<20, time.Hour, time.Hour
+}
+
 func (s sample) lookup() *history.Reading {
 	return find(s, s.Readings, func(r *history.Reading) bool {
 		return r.Method == history.Lookup && r.Stage == settled
@@ -103,6 +112,25 @@ const (
 func TestASoundHistoryPasses(t *testing.T) {
 	if report := Judge(load(t).History); report.Err() != nil {
 		t.Fatal(report, report.Err())
+	}
+}
+
+func TestAKeptHistoryReadsBackTheSame(t *testing.T) {
+	h, path := load(t).History, filepath.Join(t.TempDir(), "history.gz")
+	if err := h.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	again, err := history.Read(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// An empty list may have been a nil one.
+	text := func(h *history.History) string {
+		data, _ := json.Marshal(h)
+		return strings.ReplaceAll(string(data), ":null", ":[]")
+	}
+	if text(again) != text(h) {
+		t.Error("it differs")
 	}
 }
 
@@ -262,6 +290,12 @@ func TestBrokenHistories(t *testing.T) {
 		}},
 		{"a saved call meets backpressure", "R8", "without ground", func(s sample) {
 			s.refuseLater(ferryv1.Cause_CAUSE_BACKPRESSURE)
+		}},
+		{"a prompt ledger is called overloaded", "load", "nothing was late", func(s sample) {
+			s.refuseAtRest(ferryv1.Cause_CAUSE_GATEWAY_FULL)
+		}},
+		{"a prompt and empty route pushes back", "load", "nothing was late", func(s sample) {
+			s.refuseAtRest(ferryv1.Cause_CAUSE_BACKPRESSURE)
 		}},
 		{"a delivery is not as documented", "R10", "with a flaw", func(s sample) { s.Fetches[0].Flaw = "its hash" }},
 		{"a finalized write changes", "R11", "is gone", func(s sample) {
