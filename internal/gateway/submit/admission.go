@@ -162,26 +162,16 @@ func (a *admission) observe(block *ledgerv1.Block, answered int, waited time.Dur
 	if len(a.peers) == 0 {
 		return nil
 	}
-	var moved []*peerFlow
 	for outcome, err := range event.Outcomes(block.Outcomes) {
 		if err != nil {
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}
-		p := a.peers[outcome.Peer]
-		if p == nil || outcome.SavedHeight < p.reached {
-			continue
+		if p := a.peers[outcome.Peer]; p != nil {
+			p.end(outcome.SavedHeight, outcome.Reason == contract.Expired || outcome.Reason == contract.Stalled, now)
 		}
-		if p.ended == 0 {
-			moved = append(moved, p)
-		}
-		if outcome.SavedHeight > p.reached {
-			p.reached, p.ended = outcome.SavedHeight, 0
-		}
-		p.ended++
-		p.answered = p.answered || outcome.Reason != contract.Expired && outcome.Reason != contract.Stalled
 	}
-	for _, p := range moved {
-		p.arrive(now, a.limits)
+	for _, p := range a.peers {
+		p.finishBlock(now, a.limits)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,9 @@ type model struct {
 	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
 	held, sent, stuck []modelCall
 	stalling          bool
-	reason            contract.Reason
+	// overtaking has the peer answer one call in each block ahead of all that wait.
+	overtaking bool
+	reason     contract.Reason
 
 	// These are since the last reset.
 	refused  map[string]int
@@ -77,6 +80,11 @@ func (m *model) block() {
 	block := &ledgerv1.Block{Height: m.height}
 	if !m.stalling {
 		m.sent, m.stuck = append(m.stuck, m.sent...), nil
+	}
+	newest := slices.IndexFunc(m.sent, func(c modelCall) bool { return m.now.Sub(c.saved) == m.way })
+	if m.overtaking && newest > 0 {
+		call := m.sent[newest]
+		m.sent = slices.Insert(slices.Delete(m.sent, newest, newest+1), 0, call)
 	}
 	for room := m.peerRoom; room > 0 && len(m.sent) > 0 && m.now.Sub(m.sent[0].saved) >= m.way; m.sent = m.sent[1:] {
 		call := m.sent[0]
@@ -147,6 +155,18 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
+	m := newModel(t)
+	m.peerRoom = capacity
+	m.run(30, 2*capacity)
+	m.overtaking = true
+	m.reset()
+	m.run(100, 2*capacity)
+	if m.settled < 99*capacity || m.lateness() >= 10*time.Second {
+		t.Errorf("%d calls settled, up to %v late", m.settled, m.lateness())
 	}
 }
 
