@@ -38,6 +38,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [mempool](mempool.md): one mempool for every engine.
 - [large-blocks](large-blocks.md): blocks of 200,000 steps.
 - [overload](overload.md): what happens past the ceiling.
+- [refusing-early](refusing-early.md): one rule that finds an overload, wherever the shortage is.
 - [forecasts](forecasts.md): a block that waits for a delivery on its way.
 - [strangers](strangers.md): a simulated ledger that gives Ferry no help.
 - [chain-seam](chain-seam.md): the interface for other ledgers.

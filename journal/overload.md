@@ -1,5 +1,7 @@
 # Past the ceiling
 
+The host's budget is still as described here. The throttle has been [replaced](refusing-early.md).
+
 ## The problem
 
 Every bound in Ferry came from configured capacity: a gateway holds some blocks' worth of calls, a route a window. When
