@@ -51,6 +51,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [store](store.md): a log with checkpoints, rather than Pebble at each block.
 - [store-cost](store-cost.md): what the store costs a call.
 - [bytes-written](bytes-written.md): writing fewer bytes for a call.
+- [expired-keys](expired-keys.md): what an old ledger pays that a young one does not.
 - [call-runs](call-runs.md): one record for a run of a busy pair's calls.
 - [own-keys](own-keys.md): apps' own keys in sorted files.
 - [failing-disks](failing-disks.md): disks that fail, hang or vanish.

@@ -33,8 +33,14 @@ func TestALedgerThatCannotKeepUpRefusesAndRecoversR8(t *testing.T) {
 		res, err := stream.Receive()
 		n.Must(err)
 		for _, a := range res.Answers {
-			if a.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL {
+			slowService := a.Position%(round/10) == 0 && a.Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE &&
+				strings.Contains(a.Failure.Message, "Send handler is slow")
+			switch {
+			case a.Failure == nil || slowService:
+			case a.Failure.Cause == ferryv1.Cause_CAUSE_GATEWAY_FULL:
 				refusal = a.Failure
+			default:
+				t.Fatalf("call %d failed with %v", a.Position, a.Failure)
 			}
 		}
 	}

@@ -46,8 +46,8 @@ type admission struct {
 
 func newAdmission(limits Limits) admission {
 	return admission{
-		limits: limits, ledger: flow{least: leastLedgerLimit}, services: map[string]*Usage{},
-		peers: map[string]*peerFlow{}, refusals: map[*flow]*ferryv1.Failure{},
+		limits: limits, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
+		refusals: map[*flow]*ferryv1.Failure{},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
 			limits.Calls, limits.Bytes)),
@@ -72,7 +72,6 @@ func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Tim
 	// Votes, cancels and withdrawals finish work that ledgers have, so no overload refuses them.
 	if op.Kind == txn.Send {
 		t.peer = entryOf(a.peers, op.Peer.Ledger)
-		t.peer.least = leastPeerLimit
 	}
 	switch {
 	case a.outage != nil:

@@ -130,11 +130,8 @@ var shortages = map[string]func(m *model, room int){
 
 func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 	for name, shorten := range shortages {
-		rooms := []int{capacity}
-		if name == "the peer" {
-			rooms = append(rooms, 3) // A thin route.
-		}
-		for _, room := range rooms {
+		// The thin route has a few calls in a block.
+		for _, room := range []int{capacity, 3} {
 			for _, rate := range []int{room*11/10 + 1, room * 2, room * 10} {
 				m := newModel(t)
 				shorten(m, room)
@@ -145,7 +142,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 				}
 				m.reset()
 				m.run(100, rate)
-				if m.settled < 100*room*99/100 || m.lateness() > 4*time.Second || m.mostHeld > 4*capacity {
+				if m.settled < 100*room*99/100 || m.lateness() > 4*time.Second || m.mostHeld > 4*room+4 {
 					t.Errorf("%s, offered %d for its %d, settled %d up to %v late, and %d were held", name, rate, room,
 						m.settled/100, m.lateness(), m.mostHeld)
 				}

@@ -12,8 +12,8 @@ import (
 // overloaded only if its queue grows while late calls leave it. It is then limited to the calls that will leave, at
 // their recent pace, in the usual time and a little more. That little keeps the stretch at work.
 type flow struct {
-	// open counts the calls in it. No limit is below least.
-	open, least int
+	// open counts the calls in it.
+	open int
 	// moved is when some last left, and stay how long they may take under a limit.
 	moved time.Time
 	stay  time.Duration
@@ -50,13 +50,13 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 	case !drained || now.Sub(d.refused) < f.stay:
 		d.fade(math.Exp(-since.Seconds() / f.stay.Seconds()))
 		d.left, d.seconds, d.shortest = d.left+float64(left), d.seconds+since.Seconds(), min(d.shortest, f.open)
-		tooLong := f.open > max(f.least, d.passing(f.stay+burstWait))
+		tooLong := f.open > max(leastLimit, d.passing(f.stay+burstWait))
 		switch {
 		case d.limit > 0 && drained:
 			// With the queue gone it is the limit that sets the pace, so it must open by itself.
 			d.limit = max(d.passing(f.stay), d.limit+d.limit/4)
 		case d.limit > 0 || late && f.hasGrown() && tooLong:
-			d.limit = max(d.passing(f.stay), f.least)
+			d.limit = max(d.passing(f.stay), leastLimit)
 		}
 	default:
 		f.delay = nil

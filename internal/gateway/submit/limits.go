@@ -55,8 +55,8 @@ const (
 	// A late flow is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
 	growthToLimit = 4
 	burstWait     = 3 * time.Second
-	// The least limits. A thin route has only a few calls on their way.
-	leastLedgerLimit, leastPeerLimit = 1024, 8
+	// leastLimit is small, since a thin route has only a few calls on their way.
+	leastLimit = 8
 	// A flow that nothing has left for so many stays has no limit.
 	silentStays = 3
 	// A peer's usual time falls by this part of the difference with each block, and rises by this.

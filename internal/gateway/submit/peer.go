@@ -78,7 +78,7 @@ func (p *peerFlow) finishBlock(now time.Time, limits Limits) {
 		left, age = ended.count, ended.ages/time.Duration(ended.timed)
 	}
 	// A wait behind other calls must not pass for distance. Under the least limit there is none.
-	queued := limit > p.least || limit == 0 && p.hasGrown()
+	queued := limit > leastLimit || limit == 0 && p.hasGrown()
 	switch {
 	case p.usual == 0:
 		p.usual = age
