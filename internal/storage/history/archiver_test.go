@@ -18,7 +18,7 @@ import (
 // Of a chain this long, a node forgets the blocks up to forgettable.
 const (
 	chainBlocks = 5*SpanBlocks + 8
-	forgettable = (chainBlocks - keptBlocks) / SpanBlocks * SpanBlocks
+	forgettable = (chainBlocks + SpanBlocks - keptBlocks) / SpanBlocks * SpanBlocks
 )
 
 func awaitForgotten(t *testing.T, n *node, d *disk) {
@@ -162,7 +162,7 @@ func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
 	for name, forgotten := range map[string]uint64{"it writes a whole span again": 0, "it keeps part of one": 8} {
 		t.Run(name, func(t *testing.T) {
 			dir, d := t.TempDir(), &disk{blocks: blocks, firstFileEnd: &forgotten}
-			n := startOn(t, Config{Archive: openArchive(t, dir)}, d, blocks[keptBlocks+SpanBlocks])
+			n := startOn(t, Config{Archive: openArchive(t, dir)}, d, blocks[keptBlocks])
 			until(t, "three spans are archived", func() bool {
 				return n.archived.Load() == 3 && d.covered.Load() > 0 && d.gone() == forgotten
 			})

@@ -10,13 +10,14 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// keptBlocks, at least, stay on the node though they are archived, for the readers that are only a little behind.
-const keptBlocks = 2 * SpanBlocks
+// keptBlocks is how many the node has when the oldest span of them leaves. The rest stay though they are archived, for
+// the readers that are only a little behind.
+const keptBlocks = 3 * SpanBlocks
 
 // free deletes the node's copy of archived blocks. That may be days after it checked them, so it first makes sure
 // that the archive has them still. A span goes all at once, so that one reading does for it.
 func (a *archiver) free(ctx context.Context) error {
-	old := max(a.latest.Load().GetHeight(), keptBlocks) - keptBlocks
+	old := max(a.latest.Load().GetHeight()+SpanBlocks, keptBlocks) - keptBlocks
 	height := min(a.archived.Load(), old/SpanBlocks) * SpanBlocks
 	if height == 0 {
 		return nil

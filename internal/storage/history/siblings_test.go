@@ -203,7 +203,7 @@ func TestAProofIsKeptOnlyWhileItIsNeeded(t *testing.T) {
 	needed.Store(3)
 	n := startOn(t, Config{
 		Archive: openArchive(t, t.TempDir()), Needed: func() ([]uint64, error) { return []uint64{needed.Load()}, nil },
-	}, d, blocks[keptBlocks+SpanBlocks])
+	}, d, blocks[keptBlocks])
 	until(t, "the first blocks have left", func() bool { return d.gone() == SpanBlocks })
 	needed.Store(SpanBlocks + 1)
 	n.Published(blocks[chainBlocks])
