@@ -107,10 +107,13 @@ func TestParkedDeliveriesAreAdmittedInOrder(t *testing.T) {
 	if _, answers := f.news(stream); len(answers) != 3 || answers[2].GetPending() != 5 {
 		t.Fatalf("the answers are %v", answers)
 	}
-	// The two tacit ones are one delivery.
-	for i, held := range []bool{false, false, true, true} {
-		if got := <-holds; (got > 0) != held {
-			t.Errorf("delivery %d may wait for %v", i+1, got)
+	send(true, "f")
+	f.news(stream)
+	f.Host.Release()
+	// The first two tacit ones are one delivery, which the next drives out. The last leaves with the release.
+	for i, want := range []time.Duration{0, 0, 2600, 2600, 5} {
+		if got := <-holds; got != want*time.Millisecond {
+			t.Errorf("delivery %d may wait for %v, want %d ms", i+1, got, want)
 		}
 	}
 }
