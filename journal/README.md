@@ -65,6 +65,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [sweep-prompts](sweep-prompts.md): how a survivor learns that the fleet is gone.
 - [relays-on-nodes](relays-on-nodes.md): relays beside ledgers of several nodes.
 - [carriage](carriage.md): holding deliveries on their way into the mempools.
+- [route-blocks](route-blocks.md): fewer wake-ups, headers and packets for each route's block.
 - [width](width.md): what a route's block costs.
 - [previews](previews.md): sending large segments ahead of their attestation.
 - [relay-memory](relay-memory.md): a relay's resident size.
