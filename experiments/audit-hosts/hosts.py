@@ -165,10 +165,10 @@ UPGRADE_FAULTS: list[tuple[Any, ...]] = [
 ]
 
 # For 40 s each, sim-0 sends sim-1 more than its blocks take, and comet-0 is offered more than its own take, also while
-# pauses halve their number. Then all is quiet, and no call may be refused for load.
+# pauses leave it one in four. Then all is quiet, and no call may be refused for load.
 OVERLOAD_FAULTS: list[tuple[Any, ...]] = [
     (26, unplug, [1]), (28, start, [1]),
-    *((at + late, fault, VALIDATORS) for at in range(42, 58, 2) for late, fault in ((0, pause), (1.2, resume))),
+    *((at + late, fault, VALIDATORS) for at in range(42, 58, 2) for late, fault in ((0, pause), (1.7, resume))),
     (60, unplug, [3]), (62, start, [3]), (68, restart, [7]),
     (74, unplug, VALIDATORS), (76, start, VALIDATORS),
 ]
@@ -186,7 +186,7 @@ UNEVEN_FAULTS: list[tuple[Any, ...]] = [
 
 # The interval and the steps of a block, where a schedule changes them.
 BLOCKS = {"--large-blocks": {"sim-0": (2000, 200000), "sim-1": (2000, 200000)},
-          "--overload": {"sim-1": (500, 1200), "comet-0": (500, 1600)},
+          "--overload": {"sim-1": (500, 1200), "comet-0": (500, 4000)},
           "--uneven": {"sim-0": (100, 20000), "sim-1": (200, 20000), "comet-1": (1500, 20000)}}
 
 # A run fails unless it comes to these paths of build.py.
