@@ -43,6 +43,7 @@ the builds differ a little as the design moved. On CometBFT the load generator h
 | | after | 2.1, 7.4, 9.2 | 51,200 | 16, 17 |
 | The same, from 50,000 to 100,000 | before | 8.1, 18.9, 24.1 | 28,600 | 21, 24 |
 | | after | 3.0, 7.4, 10.3 | 58,100 | 13, 15 |
+| | after, the final build, on a slower machine that settled 33,900 of the 50,000 | 4.2, 12.6, 15.4 | 35,200 | 12, 15 |
 | 30 CometBFT ledgers on three cores, from 2,000 to 22,000 | before | 16.1, 30.1, 42.1 | 8,400 | 28, 42 |
 | | after | 4.2, 14.1, 22.8 | 10,800 | 26, 36 |
 | A CometBFT hub with slow handlers, offered 3.5 times what it runs | before | 42.0, 70.0, 80.0 | 2,300 | 69, 86 |
@@ -76,5 +77,7 @@ partition of 80 s, a dead validator and a ledger paused for 6 s. A call on a str
 - **The onset.** A pause and an overload are alike until a second late block has passed, which takes 4 to 8 s. A step to k times
   the capacity makes calls about k - 1 times that late, and a saved call cannot be taken back. Only refusing during short outages,
   or a word from the destination, could do better.
+- Two of four runs of `short-storm.toml` refused calls as overloaded, 302 and 175 of 14,861, and one run of the control none. I did not
+  catch one in a trace. The likely cause is its four seconds in which a ledger drops three batches in ten.
 - A destination serves its pairs in turn, so a busy pair's calls wait several times the mean.
 - The gateway did not get shorter. The throttle's 100 lines became about 400, and the split into packages cost more than it deleted.
