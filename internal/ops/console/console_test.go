@@ -78,7 +78,7 @@ func TestDataNeedsTheToken(t *testing.T) {
 				o.Must(response.Body.Close())
 			}
 			ask()
-			// An answer with no content has already waited for the first reading.
+			// There is no content until the first reading has ended.
 			for want == http.StatusOK && response.StatusCode == http.StatusNoContent {
 				ask()
 			}
