@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"syscall"
 )
 
 // Ports are chosen below every system's ephemeral range. A port inside it that is free now may be
@@ -81,39 +82,43 @@ func (h *hosts) address(host string) string {
 			return ""
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
-		if !h.probe || unused(port) && claim(address) {
+		if !h.probe || claim(port) {
 			return address
 		}
 	}
 }
 
-// claim holds a loopback port for the minute or so that a closed connection lingers on it. A server
-// can listen there at once, but unused says no, so networks made at the same moment get different ports.
-func claim(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return false
-	}
-	defer listener.Close()
-	client, err := net.Dial("tcp", address)
-	if err != nil {
-		return false
-	}
-	defer client.Close()
-	server, err := listener.Accept()
-	// The end that closes first is the one that lingers.
-	return err == nil && server.Close() == nil
-}
-
-// unused reports whether a loopback port has neither a listener nor a lingering connection. It binds
-// the port as a client, because a listener would ignore the latter.
-func unused(port int) bool {
-	scratch, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback)})
+// claim takes a loopback port that has neither a listener nor a lingering connection, and holds it for the minute or
+// so that a closed connection lingers. It binds as a client, which unlike a listener shares a port with nothing, so
+// networks made at the same moment get different ports. A server can listen there at once.
+func claim(port int) bool {
+	ip := net.ParseIP(loopback)
+	scratch, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
 	if err != nil {
 		return false
 	}
 	defer scratch.Close()
-	conn, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback), Port: port}, scratch.Addr().(*net.TCPAddr))
-	// This connection is reset, so that it does not linger itself.
-	return err == nil && errors.Join(conn.SetLinger(0), conn.Close()) == nil
+	client, err := net.DialTCP("tcp", &net.TCPAddr{IP: ip, Port: port}, scratch.Addr().(*net.TCPAddr))
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	server, err := scratch.Accept()
+	if err != nil {
+		return false
+	}
+	defer server.Close()
+	// The end that closes first is the one that lingers.
+	return errors.Join(admitListeners(client), client.Close()) == nil
+}
+
+// admitListeners lets a server take a connection's port while that lingers.
+func admitListeners(conn *net.TCPConn) (err error) {
+	raw, rawErr := conn.SyscallConn()
+	if rawErr == nil {
+		rawErr = raw.Control(func(fd uintptr) {
+			err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+		})
+	}
+	return errors.Join(rawErr, err)
 }

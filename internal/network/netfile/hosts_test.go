@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"net"
+	"sync"
 	"testing"
 )
 
@@ -24,6 +25,23 @@ func TestNetworksThatAreNotRunningGetDifferentPorts(t *testing.T) {
 		t.Fatalf("a server cannot use its port at once: %v", err)
 	}
 	_ = listener.Close()
+}
+
+func TestNetworksMadeAtOnceShareNoPort(t *testing.T) {
+	var owners sync.Map
+	var networks sync.WaitGroup
+	for network := range 8 {
+		networks.Go(func() {
+			h := hosts{base: firstPort, probe: true, taken: map[string]int{}}
+			for range 20 {
+				address := h.address(loopback)
+				if other, shared := owners.LoadOrStore(address, network); shared {
+					t.Errorf("networks %d and %d both got %q", other, network, address)
+				}
+			}
+		})
+	}
+	networks.Wait()
 }
 
 func TestGatewaysAreSpreadOverEveryHost(t *testing.T) {
