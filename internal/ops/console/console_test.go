@@ -71,19 +71,19 @@ func TestDataNeedsTheToken(t *testing.T) {
 			request, err := http.NewRequestWithContext(o.Context(), http.MethodGet, base+path, nil)
 			o.Must(err)
 			request.Header.Set("Authorization", "Bearer "+offered)
-			var response *http.Response
-			ask := func() {
-				response, err = http.DefaultClient.Do(request)
+			ask := func() int {
+				response, err := http.DefaultClient.Do(request)
 				o.Must(err)
 				o.Must(response.Body.Close())
+				return response.StatusCode
 			}
-			ask()
+			status := ask()
 			// There is no content until the first reading has ended.
-			for want == http.StatusOK && response.StatusCode == http.StatusNoContent {
-				ask()
+			for want == http.StatusOK && status == http.StatusNoContent {
+				status = ask()
 			}
-			if response.StatusCode != want {
-				t.Errorf("%s with the token %q: %s", path, offered, response.Status)
+			if status != want {
+				t.Errorf("%s with the token %q: status %d", path, offered, status)
 			}
 		}
 	}
