@@ -251,6 +251,69 @@ The model that added the schedules read every change to an existing test from `7
 | The archive's test no longer wants a lost manifest to be named. | Slightly looser. A lost object of blocks must still be named. |
 | Fresh reads are promised only within one life of a gateway. | A narrower promise. The judge was left as strict as before. |
 
+## After joined deliveries, grouped keys and the new admission
+
+A model that wrote none of those changes, or the engine's new core, read them for ways to break a promise and found none. The audit's
+load could not be shown to reach them: nothing said whether a run had joined a delivery or forgotten a second.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a run show that it came to a rare path? | Go's coverage counters; a metric for each; or a statement added by the build overlay. | The overlay, which leaves a file. Killed processes write no counters, and the product needs no such metrics. It showed at once that no key was ever forgotten singly, so some dated calls now stall for longer than the key window. |
+| How are collected votes reached with four validators? | Sets of 25; or a lower threshold in the overlay. | The overlay, as `--collect`. |
+| When has a refusal for load a ground? | Repeat the gateway's rule; or ask for what any such rule needs. | The second: a window that is filling, or a call 1.5 s late on that ledger or route within the last 20 s. It says nothing just after a fault, so `--overload` ends with a quiet minute. |
+| What if a starved `TestPromises` lacks a kind of event? | A longer load for everyone; or judge the history so far, and go on until it has them all. | Go on, for up to two minutes. Under the race detector at a load of 600, it did so for "a caller's half full of bytes". That run was stopped before its verdict. |
+
+A history is now saved one element at a time, since the whole text was held in memory. The saving was not measured.
+
+### What failed on the way
+
+- **The first `--overload` never ended,** and had 357,818 refusals with no ground. The audit's pipeline dropped its stream at the first
+  refusal, before any answer said "saved", and sent the same 12,000 calls again for ever. After a refusal for load it now hears the rest.
+- **The second failed R15.** `ferry verify` had just stopped trusting retired validators, and a rotation fell between a freeze and its
+  evidence. Evidence and forgeries are now tried with `--trust-retired`, and true proofs both ways. Another model read both changes.
+- **Small blocks do not make a gateway call its ledger overloaded.** The second and third runs never came to that path, most likely since
+  a service meets its fixed share first. The fourth did, with larger blocks and validators that are paused for 1.7 s in every 2.
+
+### The runs at be8fa7a
+
+Each ran once, three at a time, at a load of 7 to 48 on 32 cores. The engine simulation passed seeds 9,000 to 9,399.
+
+| Schedule | Calls | Longest wait | Longest silence | Breaches |
+|---|---|---|---|---|
+| none | 645,691 | 6.6 s | 9.8 s | 0 |
+| `--aimed` | 945,929 | 5.3 s | 5.3 s | 0 |
+| `--liars` | 269,616 | 6.2 s | 6.6 s | 0 |
+| `--liars --collect` | 269,854 | 6.3 s |  | 0 |
+| `--snapshots` | 274,001 | 3.8 s | 9.4 s | 0 |
+| `--upgrade` | 263,621 | 4.5 s | | 0 |
+| `--storm` | 294,234 | 5.0 s | | 0 |
+| `--bad-disks` | 250,155 | 6.2 s | 11.2 s | 0 |
+| `--disks` | 348,883 | 5.8 s | | 0 |
+| `--bucket` | 281,544 | 4.5 s | | 0 |
+| `--large-blocks` | 1,230,237 | 10.9 s | 6.3 s | 0 |
+| `--uneven --collect` | 201,991 | 6.0 s | | 0 |
+| `--overload` | 262,861 | 8.8 s | | 0 by the judge. **The run failed,** since no gateway called its own ledger overloaded. |
+| `--skip-block-syncs`, which must fail | 40,028 | | | 16 checks failed. |
+| `--skip-syncs`, which must fail | 22,300 | | | 16 checks failed. |
+
+- `--overload` was not run again or changed. A limit needs a queue that grows while calls are late, and the pipeline stops at 3 s of
+  calls, so it probably gets there only by chance. The default schedule did come to that path, with no breach.
+- Every other path in `build.py` was reached too, and `--upgrade` forgot a second and cancelled in a run under the new rules.
+- Only the two liars voted twice, which also shows that the check can fire.
+
+### Tests that changed since 432792b
+
+Those not listed were moved or renamed, are at least as strict, or went with forecasts and previews.
+
+| Change | Judgement |
+|---|---|
+| The admission's model lost its ledger of three calls a block, when the least limit rose to 1,024. | **Weakened; restored,** with the product. |
+| `TestALedgerThatCannotKeepUpRefusesAndRecoversR8` ignored failures of other kinds. | **Weakened; restored.** Its blocks are smaller than before, so it is short of space as well as time. |
+| Parked deliveries were checked only for being held, and not for how long. | **Weakened; restored.** |
+| `TestDataNeedsTheToken` took an answer with no data. | **Weakened; restored.** |
+| A delivery may be held for 3 s, and not 1 s. | Follows the design. No schedule has blocks far enough apart to hold one so long. |
+| The history's tests expect blocks to leave a span at a time, and the power-cut test runs four cuts at once. | As strict. |
+
 ## Where the audit was wrong
 
 - It reported that a proof verified with an altered `path`. It had changed one base64 digit. An outcome that is alone in

@@ -145,7 +145,7 @@ BAD_DISK_FAULTS: list[tuple[Any, ...]] = [
     (176, stall, [4]), (178, fill, [6]), (184, make_room, [6]), (186, unstall), (194, revive, VALIDATORS),
 ]
 
-# A span of 64 blocks takes 32 s, and nodes keep it until block 160, at about 75 s. They must make good the first loss.
+# A span of 64 blocks takes 32 s, and nodes keep it until block 192, at about 90 s. They must make good the first loss.
 BUCKET_FAULTS: list[tuple[Any, ...]] = [
     (66, rewind_bucket, True), (70, replace, [3]), (100, back_up_bucket),
     (132, rewind_bucket, False), (134, replace, [4]), (146, unplug, GATEWAYS), (148, start, GATEWAYS),
