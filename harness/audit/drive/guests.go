@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -89,17 +90,24 @@ func (l *ledger) receive(ctx, starting context.Context) error {
 	}
 }
 
-func (v *visit) run(ctx context.Context) error {
+func (v *visit) run(ctx context.Context) (err error) {
 	hosts, err := v.join(ctx)
 	if err != nil {
 		return err
 	}
 	up := v.dir.Command(ctx, "up", "--restart=false")
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
+	var said bytes.Buffer
+	up.Stdout, up.Stderr = &said, &said
 	if err := up.Start(); err != nil {
 		return err
 	}
-	defer func() { _, _ = up.Cancel(), up.Wait() }() // A process that had ended shows in the calls.
+	defer func() {
+		_, _ = up.Cancel(), up.Wait() // A process that had ended shows in the calls.
+		if err != nil {
+			err = fmt.Errorf("%w; ferry up said: %s", err, &said)
+		}
+	}()
 
 	executed, rolledBack := ferryv1.Verdict_VERDICT_EXECUTED, ferryv1.Verdict_VERDICT_ROLLED_BACK
 	exchange := func() error { return errors.Join(v.call(ctx, v.host, executed), v.call(ctx, v.guest, executed)) }

@@ -40,8 +40,9 @@ func newHosts(plan Plan) (*hosts, error) {
 		}
 	}
 	if len(h.names) == 0 {
-		h.names, h.probe = []string{loopback}, plan.BasePort == 0
+		h.names = []string{loopback}
 	}
+	h.probe = plan.BasePort == 0 && slices.Equal(h.names, []string{loopback})
 	if h.base == 0 {
 		// Networks on one machine start at different places, even if the other is not running now.
 		h.base = firstPort + rand.IntN(lastPort-firstPort-2000)

@@ -44,6 +44,23 @@ func TestNetworksMadeAtOnceShareNoPort(t *testing.T) {
 	networks.Wait()
 }
 
+func TestAPortInUseIsSkippedOnALoopbackThatIsNamed(t *testing.T) {
+	h, err := newHosts(Plan{Hosts: []string{loopback}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := h.address(loopback)
+	listener, err := net.Listen("tcp", first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	clear(h.taken)
+	if second := h.address(loopback); second == first {
+		t.Errorf("%s was dealt while in use", first)
+	}
+}
+
 func TestGatewaysAreSpreadOverEveryHost(t *testing.T) {
 	h, err := newHosts(Plan{Hosts: []string{"a", "b", "c", "d", "e", "f", "g", "h"}})
 	if err != nil {
