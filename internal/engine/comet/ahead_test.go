@@ -84,18 +84,24 @@ func TestNoBlockHasPartsUnderRules2(t *testing.T) {
 func TestAShownBlockThatNoStoreHadIsMadeAgain(t *testing.T) {
 	for name, validators := range map[string]int{"alone": 1, "four": 4} {
 		t.Run(name, func(t *testing.T) {
-			// The stores take no block from the moment that the second call is run.
-			var doomed, failing atomic.Bool
+			// A node's store takes no block once the node has run the second call and then signed. It may still be
+			// writing the block before while that call runs.
+			ran, failing := make([]atomic.Bool, validators), make([]atomic.Bool, validators)
+			var mended atomic.Bool
 			errDisk := errors.New("the disk has failed")
-			c := newCluster(t, validators, func(_ int, cfg *comet.Config) {
+			c := newCluster(t, validators, func(node int, cfg *comet.Config) {
 				cfg.EmptyBlocks, cfg.Interval = false, time.Second
 				onSend(cfg, 3, func(key string) {
-					if key == "call-2" && doomed.CompareAndSwap(false, true) {
-						failing.Store(true)
+					if key == "call-2" {
+						ran[node].Store(true)
 					}
 				})
 				cfg.Disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if failing.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "ledger/log-") {
+					switch {
+					case op.Kind != errorfs.OpFileWriteAt || mended.Load():
+					case op.Path == cfg.Watermark && ran[node].Load():
+						failing[node].Store(true)
+					case strings.Contains(op.Path, "ledger/log-") && failing[node].Load():
 						return errDisk
 					}
 					return nil
@@ -117,7 +123,7 @@ func TestAShownBlockThatNoStoreHadIsMadeAgain(t *testing.T) {
 			giveUp()
 			caller.Wait()
 
-			failing.Store(false)
+			mended.Store(true)
 			c.start(c.all()...)
 			for _, node := range c.all() {
 				if got := c.firstAnswer(node); got <= stored {
