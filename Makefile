@@ -7,6 +7,8 @@ CONCURRENT := ./client/... ./internal/engine/... ./internal/host/... ./internal/
 	./internal/transport/...
 # On two cores with nothing compiled yet, the slowest packages come near Go's default of ten minutes.
 TIMEOUT := -timeout 30m
+# Many packages run several networks of real processes at once, so each is given four cores.
+AT_ONCE := -p $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores / 4)))
 
 .PHONY: verify test race dist
 
@@ -19,10 +21,10 @@ verify: $(LINT) $(NODE)
 	mypy --strict --cache-dir=/dev/null experiments/*/*.py examples/python/*.py
 
 test: $(NODE)
-	for module in $(MODULES); do go -C $$module test $(TIMEOUT) ./... || exit 1; done
+	for module in $(MODULES); do go -C $$module test $(TIMEOUT) $(AT_ONCE) ./... || exit 1; done
 
 race:
-	go test -race $(TIMEOUT) $(CONCURRENT)
+	go test -race $(TIMEOUT) $(AT_ONCE) $(CONCURRENT)
 
 dist:
 	deploy/package
