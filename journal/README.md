@@ -29,6 +29,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cometbft](cometbft.md): the first design on CometBFT.
 - [own-height](own-height.md): attesting a block in its own height.
 - [block-life](block-life.md): what runs before the slot, and what waits until a block is shown.
+- [targets](targets.md): each speed target that is missed, with its roofline and profile.
 - [engine-faults](engine-faults.md): faults in driving CometBFT's state machine.
 - [engine-core](engine-core.md): a core for the engine's decisions, and one package for CometBFT.
 - [asking-again](asking-again.md): asking less often for a height that stays open.
