@@ -42,7 +42,7 @@ are the rest. And in `wide-comet` the hosts' own tunnels took 38 cores beside Fe
 | 6.5 KB written, against 5 | Merging eight blocks' writes would give 4.9 KB, but a node that was down for 20 s would then copy the whole state. See [bytes-written](bytes-written.md). |
 | `host-crash`: one window of 129 ms, and refusals | The draw took two validators each from eight ledgers, the hot source among them. Nearly all refusals were by full gateways. The floor for such a ledger is the outage itself. |
 | Old over young 1.11, against 1.1 | See [expired-keys](expired-keys.md). |
-| One pair at 100,000/s | With `block_steps` doubled, its saves and callbacks take half of each block, and it settled 95,000 to 99,000 a second. It was not profiled. [large-blocks](large-blocks.md) has the design. |
+| One pair at 100,000/s | With `block_steps` doubled, its saves and callbacks take half of each block, and it settled 95,000 to 99,000 a second. A further run, profiled and beside other work, refused 5.3%, all at a pair's limit of 262,144 unsettled calls. That bounds the rate at 100,000/s once a call takes 2.6 s, and a block took 135 ms to attest. Validators spent 48% executing, 21% in SHA-256, 12% admitting and 7% storing. [large-blocks](large-blocks.md) has the design. |
 | `wide-comet` refuses, mostly outside its windows | Probably at its start: no route is held until it has had two deliveries, so every header is then checked alone. See [route-blocks](route-blocks.md). |
 | Saved calls up to 23 s late under overload, against 10 | A pause and an overload look alike for 4 to 8 s. See [refusing-early](refusing-early.md). |
 | A few refusals of load that is carried: 46 of 20 million at 400,000/s, and 10 in one simulated `peak` | The first were limits for a peer that fell behind for a moment. The second were not traced. The rule that keeps an overload short is the likely cause of both. |
