@@ -17,7 +17,7 @@ import (
 // See journal/versions.md.
 const (
 	OldestRules = registry.FirstRules
-	NewestRules = 3
+	NewestRules = 4
 )
 
 // Each of these is the first version of the rules that does what it names.
