@@ -26,3 +26,15 @@ func SyncDir(disk vfs.FS, path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// Resync makes bytes that were read from a file durable, by writing them again in their place. A sync alone proves
+// nothing: after a failed write the kernel keeps the bytes in its cache, marked as written. Check the bytes first, so
+// that a faulty read does not become damage.
+func Resync(disk vfs.FS, path string, data []byte, offset int64) error {
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, offset)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
