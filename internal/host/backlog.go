@@ -8,13 +8,14 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
-	// One read brings readBytes, about 13,000 calls of 300 bytes, so a relay that reads again at once
+	// One read brings up to readBytes, about 13,000 calls of 300 bytes, so a relay that reads again at once
 	// fills any block in a few round trips. It comes in deliveries of pieceBytes: their proofs cost under
 	// 0.2%, and the destination can share a block between routes that finely.
 	readBytes = 4 << 20
@@ -34,6 +35,18 @@ func (s service) ReadRoute(
 			return nil, err
 		}
 	}
+	caller, _ := rpcserver.Caller(ctx)
+	relay := registry.Key(caller)
+	least, err := read(s, func(p reading) (*int, error) {
+		return new(leastRead(p, request.GetPeer(), request.GetAfter())), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	allowed, err := s.feed.readers.admit(ctx, relay, request.GetPeer(), request.GetAfter(), *least)
+	if err != nil {
+		return nil, err
+	}
 	return read(s, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
 		peer := p.Registry().Peer(request.GetPeer())
 		if peer == nil {
@@ -46,22 +59,36 @@ func (s service) ReadRoute(
 			return response, nil
 		}
 		last := min(response.Head.GetSegment(), after+readSegments)
-		for size := 0; after < last && size+pieceBytes <= readBytes; {
-			delivery, segments, err := s.rebuild(ctx, p, peer, after, last)
+		piece := min(pieceBytes, allowed)
+		for size := 0; after < last && size+piece <= allowed; {
+			delivery, segments, err := s.rebuild(ctx, p, peer, after, last, piece)
 			if err != nil || delivery == nil {
 				return response, err
 			}
 			response.Deliveries = append(response.Deliveries, delivery)
 			after, size = after+segments, size+len(delivery)
+			s.feed.readers.served(relay, peer.Name, after, allowed)
 		}
 		return response, nil
 	})
 }
 
-// rebuild makes one envelope of the segments that follow after, up to last at most, and says how many
-// it holds.
+// leastRead is about the size of the smallest read after a segment.
+func leastRead(p reading, peer string, after uint64) (bytes int) {
+	for ; after < p.head(peer).GetSegment() && bytes < leastReadBytes; after++ {
+		segment, kept := p.Segment(peer, after+1)
+		if !kept {
+			break
+		}
+		bytes += len(segment.Body)
+	}
+	return bytes
+}
+
+// rebuild makes one envelope of the segments that follow after, up to last and to piece bytes at most, and says how
+// many it holds.
 func (h *Host) rebuild(
-	ctx context.Context, p reading, peer *registry.Peer, after, last uint64,
+	ctx context.Context, p reading, peer *registry.Peer, after, last uint64, piece int,
 ) (delivery []byte, segments uint64, err error) {
 	var (
 		start  route.Hash
@@ -69,7 +96,7 @@ func (h *Host) rebuild(
 		end    broker.Segment
 	)
 	// The terms promise that one segment always fits, so the first is taken without counting.
-	room := min(pieceBytes, int(peer.Send.DeliveryBytes)-limit.ProofBytes)
+	room := min(piece, int(peer.Send.DeliveryBytes)-limit.ProofBytes)
 	for number := after + 1; number <= last; number++ {
 		segment, kept := p.Segment(peer.Name, number)
 		room -= len(segment.Body) + binary.MaxVarintLen32

@@ -46,6 +46,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	}
 	defer s.prompter.join(stream.key, c.outbox)()
 	defer s.announceTo(c.outbox)()
+	defer s.feed.readers.leave(stream.key)
 	s.readers.Go(func() {
 		defer c.unwatch()
 		stream.end(c.receive(link))

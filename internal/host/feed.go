@@ -37,6 +37,8 @@ type feed struct {
 	heads    map[string]*ledgerv1.Head
 	// pushed is when each peer's head was published.
 	pushed map[string]time.Time
+	// readers has a lock of its own.
+	readers routeReaders
 }
 
 func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {

@@ -58,8 +58,8 @@ func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*
 	}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
-		// A slow read is never sent to a second node: that would add to a busy machine or a full link.
-		Patience: fetchTimeout,
+		// A slow read is seldom sent to a second node: that would add to a busy machine or a full link.
+		Patience: fetchSilence,
 		// Probes on all of a wide fleet's links would be as many packets as its deliveries.
 		Unprobed: func() bool { return !l.watched.Load() },
 	})
@@ -132,6 +132,7 @@ func (l *link) serve(reached func()) error {
 		return err
 	}
 	s := newStream(ctx, cancel, l.relay.now, l.relay.strained, l.doubt)
+	s.moved = carry.Moved
 	written := make(chan struct{})
 	go func() {
 		defer close(written)

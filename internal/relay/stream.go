@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -17,7 +18,7 @@ const (
 	// greetingTimeout covers a handshake made while a whole fleet starts.
 	greetingTimeout = 15 * time.Second
 	// A stream is given up when a request has had no response for silenceTimeout,
-	// plus silencePerKiB for what was sent: a link of 4 Mbit/s.
+	// plus silencePerKiB for what was sent, unless its connection is moving.
 	silenceTimeout = 5 * time.Second
 	silencePerKiB  = 2 * time.Millisecond
 
@@ -57,6 +58,8 @@ type stream struct {
 	strain func(now time.Duration) time.Duration
 	// doubt is called when an answer is overdue.
 	doubt func()
+	// moved counts the bytes that have crossed the connection.
+	moved func() int64
 	wake  chan struct{}
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
@@ -73,6 +76,8 @@ type stream struct {
 	asking bool
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
+	// counted is what moved said when it last added to giveUpAt.
+	counted int64
 	// asked is the last echo sent, and echoed the last that came back.
 	asked, echoed time.Duration
 	clock         roundTripClock
@@ -85,6 +90,7 @@ func newStream(
 	return &stream{
 		ctx: ctx, abort: abort, now: now, strain: strain, doubt: doubt, wake: make(chan struct{}, 1),
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
+		moved: func() int64 { return 0 },
 	}
 }
 
@@ -139,6 +145,11 @@ func (s *stream) probe() {
 func (s *stream) queued(bytes int) {
 	now := s.now()
 	s.asking = true
+	moved := s.moved()
+	if s.giveUpAt != 0 {
+		s.giveUpAt = max(s.giveUpAt, min(s.giveUpAt+mux.Earned(moved-s.counted), now+silenceTimeout))
+	}
+	s.counted = moved
 	if s.giveUpAt == 0 {
 		s.giveUpAt = now + silenceTimeout
 	} else if giveUpAt := s.giveUpAt + silenceStrains*s.strain(now); now > giveUpAt {

@@ -64,3 +64,22 @@ func TestTheEndOfAWatchAsksForNothingAndIsTacitOnlyWhereNodesHold(t *testing.T) 
 		}
 	}
 }
+
+// R16: an answer may wait behind a large read, which giving up the stream would cancel.
+func TestAStreamIsGivenUpOnlyWhenItsConnectionStops(t *testing.T) {
+	s, now, moved := idleStream(t), time.Second, int64(0)
+	s.now, s.moved = func() time.Duration { return now }, func() int64 { return moved }
+	for ; now < time.Hour; now, moved = now+2*time.Second, moved+16<<10 {
+		s.probe()
+	}
+	if s.ctx.Err() != nil {
+		t.Fatal("it was given up while bytes came")
+	}
+	for range 4 {
+		s.probe()
+		now += 2 * time.Second
+	}
+	if s.ctx.Err() == nil {
+		t.Error("it outlasted its silence")
+	}
+}

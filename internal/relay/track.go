@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -15,7 +14,6 @@ import (
 )
 
 const (
-	fetchTimeout = 30 * time.Second
 	// complaintInterval spaces the warnings about one route.
 	complaintInterval = time.Minute
 )
@@ -41,8 +39,8 @@ type track struct {
 	root route.TrustRoot
 	// announced is the destination's announcement that was last offered on from.
 	announced *[]byte
-	// fetching is the stream under which a read is running, if one is.
-	fetching *stream
+	// fetching is the read that is running, if one is.
+	fetching *fetch
 	carrying bool
 	// vouch is owed to the siblings, once the lock is released.
 	vouch time.Duration
@@ -107,6 +105,7 @@ func (t *track) advance(event func(now time.Duration)) {
 		event(now)
 	}
 	t.told.note(now)
+	t.followFetch(now)
 	for !t.perform(now, t.core.Next(now)) {
 		now = t.relay.now()
 	}
@@ -149,11 +148,11 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 		t.source.doubt()
 	}
 	t.vouch = max(t.vouch, fx.Vouch)
-	// A read that outlasts the core's patience is left to finish: on a very
-	// slow link, starting again would never end.
-	if from := t.from; fx.Fetch && t.fetching != from {
-		t.fetching = from
-		t.relay.workers.Go(func() { t.fetch(from, fx.FetchAfter) })
+	if fx.Fetch {
+		t.startFetch(fx.FetchAfter)
+	}
+	if t.fetching != nil && !t.core.WantsFetch() {
+		t.dropFetch()
 	}
 	t.noteRole(t.core.Status().Carrying)
 	if done {
@@ -205,53 +204,6 @@ func (t *track) verify(parcel decide.Parcel) (route.Cursor, error) {
 	}
 	_, err = t.relay.config.Verifiers.Check(t.root, delivery.Proof)
 	return delivery.Seal.Head, err
-}
-
-func (t *track) fetch(from *stream, after uint64) {
-	parcels, err := t.read(from.ctx, after)
-	t.step(func(now time.Duration) {
-		if t.fetching == from {
-			t.fetching = nil
-		}
-		if t.from != from {
-			return
-		}
-		if err != nil && from.ctx.Err() == nil {
-			t.complain(now, "cannot read the route from its source", err.Error())
-		}
-		t.core.Fetched(now, parcels)
-	})
-}
-
-func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	select {
-	case t.source.fetches <- struct{}{}:
-		defer func() { <-t.source.fetches }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	t.relay.metrics.fetches.Inc()
-	response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
-		Peer: t.destination.name, After: after, Announcement: t.destination.stream.Load().announcement(),
-	})
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		t.source.client.Move()
-	}
-	if err != nil {
-		return nil, err
-	}
-	var parcels []decide.Parcel
-	for _, encoded := range response.GetDeliveries() {
-		delivery, err := envelope.Decode(encoded)
-		if err != nil {
-			return nil, err
-		}
-		parcels = append(parcels,
-			decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
-	}
-	return parcels, nil
 }
 
 func (t *track) setTimer(now, deadline time.Duration) {
@@ -314,6 +266,7 @@ func (t *track) close() {
 func (t *track) retire() {
 	t.closed = true
 	t.setTimer(0, 0)
+	t.dropFetch()
 	if t.from != nil {
 		t.from.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
 	}

@@ -9,9 +9,11 @@ const (
 	// maxMessageBytes holds a batch that ends with the heaviest block.
 	maxMessageBytes = 512 << 20
 
-	// requestTimeout lets a batch cross a link of 1 Mbit/s. A peer that has died is found sooner, by pings.
-	requestTimeout = 40 * time.Second
+	// requestSilence ends a request whose connection does not move. A peer that has died is found sooner, by pings.
+	requestSilence = 40 * time.Second
 	ping           = 2 * time.Second
+	// firstTurn is how long a peer may take over an answer before another is tried, in case it dawdles on purpose.
+	firstTurn = 40 * time.Second
 	// stragglerWait is how long the other peers are awaited once enough have answered.
 	stragglerWait = 250 * time.Millisecond
 	// The wait between attempts doubles from firstRetry to lastRetry.

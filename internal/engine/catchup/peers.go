@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/kv"
 )
@@ -18,6 +20,9 @@ import (
 type link struct {
 	catchupv1connect.CatchUpServiceClient
 	name string
+	// turn is the session's limit on one request. It doubles whenever it is reached, so it comes to fit any block and
+	// link. It is nil if no peer may lie.
+	turn *atomic.Int64
 }
 
 // session is one Level or Backfill, with its connections.
@@ -31,6 +36,11 @@ type session struct {
 func (n *Node) persist(ctx context.Context, job string, attempt func(*session) error) (err error) {
 	defer kv.Catch(&err)
 	s := &session{Node: n}
+	var turn *atomic.Int64
+	if n.witnesses() > 1 {
+		turn = new(atomic.Int64)
+		turn.Store(int64(firstTurn))
+	}
 	for _, peer := range n.config.Peers {
 		client, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes,
@@ -39,7 +49,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 			return err
 		}
 		defer client.Close()
-		s.links = append(s.links, &link{catchupv1connect.NewCatchUpServiceClient(client.Client), peer.Name})
+		s.links = append(s.links, &link{catchupv1connect.NewCatchUpServiceClient(client.Client), peer.Name, turn})
 	}
 	complained := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
@@ -61,8 +71,15 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 
 // ask makes one request, and names the peer in its error.
 func ask[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithCancel(mux.WithSilence(ctx, requestSilence))
 	defer cancel()
+	if peer.turn != nil {
+		turn := peer.turn.Load()
+		defer time.AfterFunc(time.Duration(turn), func() {
+			peer.turn.CompareAndSwap(turn, 2*turn)
+			cancel()
+		}).Stop()
+	}
 	answer, err := request(ctx, peer)
 	if err != nil {
 		err = fmt.Errorf("node %s: %w", peer.name, err)
@@ -82,8 +99,6 @@ func askAll[T any](
 		failures []error
 		asking   sync.WaitGroup
 	)
-	impatient := time.AfterFunc(requestTimeout, cancel)
-	defer impatient.Stop()
 	for _, peer := range peers {
 		asking.Go(func() {
 			answer, err := ask(ctx, peer, request)
@@ -95,7 +110,7 @@ func askAll[T any](
 			}
 			answers[peer] = answer
 			if len(answers) == enough {
-				impatient.Reset(stragglerWait)
+				time.AfterFunc(stragglerWait, cancel)
 			}
 		})
 	}

@@ -29,6 +29,9 @@ func (s *session) copyState(ctx context.Context) error {
 	if height <= s.store.Height() {
 		return fmt.Errorf("too few nodes have a block after %d", s.store.Height())
 	}
+	if begun := s.spooledHeight(); begun > s.store.Height() && !s.pinIsLost(ctx, begun) {
+		height = begun
+	}
 	unpin, err := s.pin(ctx, height)
 	defer unpin()
 	if err != nil {
@@ -36,6 +39,9 @@ func (s *session) copyState(ctx context.Context) error {
 	}
 	s.config.Logger.Info("copying the state from the other nodes", "from", s.store.Height(), "to", height)
 	size, err := s.importState(ctx, height)
+	if err == nil || ctx.Err() == nil {
+		s.removeSpool()
+	}
 	if err != nil {
 		return fmt.Errorf("copy the state of block %d: %w", height, err)
 	}
@@ -53,8 +59,11 @@ func (s *session) copyState(ctx context.Context) error {
 // whilePinned repeats a step of a copy, so that a link or a peer which fails for a while costs nothing that was copied.
 // It gives up once the peers' pins are lost, or would have expired. See journal/caveats.md.
 func (s *session) whilePinned(ctx context.Context, height uint64, step func() error) error {
-	for expiry := time.Now().Add(pinLife); ; {
+	for expiry := (time.Time{}); ; {
 		err := step()
+		if expiry.IsZero() {
+			expiry = time.Now().Add(pinLife)
+		}
 		if err == nil || s.store.Err() != nil || time.Now().After(expiry) || s.pinIsLost(ctx, height) {
 			return err
 		}
@@ -118,20 +127,37 @@ func (s *session) importState(ctx context.Context, height uint64) (size int, err
 		return 0, err
 	}
 	defer state.Abandon()
-	if size, err = s.copyChunks(ctx, height, state.Add); err != nil {
+	spool := s.openSpool(height, commitmentOf(records[0]))
+	defer spool.close()
+	var from []byte
+	for chunk := spool.next(); chunk != nil; chunk = spool.next() {
+		if err := cmp.Or(ctx.Err(), state.Add(chunk.GetChunk())); err != nil {
+			return 0, err
+		}
+		if from = chunk.GetNext(); len(from) == 0 {
+			return 0, state.Install()
+		}
+	}
+	size, err = s.copyChunks(ctx, height, from, func(chunk *catchupv1.ReadStateResponse) error {
+		spool.add(chunk)
+		return state.Add(chunk.GetChunk())
+	})
+	if err != nil {
 		return 0, err
 	}
 	return size, state.Install()
 }
 
-// copyChunks gives add each chunk that enough peers agree on, in order. While one is confirmed, the next is read and
-// the last is added, since each of the three keeps another machine busy.
-func (s *session) copyChunks(ctx context.Context, height uint64, add func([]byte) error) (size int, err error) {
+// copyChunks gives add each chunk from a key on that enough peers agree on, in order. While one is confirmed, the next
+// is read and the last is added, since each of the three keeps another machine busy.
+func (s *session) copyChunks(
+	ctx context.Context, height uint64, from []byte, add func(*catchupv1.ReadStateResponse) error,
+) (size int, err error) {
 	adding, ctx := errgroup.WithContext(ctx)
 	adding.SetLimit(1)
 	reader := &chunkReader{ctx: ctx, height: height}
 	defer reader.running.Wait()
-	for from, more := []byte(nil), true; more; more = len(from) > 0 {
+	for more := true; more; more = len(from) > 0 {
 		var response *catchupv1.ReadStateResponse
 		err := s.whilePinned(ctx, height, func() (err error) {
 			response, err = s.chunk(ctx, reader, from)
@@ -140,7 +166,7 @@ func (s *session) copyChunks(ctx context.Context, height uint64, add func([]byte
 		if err != nil {
 			return 0, cmp.Or(adding.Wait(), err)
 		}
-		adding.Go(func() error { return add(response.GetChunk()) })
+		adding.Go(func() error { return add(response) })
 		from, size = response.GetNext(), size+len(response.GetChunk())
 	}
 	return size, adding.Wait()
@@ -171,9 +197,9 @@ func (r *chunkReader) read(source *link, from []byte) (*catchupv1.ReadStateRespo
 
 func (r *chunkReader) start(source *link, from []byte) {
 	await := sync.OnceValues(func() (*catchupv1.ReadStateResponse, error) {
-		ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
-		defer cancel()
-		return source.ReadState(ctx, &catchupv1.ReadStateRequest{Height: r.height, From: from})
+		return ask(r.ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadStateResponse, error) {
+			return peer.ReadState(ctx, &catchupv1.ReadStateRequest{Height: r.height, From: from})
+		})
 	})
 	r.source, r.from, r.await = source, from, await
 	r.running.Go(func() { _, _ = await() })

@@ -168,6 +168,19 @@ func (r *Route) Fetched(now time.Duration, parcels []Parcel) {
 	r.raiseHead(now, Head{Segment: parcels[len(parcels)-1].Last})
 }
 
+// Fetching reports that the link to the source is moving, so the open Fetch has a whole timeout again.
+func (r *Route) Fetching(now time.Duration) {
+	if r.fetch.open {
+		r.fetch.sentAt = now
+	}
+}
+
+// WantsFetch is false once another relay has moved the route, and what a Fetch brings would be dropped.
+func (r *Route) WantsFetch() bool { return r.role.carrying || r.steppingIn || r.fork.fetching }
+
+// FetchDropped reports that the caller has given up an unwanted Fetch. That is no failure.
+func (r *Route) FetchDropped() { r.fetch.open = false }
+
 // Cursor reports a notice from the destination.
 func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	r.destination.open = false
@@ -188,8 +201,9 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	} else if cursor.Pending < old.Pending {
 		r.pipe.spoil()
 	}
+	flying := r.pipe.flightBytes
 	if expected := r.pipe.spoiled; cursor.Answer != NoAnswer && r.pipe.answer(now, cursor.Offered) {
-		r.answered(now, cursor.Answer, expected)
+		r.answered(now, cursor.Answer, flying-r.pipe.flightBytes, expected)
 	}
 	switch cursor.Carrier {
 	case Higher:
@@ -249,10 +263,10 @@ func (r *Route) raiseHead(now time.Duration, head Head) {
 	}
 }
 
-func (r *Route) answered(now time.Duration, answer Answer, refusalExpected bool) {
+func (r *Route) answered(now time.Duration, answer Answer, bytes int, refusalExpected bool) {
 	switch answer {
 	case Accepted:
-		r.role.won()
+		r.role.won(bytes)
 	case Duplicate:
 		// A burst of duplicates, as after a pause, is one lost race.
 		if r.pipe.idle() {

@@ -55,6 +55,8 @@ const (
 
 	// maxFlightBytes bounds unanswered deliveries: 80 MiB/s over a 200 ms link.
 	maxFlightBytes = 16 << 20
+	// firstFlightBytes bounds them for a relay that has just stepped in.
+	firstFlightBytes = 64 << 10
 	// maxHeldBytes and maxHeldParcels bound what waits for its turn. The rest
 	// is dropped, and read from the source again.
 	maxHeldBytes   = 8 << 20

@@ -18,6 +18,8 @@ type pipe struct {
 	// spoiled means that the flights no longer continue the cursor. Nothing
 	// more is sent until all are answered, so answers cannot be mistaken.
 	spoiled bool
+	// overflowed means that pushes have had to be dropped, far ahead of a backlog.
+	overflowed bool
 }
 
 type flight struct {
@@ -42,9 +44,9 @@ func (p *pipe) sent(pending uint64) uint64 {
 // hasRoom lets large deliveries and long links fill the pipe, but keeps small
 // deliveries on a short link to two at a time: a relay that wakes from a pause
 // then hears the cursor before it has forwarded every stale push.
-func (p *pipe) hasRoom(roundTrips time.Duration) bool {
+func (p *pipe) hasRoom(roundTrips time.Duration, bytes int) bool {
 	window := 2 + int(roundTrips/(5*time.Millisecond)) + p.flightBytes>>16
-	return !p.spoiled && p.flightBytes < maxFlightBytes && len(p.flights) < window
+	return !p.spoiled && p.flightBytes < bytes && len(p.flights) < window
 }
 
 // hold keeps a parcel. Past the limits it drops the latest, which are needed last.
@@ -57,6 +59,7 @@ func (p *pipe) hold(parcel Parcel) {
 	p.heldBytes += len(parcel.Bytes)
 	for len(p.held) > 1 && (p.heldBytes > maxHeldBytes || len(p.held) > maxHeldParcels) {
 		p.drop(len(p.held) - 1)
+		p.overflowed = true
 	}
 }
 

@@ -13,6 +13,8 @@ type role struct {
 	steppedInAt        time.Duration
 	// waryUntil is when the last false alarm will have been forgotten.
 	waryUntil time.Duration
+	// wonBytes is what the destination has accepted from the relay since it last stood down or lost a race.
+	wonBytes int
 }
 
 func (r *role) adopter() bool { return r.rank >= Watchers }
@@ -39,13 +41,24 @@ func (r *role) standDown(now time.Duration) {
 	if r.carrying && r.steppedInAt != 0 && now-r.steppedInAt < forgetAlarm {
 		r.falseAlarm(now)
 	}
-	r.carrying = false
+	r.carrying, r.wonBytes = false, 0
 }
 
-func (r *role) won() { r.losses, r.holdOff = 0, 0 }
+func (r *role) won(bytes int) {
+	r.losses, r.holdOff, r.wonBytes = 0, 0, min(r.wonBytes+bytes, maxFlightBytes)
+}
+
+// window bounds the unanswered bytes. Any relay but the owner earns it, since it may be adding its duplicates to a
+// slow link that it took for a dead carrier.
+func (r *role) window() int {
+	if r.rank == 0 {
+		return maxFlightBytes
+	}
+	return min(firstFlightBytes+r.wonBytes, maxFlightBytes)
+}
 
 func (r *role) lost(now time.Duration) {
-	r.losses++
+	r.losses, r.wonBytes = r.losses+1, 0
 	if r.losses < lossesToYield || !r.carrying {
 		return
 	}

@@ -184,7 +184,7 @@ func (r *Route) forward(now time.Duration, fx *Effects) {
 	if !r.cursorKnown() || now < r.retryAt {
 		return
 	}
-	for r.pipe.hasRoom(r.roundTrips) && r.pipe.sent(pending) < r.head.Segment {
+	for r.pipe.hasRoom(r.roundTrips, r.role.window()) && r.pipe.sent(pending) < r.head.Segment {
 		at := r.pipe.find(r.pipe.sent(pending))
 		if at < 0 {
 			r.fetchFrom(now, r.pipe.sent(pending), fx)
@@ -207,8 +207,10 @@ func (r *Route) fetchFrom(now time.Duration, after uint64, fx *Effects) {
 
 // watch renews the watches that are new, changed or in doubt.
 func (r *Route) watch(now time.Duration, fx *Effects) {
+	// Pushes that would be dropped take the link from the backlog, which then may never drain.
+	r.pipe.overflowed = r.pipe.overflowed && r.pipe.sent(r.cursor.Pending) < r.head.Segment
 	interest := Heads
-	if r.role.carrying && r.destinationUp {
+	if r.role.carrying && r.destinationUp && !r.pipe.overflowed {
 		interest = Deliveries
 	}
 	if r.sourceUp && (r.source.wanted || interest != r.interest) {

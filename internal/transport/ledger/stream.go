@@ -95,6 +95,9 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 	return response, nil
 }
 
+// Moved counts the bytes that have crossed the stream's connection, for other requests too.
+func (s *Carry) Moved() int64 { return s.lease.client.nodes[s.lease.stay.index].link.Moved() }
+
 // Close ends the stream, and unblocks Send and Receive.
 func (s *Carry) Close() {
 	s.lease.release()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -45,8 +46,10 @@ func (c *Client) watch() {
 		}
 		from := c.stay.Load()
 		c.heard.Store(false)
+		link := c.nodes[from.index].link
+		moved := link.Moved()
 		heights := c.probe(c.life, len(c.nodes))
-		if heights[from.index] < 0 && c.heard.Load() {
+		if heights[from.index] < 0 && (c.heard.Load() || mux.Earned(link.Moved()-moved) >= patience) {
 			continue // The node is at work, and the probe is queued behind that.
 		}
 		c.moveTo(from, c.choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))

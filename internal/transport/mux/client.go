@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 )
@@ -19,6 +21,7 @@ type Transport struct {
 	life    context.Context
 	end     context.CancelCauseFunc
 	running sync.WaitGroup
+	moved   atomic.Int64
 
 	mu     sync.Mutex
 	latest *attempt
@@ -73,6 +76,7 @@ func (t *Transport) attempt() (*attempt, error) {
 				return
 			}
 			a.conn = newConn(t.life, socket, t.config)
+			a.conn.moved = &t.moved
 			close(a.done)
 			a.conn.run()
 		})
@@ -109,6 +113,9 @@ func (t *Transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 	s := &clientStream{stream: c.newStream(ctx, c.lastCall), spec: spec}
 	c.queue(s.call, kindOpen, []byte(spec.Procedure))
 	s.unwatch = context.AfterFunc(s.ctx, s.leave)
+	if silence, bounded := ctx.Value(silenceKey{}).(time.Duration); bounded {
+		context.AfterFunc(s.ctx, c.whileMoving(silence, s.stall))
+	}
 	return s, nil
 }
 

@@ -30,6 +30,13 @@ type conn struct {
 	born time.Time
 	// heard is the age of the connection when bytes last arrived.
 	heard atomic.Int64
+	// wrote is its age when a write last began.
+	wrote atomic.Int64
+	// moved is as Transport.Moved. unreceipted is the reader's count of the bytes that it has not told the peer of.
+	moved       *atomic.Int64
+	unreceipted int
+	// timers guards those of whileMoving.
+	timers sync.Mutex
 	// queued has a value when the writer should look.
 	queued chan struct{}
 
@@ -47,6 +54,7 @@ type conn struct {
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
 	c := &conn{
 		socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{},
+		moved: new(atomic.Int64),
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	return c
@@ -164,6 +172,7 @@ func (c *conn) write() error {
 		if out == nil {
 			continue
 		}
+		c.wrote.Store(int64(time.Since(c.born)))
 		write := c.socket.Write
 		if padded {
 			write = c.writePadded
@@ -197,7 +206,9 @@ func (c *conn) read() error {
 		case h.kind != kindMessage && h.length > maxTextBytes+1:
 			err = errProtocol
 		case int64(h.length) > int64(c.config.MaxMessageBytes) && h.kind == kindMessage:
-			_, err = io.CopyN(io.Discard, c, int64(h.length))
+			_, err = io.CopyN(io.Discard, bodyReader{c}, int64(h.length))
+		case h.kind == kindMessage:
+			body, err = readBody(bodyReader{c}, int(h.length))
 		default:
 			body, err = readBody(c, int(h.length))
 		}
@@ -237,6 +248,8 @@ func (c *conn) dispatch(h header, body []byte) error {
 			c.queue(0, kindPong, nil)
 			c.flush()
 		}
+	case h.kind == kindPong && len(body) == 4 && !server:
+		c.moved.Add(int64(binary.BigEndian.Uint32(body)))
 	case h.kind == kindPong:
 	case h.kind == kindOpen && server && s == nil:
 		return c.accept(h.call, string(body))

@@ -66,6 +66,7 @@ const (
 	// kindCredit returns four bytes' count of credit.
 	kindCredit
 	kindPing
+	// kindPong answers a ping. One with a body of four bytes is a receipt for so many bytes of messages.
 	kindPong
 )
 

@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 )
 
-// requestWait allows for a request that queues behind large ones on a slow link.
+// requestWait is the silence after which a request is given up.
 const requestWait = time.Minute
 
 // A Server answers calls on connections that its owner accepts.
@@ -80,7 +80,7 @@ type serverStream struct {
 // Receive gives up on a call whose only request does not come.
 func (s serverStream) Receive(message any) error {
 	if s.kind&connect.StreamTypeClient == 0 {
-		defer time.AfterFunc(requestWait, s.cancel).Stop()
+		defer s.conn.whileMoving(requestWait, s.stall)()
 	}
 	return s.stream.Receive(message)
 }

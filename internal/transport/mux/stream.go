@@ -20,7 +20,7 @@ type stream struct {
 	conn   *conn
 	call   uint32
 	ctx    context.Context
-	cancel context.CancelFunc
+	end    context.CancelCauseFunc
 	// readable and writable have a value when a waiting Receive or Send should look again.
 	readable, writable chan struct{}
 
@@ -47,7 +47,7 @@ func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 	s := &stream{
 		conn: c, call: call, credit: creditBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
 	}
-	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.ctx, s.end = context.WithCancelCause(ctx)
 	c.streams[call] = s
 	return s
 }
@@ -91,6 +91,12 @@ func (s *stream) take() (p parcel) {
 	}
 	return p
 }
+
+func (s *stream) cancel() { s.end(nil) }
+
+var errStalled = errors.New("the connection has stopped moving")
+
+func (s *stream) stall() { s.end(errStalled) }
 
 // Receive implements connect.ServerStream.
 func (s *stream) Receive(message any) error {
@@ -168,6 +174,9 @@ func (s *stream) encode(message proto.Message) error {
 }
 
 func contextError(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), errStalled) {
+		return connect.NewError(connect.CodeDeadlineExceeded, errStalled.Error())
+	}
 	code := connect.CodeCanceled
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		code = connect.CodeDeadlineExceeded

@@ -53,10 +53,14 @@ type ClientConfig struct {
 type Client struct {
 	*connect.Client
 	close func()
+	moved func() int64
 }
 
 // Close breaks the client's connections, which fails its calls in progress, and makes no more.
 func (c *Client) Close() { c.close() }
+
+// Moved is mux.Transport.Moved, and zero over HTTP.
+func (c *Client) Moved() int64 { return c.moved() }
 
 // NewMuxClient returns a client of a ledger that speaks package mux's format. It does no I/O.
 func NewMuxClient(config ClientConfig) (*Client, error) {
@@ -90,7 +94,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
 		Ping: ping, PingTimeout: ping,
 	})
-	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close}, nil
+	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close, transport.Moved}, nil
 }
 
 // NewClient returns a client that speaks HTTP/2. It does no I/O.
@@ -125,7 +129,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
 	}, config.Options...)
 	calls := connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...)
-	return &Client{connect.NewClient(calls, config.Interceptors...), conns.close}, nil
+	return &Client{connect.NewClient(calls, config.Interceptors...), conns.close, func() int64 { return 0 }}, nil
 }
 
 var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}

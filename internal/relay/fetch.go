@@ -1,0 +1,98 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/wire/envelope"
+)
+
+// fetchSilence is how long a read waits on a connection that does not move.
+const fetchSilence = 30 * time.Second
+
+// A fetch is one read of a route from its source.
+type fetch struct {
+	from   *stream
+	cancel context.CancelFunc
+	// moved is what the stream had counted when the core was last told of progress.
+	moved int64
+}
+
+// startFetch leaves a read that has outlasted the core's patience to finish: on a very slow link, starting again would
+// never end. It needs the lock, as do followFetch and dropFetch.
+func (t *track) startFetch(after uint64) {
+	if t.fetching != nil && t.fetching.from == t.from {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.from.ctx)
+	f := &fetch{t.from, cancel, t.from.moved()}
+	t.fetching = f
+	t.relay.workers.Go(func() {
+		defer cancel()
+		parcels, err := t.read(ctx, after)
+		t.step(func(now time.Duration) {
+			if t.fetching != f {
+				return
+			}
+			if t.fetching = nil; t.from != f.from {
+				return
+			}
+			if err != nil && ctx.Err() == nil {
+				t.complain(now, "cannot read the route from its source", err.Error())
+			}
+			t.core.Fetched(now, parcels)
+		})
+	})
+}
+
+// followFetch tells the core of a read that is slow but moving.
+func (t *track) followFetch(now time.Duration) {
+	if f := t.fetching; f != nil && f.from == t.from {
+		if moved := f.from.moved(); mux.Earned(moved-f.moved) >= silenceTimeout {
+			f.moved = moved
+			t.core.Fetching(now)
+		}
+	}
+}
+
+func (t *track) dropFetch() {
+	if t.fetching != nil {
+		t.fetching.cancel()
+		t.fetching = nil
+		t.core.FetchDropped()
+	}
+}
+
+func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
+	select {
+	case t.source.fetches <- struct{}{}:
+		defer func() { <-t.source.fetches }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	t.relay.metrics.fetches.Inc()
+	response, err := t.source.client.ReadRoute(mux.WithSilence(ctx, fetchSilence), &ledgerv1.ReadRouteRequest{
+		Peer: t.destination.name, After: after, Announcement: t.destination.stream.Load().announcement(),
+	})
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		t.source.client.Move()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var parcels []decide.Parcel
+	for _, encoded := range response.GetDeliveries() {
+		delivery, err := envelope.Decode(encoded)
+		if err != nil {
+			return nil, err
+		}
+		parcels = append(parcels,
+			decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
+	}
+	return parcels, nil
+}
