@@ -29,11 +29,12 @@ type tolerance struct {
 const (
 	quickSuccession = 3 * time.Second
 	extendedFor     = 30 * time.Second
-	maxDoublings    = 8
+	// maxDoublings make hours of the shortest wait, so that the largest block can cross the slowest link.
+	maxDoublings = 18
 )
 
 func (t *tolerance) of(usual time.Duration) time.Duration {
-	if time.Since(t.extended) > extendedFor {
+	if time.Since(t.extended) > extendedFor+2*usual<<t.doublings {
 		t.doublings = 0
 	}
 	return usual << t.doublings
