@@ -49,7 +49,9 @@ type repeat struct {
 }
 
 // admit returns how many bytes a read may bring, once it may go ahead. least is the fewest that it would.
-func (r *routeReaders) admit(ctx context.Context, relay registry.Key, peer string, after uint64, least int) (int, error) {
+func (r *routeReaders) admit(
+	ctx context.Context, relay registry.Key, peer string, after uint64, least int,
+) (int, error) {
 	r.mu.Lock()
 	bytes, repeats := r.judge(relay, peer, after)
 	if !repeats || least <= freeRepeatBytes {

@@ -35,7 +35,9 @@ func (a *Allowance) Spend(elapsed time.Duration, moved int64) time.Duration {
 }
 
 // Earned is how long so many bytes may take on the slowest link.
-func Earned(bytes int64) time.Duration { return time.Duration(min(bytes, 1<<32)) * time.Second / slowestBytes }
+func Earned(bytes int64) time.Duration {
+	return time.Duration(min(bytes, 1<<32)) * time.Second / slowestBytes
+}
 
 type silenceKey struct{}
 

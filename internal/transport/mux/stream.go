@@ -17,10 +17,10 @@ import (
 
 // A stream is either end of one call. One goroutine may send while another receives.
 type stream struct {
-	conn   *conn
-	call   uint32
-	ctx    context.Context
-	end    context.CancelCauseFunc
+	conn *conn
+	call uint32
+	ctx  context.Context
+	end  context.CancelCauseFunc
 	// readable and writable have a value when a waiting Receive or Send should look again.
 	readable, writable chan struct{}
 

@@ -1,0 +1,47 @@
+# Slow links: silence in place of deadlines, and turns for repeated reads
+
+## One rule for transfers
+
+Every fixed deadline on a transfer was a least bandwidth in disguise, below which the same bytes were sent for ever. `mux.WithSilence`
+replaces them: a call fails when its connection has been silent for a time, or has fallen that far behind 4 KiB/s. It counts the whole
+connection's messages, since they are not split and a request waits behind the others. An uploader hears nothing while it sends, so the
+receiver sends receipts. They are pongs with a body, which the third release ignores and counts as life.
+
+A faulty node can keep a call alive by trickling. So where there is a choice of nodes, time still matters, but never ends the only
+transfer for good. A relay asks a second node after 30 s and keeps the first. A node that catches up, and a gateway, move on and double
+their wait.
+
+| Deadline | Now |
+|---|---|
+| A relay's read (30 s), and its stream's silence (5 s) | On silence. |
+| A relay's comparison of nodes (750 ms) | It does not leave a node whose connection moves. |
+| A request on its way to a node (a minute), and pings behind a large message | On silence, with receipts. |
+| A request while catching up (40 s) | On silence, with turns that double. |
+| A gateway's wait for a block (19 s at most) | It doubles up to hours. |
+| Surveys, heights, keys | Kept: their size is fixed. |
+
+## Who reads a backlog
+
+Relays see only cursors, and on a slow link a resting cursor looks like a dead carrier. Only the source sees that many read the same thing.
+
+| Option | Verdict |
+|---|---|
+| Let one relay read a route at a time, until its answer is written | Not built. A kernel or proxy takes megabytes at once, the destination's link may be the slow one, and a paused or lying relay would hold the route. |
+| Ration every repeated byte | Not built. A liar that reads ahead would hold the honest carrier to the ration. |
+| Ration the *start* of a repeat; a relay that keeps up is never held | Built. The longest unserved relay goes first, and a relay's reads are forgotten when it leaves. |
+
+The ration is for the node and not for each route, since 59 routes share one uplink after a partition. A takeover of a live route repeats
+nothing, because its segments were pushed and not read. To spare the destination's link, a relay that steps in earns its window. A carrier
+whose pushes overflow asks for heads alone until it is level, since pushes that it drops could take the whole link.
+
+The costs: a backlog's reads reach 4 MiB after three more round trips, a takeover of a route with over 512 KiB a block takes one or two
+more, and a successor to a carrier that hangs in the middle of a backlog waits 2 to 8 s for each repeat that is ahead of it.
+
+## Measured
+
+Through a proxy of 20 Mbit/s each way, with 30 MB of calls and as much of results saved during a cut. One run each, on a busy machine.
+
+| Relays | All settled after | Out of the cut ledger | Into it |
+|---|---|---|---|
+| 1 | 16 s | 30 MB | 30 MB |
+| 300 | 22 s | 33 MB | 50 MB |
