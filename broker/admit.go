@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -32,6 +33,8 @@ const (
 // is a store of the caller's which starts each block empty. Its keys there begin with "r/", "s/" or "n/".
 func (v *View) Admit(waiting Store, tx *Tx, now time.Time) error {
 	switch {
+	case v.Registry().Versions.Rules >= sizedAdmissionRules && v.Oversized(tx):
+		return ErrTooLarge
 	case tx.Batch != nil:
 		return v.admitBatch(waiting, tx.Batch)
 	case tx.Record != nil:
@@ -42,6 +45,22 @@ func (v *View) Admit(waiting Store, tx *Tx, now time.Time) error {
 		return v.admitProof(waiting, tx.Announcement.Ledger, tx, now)
 	}
 	return errors.New("the ledger does not take this kind of transaction")
+}
+
+// sizedAdmissionRules is the first version of the rules under which Admit refuses what is Oversized.
+const sizedAdmissionRules = 4
+
+// Oversized reports whether a peer's delivery or announcement is over the size in its terms, so that no block runs it.
+func (v *View) Oversized(tx *Tx) bool {
+	var peer *registry.Peer
+	size := len(tx.Raw)
+	switch {
+	case tx.Delivery != nil:
+		peer, size = v.settings.peers[tx.Delivery.Seal.Source], tx.Delivery.Size
+	case tx.Announcement != nil:
+		peer = v.settings.peers[tx.Announcement.Ledger]
+	}
+	return peer != nil && uint64(size) > peer.Accept.DeliveryBytes
 }
 
 func (v *View) admitBatch(waiting Store, batch *txn.Batch) error {

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/cosmos/x/ferry"
 )
 
 const (
@@ -171,7 +172,9 @@ func (s state) lastChainHeight() int64 {
 }
 
 func (s state) Get(ctx context.Context, key []byte) ([]byte, error) {
-	response, err := s.chain.node.Module.Value(link.At(ctx, s.lastChainHeight()), &modulev1.ValueRequest{Key: key})
+	// A contract's key may be longer than any request that the node takes.
+	request := &modulev1.ValueRequest{Key: ferry.ShortKey(key)}
+	response, err := s.chain.node.Module.Value(link.At(ctx, s.lastChainHeight()), request)
 	if err == nil && response.Height != s.height {
 		return nil, fmt.Errorf("asked for the state after block %d, the node gave that after block %d", s.height,
 			response.Height)

@@ -22,6 +22,11 @@ import (
 func (k *Keeper) WrapAnteHandler(inner sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		ctx, err := inner(ctx, tx, simulate)
+		// The SDK's proposer may leave out a transaction that a later one needs. The block then turns the later one
+		// down, whereas a vote against the block would be repeated in every round.
+		if ctx.ExecMode() == sdk.ExecModeProcessProposal {
+			return ctx, err
+		}
 		for _, msg := range tx.GetMsgs() {
 			if err != nil {
 				break
@@ -103,11 +108,8 @@ func (a *admission) submit(raw []byte) error {
 	if err := a.charge(stepsGas(a.params, tx)); err != nil {
 		return err
 	}
-	// The answer depends on the build, so it is for mempools and votes, and never for a block that is decided (R17).
-	if a.ctx.ExecMode() != sdk.ExecModeFinalize {
-		if err := a.keeper.broker(a.params).MayAccept(tx); err != nil {
-			return ErrInvalid.Wrap(err.Error())
-		}
+	if err := a.screen(tx); err != nil {
+		return ErrInvalid.Wrap(err.Error())
 	}
 	switch err := a.view.Admit(a.queue, tx, a.ctx.BlockTime()); {
 	case errors.Is(err, broker.ErrDuplicate):
@@ -125,6 +127,20 @@ func (a *admission) submit(raw []byte) error {
 	}
 	a.queue.push(list, raw)
 	return a.queue.reserve(a.params, tx.Steps(), len(raw))
+}
+
+// screen makes the checks that depend on this program. A decided block has only the one that all builds of an app
+// make alike (R17).
+func (a *admission) screen(tx *broker.Tx) error {
+	switch {
+	case !a.keeper.votes && broker.PlansUpgrade(tx):
+		return errors.New("the ledger takes no upgrade until the app uses Keeper.WrapProcessProposal")
+	case a.ctx.ExecMode() == sdk.ExecModeFinalize:
+		return nil
+	case a.view.Oversized(tx):
+		return broker.ErrTooLarge
+	}
+	return a.keeper.broker(a.params).MayAccept(tx)
 }
 
 func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {

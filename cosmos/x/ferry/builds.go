@@ -14,10 +14,12 @@ import (
 
 // WrapProcessProposal returns the app's vote on a block, after the module's. The module votes against an upgrade of
 // the ledger to versions that this program lacks. So one is planned only once a quorum can run it, and the
-// ledger's admin cannot stop the chain (R17). See journal/builds-that-differ.md.
+// ledger's admin cannot stop the chain (R17). An app that never calls this takes no upgrade.
+// See journal/builds-that-differ.md.
 func (k *Keeper) WrapProcessProposal(
 	decode sdk.TxDecoder, inner sdk.ProcessProposalHandler,
 ) sdk.ProcessProposalHandler {
+	k.votes = true
 	return func(ctx sdk.Context, proposal *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 		for _, encoded := range proposal.Txs {
 			// What does not decode fails alike on every build.

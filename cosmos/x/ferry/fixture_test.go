@@ -103,10 +103,11 @@ func (f *fixture) newApp() {
 // restart opens the chain's state with another build, which has no tester if execute is nil.
 func (f *fixture) restart(
 	contracts map[string]contract.Contract, execute func(sdk.Context, contract.Call) ([]byte, error),
+	options ...func(*baseapp.BaseApp),
 ) {
 	var err error
 	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: contracts}, log.NewNopLogger(), f.db,
-		baseapp.SetChainID(chainID))
+		append(options, baseapp.SetChainID(chainID))...)
 	must(f.T, err)
 	if execute != nil {
 		f.Ferry.Register("tester", ferry.Handlers{Execute: execute})

@@ -47,6 +47,8 @@ type Keeper struct {
 	config    Config
 	contracts map[string]contract.Contract
 	verifiers *broker.Verifiers
+	// votes is set while the app is being made, if its validators vote against upgrades that they lack.
+	votes bool
 	// parsed saves hashing a transaction again at each step from the mempool to the end of its block.
 	parsed *lru.Cache[parsedKey, *broker.Tx]
 

@@ -1,6 +1,7 @@
 package ferry
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,6 +14,23 @@ const (
 	pageSlots      = 64
 	maxInlineBytes = 160
 )
+
+const (
+	// maxKeyBytes is the longest of the broker's keys that the SDK's store takes, behind either prefix.
+	maxKeyBytes = 1<<17 - 1 - len(pagePrefix)
+	// hashedTag begins none of the broker's own keys.
+	hashedTag = '#'
+)
+
+// ShortKey returns the key under which the module keeps one of the broker's. That is the key itself, or its hash if the
+// SDK's store would panic at its length. A query may give either.
+func ShortKey(key []byte) []byte {
+	if len(key) <= maxKeyBytes {
+		return key
+	}
+	hash := sha256.Sum256(key)
+	return append([]byte{hashedTag}, hash[:]...)
+}
 
 // page has nil in each slot whose key is absent.
 type page [pageSlots][]byte
@@ -59,6 +77,7 @@ func (r brokerReader) Get(key []byte) []byte {
 	if len(key) == 0 {
 		return nil
 	}
+	key = ShortKey(key)
 	pageKey, slot := placeOf(key)
 	var listed page
 	listed.decode(r.store.Get(pageKey))
@@ -79,15 +98,16 @@ func newBrokerStore(s state) *brokerStore {
 }
 
 func (s *brokerStore) Get(key []byte) []byte {
+	key = ShortKey(key)
 	if value, found := s.written[string(key)]; found {
 		return value
 	}
 	return brokerReader{s.state}.Get(key)
 }
 
-func (s *brokerStore) Set(key, value []byte) { s.written[string(key)] = value }
+func (s *brokerStore) Set(key, value []byte) { s.written[string(ShortKey(key))] = value }
 
-func (s *brokerStore) Delete(key []byte) { s.written[string(key)] = nil }
+func (s *brokerStore) Delete(key []byte) { s.Set(key, nil) }
 
 // flush returns the former values of the leaves that it deleted. Its order does not matter, because the SDK
 // sorts a block's writes before they reach the tree.

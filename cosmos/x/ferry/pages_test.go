@@ -8,6 +8,7 @@ import (
 
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/store/v2/dbadapter"
+	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
 
 	"tidewater.example/ferry/internal/wire/kv"
 )
@@ -46,6 +47,25 @@ func TestPagesAreAMap(t *testing.T) {
 	defer left.Close()
 	if left.Valid() {
 		t.Errorf("the leaf %q is left", left.Key())
+	}
+}
+
+// Chains hold keys of up to the store's limit as they are, so only longer ones may be hashed.
+func TestOnlyKeysThatTheStoreRefusesAreHashed(t *testing.T) {
+	s := state{dbadapter.Store{DB: dbm.NewMemDB()}}
+	longest := bytes.Repeat([]byte{pageSlots}, storetypes.MaxKeyLength-len(pagePrefix))
+	longer, large := append(bytes.Clone(longest), 0), make([]byte, maxInlineBytes+1)
+	store := newBrokerStore(s)
+	store.Set(longest, []byte("as it is"))
+	store.Set(longer, large)
+	store.flush()
+	if page := s.Get(append([]byte(pagePrefix), longest...)); !bytes.HasSuffix(page, []byte("as it is")) {
+		t.Errorf("the page of the longest key is %q", page)
+	}
+	for _, key := range [][]byte{longer, ShortKey(longer)} {
+		if got := (brokerReader{s}).Get(key); !bytes.Equal(got, large) {
+			t.Errorf("by a key of %d bytes the value has %d", len(key), len(got))
+		}
 	}
 }
 
