@@ -37,13 +37,11 @@ func (s service) ReadRoute(
 	}
 	caller, _ := rpcserver.Caller(ctx)
 	relay := registry.Key(caller)
-	least, err := read(s, func(p reading) (*int, error) {
-		return new(leastRead(p, request.GetPeer(), request.GetAfter())), nil
-	})
+	wished, err := read(s, func(p reading) (*wish, error) { return wishOf(p, relay, request), nil })
 	if err != nil {
 		return nil, err
 	}
-	allowed, err := s.feed.readers.admit(ctx, relay, request.GetPeer(), request.GetAfter(), *least)
+	allowed, err := s.feed.readers.admit(ctx, *wished)
 	if err != nil {
 		return nil, err
 	}
@@ -73,16 +71,16 @@ func (s service) ReadRoute(
 	})
 }
 
-// leastRead is about the size of the smallest read after a segment.
-func leastRead(p reading, peer string, after uint64) (bytes int) {
-	for ; after < p.head(peer).GetSegment() && bytes < leastReadBytes; after++ {
-		segment, kept := p.Segment(peer, after+1)
+func wishOf(p reading, relay registry.Key, request *ledgerv1.ReadRouteRequest) *wish {
+	w := &wish{relay: relay, peer: request.GetPeer(), after: request.GetAfter()}
+	for number := w.after + 1; w.least < leastReadBytes; number++ {
+		segment, kept := p.Segment(w.peer, number)
 		if !kept {
 			break
 		}
-		bytes += len(segment.Body)
+		w.least, w.backlog = w.least+len(segment.Body), w.backlog || segment.Height+backlogBlocks <= p.height
 	}
-	return bytes
+	return w
 }
 
 // rebuild makes one envelope of the segments that follow after, up to last and to piece bytes at most, and says how

@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -20,6 +22,10 @@ const (
 	// repeatBytes a second are spent on repeats, over all routes. One of up to freeRepeatBytes never waits.
 	repeatBytes     = 64 << 10
 	freeRepeatBytes = 16 << 10
+	// One from a backlog first rests, in case the cursor moves and its relay gives it up. Each that is not given up
+	// doubles the route's rest. A backlog starts at a segment that is backlogBlocks old.
+	firstRest, longestRest = time.Second, 8 * time.Second
+	backlogBlocks          = 8
 	// A read is forgotten after readMemory, or when its relay leaves.
 	readMemory = 2 * time.Minute
 )
@@ -27,13 +33,28 @@ const (
 // routeReaders is who has lately read the outgoing routes. The zero value is ready.
 type routeReaders struct {
 	mu      sync.Mutex
-	byRoute map[string]map[registry.Key]lastRead
+	byRoute map[string]*routeReads
 	// waiting are the repeats that have not been let in. Another may be while timer is nil.
 	waiting []*repeat
 	timer   *time.Timer
 	// admitted has the serial of each relay's last repeat, so that no few of them can keep the others out.
 	admitted map[registry.Key]uint64
 	serial   uint64
+}
+
+type routeReads struct {
+	last map[registry.Key]lastRead
+	rest time.Duration
+}
+
+// A wish is a read that a relay has asked for.
+type wish struct {
+	relay registry.Key
+	peer  string
+	after uint64
+	// least is the fewest bytes that it would bring.
+	least   int
+	backlog bool
 }
 
 type lastRead struct {
@@ -48,17 +69,23 @@ type repeat struct {
 	in    chan struct{}
 }
 
-// admit returns how many bytes a read may bring, once it may go ahead. least is the fewest that it would.
-func (r *routeReaders) admit(
-	ctx context.Context, relay registry.Key, peer string, after uint64, least int,
-) (int, error) {
+// admit returns how many bytes a read may bring, once it may go ahead.
+func (r *routeReaders) admit(ctx context.Context, w wish) (int, error) {
 	r.mu.Lock()
-	bytes, repeats := r.judge(relay, peer, after)
-	if !repeats || least <= freeRepeatBytes {
-		r.mu.Unlock()
+	route := r.byRoute[w.peer]
+	bytes, rest := route.judge(w)
+	r.mu.Unlock()
+	if rest == 0 || w.least <= freeRepeatBytes {
 		return bytes, nil
 	}
-	waiter := &repeat{relay, least, make(chan struct{})}
+	if w.backlog && !wake.Sleep(ctx, rest) {
+		return 0, ctx.Err()
+	}
+	waiter := &repeat{w.relay, w.least, make(chan struct{})}
+	r.mu.Lock()
+	if w.backlog {
+		route.rest = min(2*route.rest, longestRest)
+	}
 	r.waiting = append(r.waiting, waiter)
 	r.letIn()
 	r.mu.Unlock()
@@ -73,28 +100,29 @@ func (r *routeReaders) admit(
 	}
 }
 
-// judge never holds back a relay that has kept up with the route, whoever else has read ahead of it.
-func (r *routeReaders) judge(relay registry.Key, peer string, after uint64) (bytes int, repeats bool) {
-	reads := r.byRoute[peer]
-	for key, read := range reads {
-		if time.Since(read.at) > readMemory {
-			delete(reads, key)
-		} else if after < read.through {
-			repeats = true
-		}
+// judge returns no rest unless the read may be a repeat. Any other reader makes it one, since the carrier may be at
+// another node. A relay that has kept up with the route is never held back, whoever else has read it.
+func (route *routeReads) judge(w wish) (bytes int, rest time.Duration) {
+	if route == nil {
+		return firstReadBytes, 0
 	}
-	own, known := reads[relay]
-	switch took := time.Since(own.at); {
-	case known && after <= own.through && took < quickRead:
-		return min(2*own.bytes, readBytes), false
-	case known && after <= own.through && took > slowRead:
-		return max(own.bytes/2, leastReadBytes), false
-	case known && after <= own.through:
-		return own.bytes, false
-	case repeats:
-		return leastReadBytes, true
+	maps.DeleteFunc(route.last, func(_ registry.Key, read lastRead) bool { return time.Since(read.at) > readMemory })
+	own, known := route.last[w.relay]
+	keptUp, took := known && w.after <= own.through, time.Since(own.at)
+	switch {
+	case keptUp && took < quickRead:
+		return min(2*own.bytes, readBytes), 0
+	case keptUp && took > slowRead:
+		return max(own.bytes/2, leastReadBytes), 0
+	case keptUp:
+		return own.bytes, 0
+	case len(route.last) == 0:
+		route.rest = firstRest
+		return firstReadBytes, 0
+	case len(route.last) == 1 && known && !w.backlog:
+		return firstReadBytes, 0
 	}
-	return firstReadBytes, false
+	return leastReadBytes, route.rest
 }
 
 // letIn needs the lock.
@@ -129,19 +157,19 @@ func (r *routeReaders) served(relay registry.Key, peer string, through uint64, b
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byRoute == nil {
-		r.byRoute = map[string]map[registry.Key]lastRead{}
+		r.byRoute = map[string]*routeReads{}
 	}
 	if r.byRoute[peer] == nil {
-		r.byRoute[peer] = map[registry.Key]lastRead{}
+		r.byRoute[peer] = &routeReads{last: map[registry.Key]lastRead{}, rest: firstRest}
 	}
-	r.byRoute[peer][relay] = lastRead{through, bytes, time.Now()}
+	r.byRoute[peer].last[relay] = lastRead{through, bytes, time.Now()}
 }
 
 // leave forgets a relay's reads, so that its successor repeats nothing.
 func (r *routeReaders) leave(relay registry.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, reads := range r.byRoute {
-		delete(reads, relay)
+	for _, route := range r.byRoute {
+		delete(route.last, relay)
 	}
 }

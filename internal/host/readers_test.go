@@ -15,7 +15,7 @@ import (
 // readAfter makes a read of one segment, and returns how much it was allowed.
 func (r *routeReaders) readAfter(ctx context.Context, relay int, after uint64) int {
 	key := registry.Key{byte(relay), byte(relay >> 8)}
-	allowed, err := r.admit(ctx, key, "peer", after, leastReadBytes)
+	allowed, err := r.admit(ctx, wish{key, "peer", after, leastReadBytes, true})
 	if err == nil {
 		r.served(key, "peer", after+1, allowed)
 	}
@@ -24,7 +24,7 @@ func (r *routeReaders) readAfter(ctx context.Context, relay int, after uint64) i
 
 func TestAFleetThatRepeatsAReadTakesLittleOfTheLink_R16(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds = 21
+		const seconds = 22
 		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 		defer cancel()
 		var (
@@ -61,11 +61,29 @@ func TestARelayThatReadsAndNeverDeliversKeepsNoOtherOut_R16(t *testing.T) {
 		for after := range uint64(100) {
 			readers.readAfter(ctx, 2, after)
 		}
-		if took := time.Since(began); took > 2*time.Second {
+		if took := time.Since(began); took > 3*time.Second {
 			t.Errorf("the honest relay waited for %v", took)
 		}
 		cancel()
 		liar.Wait()
+	})
+}
+
+// The carrier is at another node, and moves the cursor every 5 s, at which the others give their reads up.
+func TestANodeLearnsThatABacklogIsBeingCarriedElsewhere_R16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readers routeReaders
+		served := 0
+		for move := range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			if readers.readAfter(ctx, move, uint64(2*move)) > 0 {
+				served++
+			}
+			cancel()
+		}
+		if served != 4 {
+			t.Errorf("it served %d reads", served)
+		}
 	})
 }
 
