@@ -30,18 +30,23 @@ Relays see only cursors, and on a slow link a resting cursor looks like a dead c
 | Ration every repeated byte | Not built. A liar that reads ahead would hold the honest carrier to the ration. |
 | Ration the *start* of a repeat; a relay that keeps up is never held | Built. The longest unserved relay goes first, and a relay's reads are forgotten when it leaves. |
 
+That was not enough on CometBFT: each node served its own ration, and took a relay for the only reader when the carrier was at another.
+So a repeat of a backlog also rests for 1 to 8 s, in which its relay gives it up if the cursor moves.
+
 The ration is for the node and not for each route, since 59 routes share one uplink after a partition. A takeover of a live route repeats
 nothing, because its segments were pushed and not read. To spare the destination's link, a relay that steps in earns its window. A carrier
 whose pushes overflow asks for heads alone until it is level, since pushes that it drops could take the whole link.
 
 The costs: a backlog's reads reach 4 MiB after three more round trips, a takeover of a route with over 512 KiB a block takes one or two
-more, and a successor to a carrier that hangs in the middle of a backlog waits 2 to 8 s for each repeat that is ahead of it.
+more, and a successor to a carrier that hangs in the middle of a backlog rests up to 8 s, and waits 2 to 8 s for each repeat that is ahead of it.
 
 ## Measured
 
 Through a proxy of 20 Mbit/s each way, with 30 MB of calls and as much of results saved during a cut. One run each, on a busy machine.
 
-| Relays | All settled after | Out of the cut ledger | Into it |
-|---|---|---|---|
-| 1 | 16 s | 30 MB | 30 MB |
-| 300 | 22 s | 33 MB | 50 MB |
+| Relays | Ledgers | All settled after | Out of the cut ledger | Into it |
+|---|---|---|---|---|
+| 1 | simulated | 16 s | 30 MB | 30 MB |
+| 300 | simulated | 29 s | 31 MB | 31 MB |
+| 300 | four CometBFT nodes | 31 s | 46 MB | 67 MB |
+| 300, before repeats rested | four CometBFT nodes | 58 s | 143 MB | 34 MB |
