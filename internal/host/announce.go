@@ -7,11 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
@@ -125,12 +124,14 @@ func (h *Host) proveClaim(p *Publication, height uint64, topic route.Topic) ([]b
 
 // admitAnnouncement takes a peer's key from a relay. Nothing answers it: a peer refuses what is
 // encrypted to its old key, and the relay then brings the announcement again.
-func (h *Host) admitAnnouncement(raw []byte) error {
-	if len(raw) == 0 || raw[0] != route.AnnouncementTag {
-		return connect.NewError(connect.CodeInvalidArgument, "that is not the announcement of a key")
+//
+// A bad one is only counted. It may be a third ledger's, and the relay's stream has other routes to carry.
+func (h *Host) admitAnnouncement(raw []byte) {
+	admission := mempool.Invalid
+	if len(raw) > 0 && raw[0] == route.AnnouncementTag {
+		admission = h.admit(raw, origin{client: true}).Admission
 	}
-	h.counts.announcements[h.admit(raw, origin{client: true}).Admission].Add(1)
-	return nil
+	h.counts.announcements[admission].Add(1)
 }
 
 // Kept returns the statements and attestation of a block with a rotation or a new encryption key, even after

@@ -31,9 +31,7 @@ func (s service) ReadRoute(
 	ctx context.Context, request *ledgerv1.ReadRouteRequest,
 ) (*ledgerv1.ReadRouteResponse, error) {
 	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
-		if err := s.admitAnnouncement(announcement); err != nil {
-			return nil, err
-		}
+		s.admitAnnouncement(announcement)
 	}
 	caller, _ := rpcserver.Caller(ctx)
 	relay := registry.Key(caller)

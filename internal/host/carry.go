@@ -117,9 +117,7 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 		return err
 	}
 	for _, raw := range request.GetAnnouncements() {
-		if err := c.admitAnnouncement(raw); err != nil {
-			return err
-		}
+		c.admitAnnouncement(raw)
 	}
 	if err := c.watch(request.GetOutgoing(), c.outgoing, c.feed.watch); err != nil {
 		return err

@@ -77,7 +77,7 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 	}
 	t.relay.metrics.fetches.Inc()
 	response, err := t.source.client.ReadRoute(mux.WithSilence(ctx, fetchSilence), &ledgerv1.ReadRouteRequest{
-		Peer: t.destination.name, After: after, Announcement: t.destination.stream.Load().announcement(),
+		Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),
 	})
 	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		t.source.client.Move()

@@ -37,8 +37,9 @@ type link struct {
 	stream  atomic.Pointer[stream]
 	fetches chan struct{}
 	// tried is closed when the first stream has been answered or has failed.
-	tried chan struct{}
-	delay delay
+	tried     chan struct{}
+	delay     delay
+	announced announced
 	// watched says that the ledger is the source of a route for which the relay is owner or standby.
 	watched atomic.Bool
 	// mayDoubtAt is when the nodes may next be compared.
@@ -157,11 +158,14 @@ func (l *link) serve(reached func()) error {
 			}
 			return err
 		}
-		echo := time.Duration(response.GetEcho())
-		s.heard(echo)
-		s.learnTimetable(response)
-		if now := l.relay.now(); echo > 0 && echo <= now {
+		if echo, now := time.Duration(response.GetEcho()), l.relay.now(); s.heard(echo) {
+			s.learnTimetable(response)
 			l.delay.set(now, now-echo-s.shortestTrip())
+		}
+		// It is before the stream counts as open, so that a route does not offer the last one first.
+		if err := l.hearAnnouncement(response.GetAnnouncement()); err != nil {
+			l.client.Shun()
+			return err
 		}
 		if l.stream.Load() == nil {
 			greeting.Stop()
@@ -169,7 +173,6 @@ func (l *link) serve(reached func()) error {
 			reached()
 			l.setStream(s)
 		}
-		l.hearAnnouncement(s, response.GetAnnouncement())
 		l.dispatch(response)
 	}
 }

@@ -12,6 +12,8 @@ const (
 	restFactor = 8
 	// noise is a change of the round trip too small to matter to a standby's wait.
 	noise = 5 * time.Millisecond
+	// maxRoundTrip bounds what a node that answers late can add to the waits, those of its own audit among them.
+	maxRoundTrip = 2 * time.Second
 )
 
 // roundTripClock estimates a link's round trip from echoes. It believes a
@@ -39,6 +41,7 @@ func (c *roundTripClock) sample(now, measured time.Duration) time.Duration {
 		// The cap keeps one pause of either process from lengthening every wait.
 		c.estimate += min(change, c.estimate+4*noise) / 4
 	}
+	c.estimate = min(c.estimate, maxRoundTrip)
 	return c.estimate
 }
 

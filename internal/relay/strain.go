@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -19,8 +20,8 @@ const (
 )
 
 // strain is how late most ledgers are answering this relay. When machines are starved everything is late, and
-// every retry, takeover and new connection takes their CPU from the work that is waited for. So all the relay's
-// waits grow by the strain. It is that of a quarter of the links, so no few ledgers can raise it.
+// every retry, takeover and new connection takes their CPU from the work that is waited for. So the relay's
+// waits for late links grow by the strain. It is that of a quarter of the links, so no few ledgers can raise it.
 // See journal/relays-on-nodes.md.
 type strain struct{ value, measuredAt atomic.Int64 }
 
@@ -50,6 +51,26 @@ func (r *relay) strained(now time.Duration) time.Duration {
 		}
 	}
 	return time.Duration(r.strain.value.Load())
+}
+
+// strainOn is the part of the strain that a route's own links bear out, so that slow ledgers delay no other route.
+func (r *relay) strainOn(now time.Duration, e ends) time.Duration {
+	strain := r.strained(now)
+	if strain == 0 {
+		return 0
+	}
+	return min(strain, e.delay(now))
+}
+
+func (e ends) delay(now time.Duration) time.Duration {
+	return max(e.source.delay.faded(now), e.destination.delay.faded(now))
+}
+
+// prompt returns the view without its late links.
+func (v *view) prompt(now time.Duration) *view {
+	links := maps.Clone(v.links)
+	maps.DeleteFunc(links, func(_ string, l *link) bool { return l.delay.faded(now) >= leastStrain })
+	return &view{v.roster, v.place, links}
 }
 
 // strainOf takes the delays of those links that have been late.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -63,9 +64,7 @@ type stream struct {
 	wake  chan struct{}
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
-	// announced is the ledger's last announcement of its encryption key.
-	announced atomic.Pointer[[]byte]
-	reading   atomic.Pointer[reading]
+	reading  atomic.Pointer[reading]
 
 	mu sync.Mutex
 	// Only the last interest in each peer matters, which bounds these.
@@ -79,8 +78,8 @@ type stream struct {
 	// counted is what moved said when it last added to giveUpAt.
 	counted int64
 	// asked is the last echo sent, and echoed the last that came back.
-	asked, echoed time.Duration
-	clock         roundTripClock
+	firstAsked, asked, echoed time.Duration
+	clock                     roundTripClock
 }
 
 func newStream(
@@ -161,18 +160,21 @@ func (s *stream) queued(bytes int) {
 	wake.Raise(s.wake)
 }
 
-// heard notes a response, and the time at which the request that it echoes was sent.
-func (s *stream) heard(echo time.Duration) {
+// heard notes a response, and the time at which the request that it echoes was sent. It reports whether that can be
+// true: no request was sent before the stream's first or after its last, and echoes come in order.
+func (s *stream) heard(echo time.Duration) (echoed bool) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.giveUpAt = 0
-	if echo > 0 && echo <= now {
+	echoed = echo > s.echoed && s.firstAsked <= echo && echo <= s.asked
+	if echoed {
 		s.echoed = echo
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
 	} else if s.clock.due(now) {
 		s.queued(0)
 	}
+	return echoed
 }
 
 // settled reports that the ledger has dealt with every offer, by its own word.
@@ -226,7 +228,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	}
 	if asking {
 		s.asking, s.asked = false, s.now()
-		request.Echo = uint64(s.asked)
+		s.firstAsked, request.Echo = cmp.Or(s.firstAsked, s.asked), uint64(s.asked)
 	}
 	count, bytes, last := 0, 0, announcementOffer
 	for ; count < len(s.offers) && count < requestOffers && bytes < requestBytes &&

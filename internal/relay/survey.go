@@ -12,7 +12,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
 
@@ -21,8 +20,6 @@ const (
 	surveyTimeout = 3 * time.Second
 	// A hurried round comes within hurryWithin, and at most once in a period.
 	hurryWithin = time.Second
-	// maxLateness bounds what slow surveys add to the grace.
-	maxLateness = 500 * time.Millisecond
 	// maxNap is how late a change of the roster may reach the schedule.
 	maxNap = 10 * time.Second
 )
@@ -37,8 +34,13 @@ func (r *relay) sweepForEver(ctx context.Context) {
 		now := r.now()
 		hurriedAt = 0
 		prompts.Swept(now)
-		if v := r.view.Load(); v.place >= 0 && now >= sweptAt+sweepStrains*r.strained(now) {
+		v := r.view.Load()
+		if now >= sweptAt+sweepStrains*r.strained(now) {
 			sweptAt = now
+		} else if v = v.prompt(now); len(v.links) < 2 {
+			return
+		}
+		if v.place >= 0 {
 			r.workers.Go(func() { r.sweep(ctx, v) })
 		}
 	}
@@ -154,50 +156,6 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 		}
 	}
 	rechecks.Wait()
-}
-
-// recheck adopts the routes whose cursors rest through every watcher's turn.
-func (r *relay) recheck(ctx context.Context, v *view, destination *link, queue <-chan *sweep.Lag) {
-	began := r.now()
-	for first := range queue {
-		batch := []*sweep.Lag{first}
-		for len(queue) > 0 {
-			batch = append(batch, <-queue)
-		}
-		batch, grace := r.overdue(v, destination, batch, began)
-		if len(batch) == 0 {
-			continue
-		}
-		// On an overloaded machine the surveys are late, and so is every owner.
-		if late := min(r.now()-began, maxLateness); !wake.Sleep(ctx, grace+2*late) {
-			return
-		}
-		survey, _, ok := destination.survey()
-		for _, lag := range batch {
-			if ok && lag.Neglected(survey) {
-				r.adopt(ends{v.links[lag.Source], destination}, lag.Head)
-			}
-		}
-	}
-}
-
-// overdue returns the lags that are worth a second survey, and how long their watchers have yet to act. One whose
-// delivery may still have been held or on its way when the round began is left to a later round.
-func (r *relay) overdue(
-	v *view, destination *link, lags []*sweep.Lag, began time.Duration,
-) (overdue []*sweep.Lag, grace time.Duration) {
-	now, timetable := r.now(), destination.stream.Load().timetable()
-	for _, lag := range lags {
-		source := v.links[lag.Source]
-		way := source.roundTrip() + source.spread() + destination.roundTrip() + destination.spread()
-		wait := max(decide.Wait(way, 0), r.allowance(now)) + decide.WaitStrains*r.strained(now)
-		age := lag.Age(source.stream.Load().timetable().Interval)
-		if age > 0 && decide.Due(timetable, began-age, wait, 1) > began {
-			continue
-		}
-		overdue, grace = append(overdue, lag), max(grace, wait, decide.Due(timetable, now-age, wait, sweep.Waits)-now)
-	}
-	return overdue, grace
 }
 
 func (r *relay) adopt(e ends, head uint64) {

@@ -29,7 +29,7 @@ func TestR16ASweepLeavesWhatMayStillBeHeld(t *testing.T) {
 		{sweep.Lag{Head: 1}, true},
 	} {
 		test.lag.Source = "a"
-		if overdue, _ := r.overdue(v, end, []*sweep.Lag{&test.lag}, 0); (len(overdue) == 1) != test.overdue {
+		if overdue, _ := r.overdue(v, end, &test.lag, 0); overdue != test.overdue {
 			t.Errorf("%+v is overdue: %v", test.lag, !test.overdue)
 		}
 	}

@@ -24,7 +24,7 @@ type reading struct {
 // learnTimetable keeps the reading that is likely to be the most exact. Only the stream's receiver calls it.
 func (s *stream) learnTimetable(response *ledgerv1.CarryResponse) {
 	sent, now, cuts := time.Duration(response.GetEcho()), s.now(), response.GetCutsInUs()
-	if sent <= 0 || sent > now || len(cuts) == 0 {
+	if len(cuts) == 0 {
 		return
 	}
 	next := reading{at: now, trip: now - sent}

@@ -10,12 +10,14 @@ import (
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
 	// complaintInterval spaces the warnings about one route.
 	complaintInterval = time.Minute
+	maxEnvelopeBytes  = limit.DeliveryBytes + limit.ProofBytes
 )
 
 // A track is the relay's part in one route. It has no goroutine: whichever
@@ -97,7 +99,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	t.core.SetTimetable(t.to.timetable())
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
-	t.core.SetStrain(t.relay.strained(now))
+	t.core.SetStrain(t.relay.strainOn(now, t.ends))
 	if t.core.Status().Leaning {
 		t.told.unevenAt = 0 // it is told no cursor
 	}
@@ -141,7 +143,8 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.UnwatchDestination {
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
 	}
-	if fx.Late > 0 {
+	// A route whose own links are slow says nothing of the machines that carry the others.
+	if fx.Late > 0 && t.ends.delay(now) < leastStrain {
 		t.relay.observe(now, fx.Late)
 	}
 	if fx.DoubtSource {
@@ -189,6 +192,10 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 // verify checks a delivery's seal, and returns its head. Only the destination can see whether the segments hash to
 // that, and whether they start at its own link, which it must judge in order to freeze a peer that forks (R15).
 func (t *track) verify(parcel decide.Parcel) (route.Cursor, error) {
+	// A request that is over a destination's bound would end the stream that other routes share.
+	if len(parcel.Bytes) > maxEnvelopeBytes {
+		return route.Cursor{}, errors.New("delivery is larger than any terms allow")
+	}
 	delivery, err := envelope.Decode(parcel.Bytes)
 	if err != nil {
 		return route.Cursor{}, err

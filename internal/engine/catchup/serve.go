@@ -113,15 +113,21 @@ func (s service) ReadHistory(
 		return nil, coded(err)
 	}
 	response, digest := &catchupv1.ReadHistoryResponse{Root: root.Encode()}, newHistoryDigest(root.Encode())
-	for height, size := first, 0; height <= last && size < s.config.batchBytes; height++ {
+	// A digest is asked for what another node gave in one batch, with attestations that may have been shorter.
+	batch := s.config.batchBytes
+	if request.GetDigestOnly() {
+		batch *= 2
+	}
+	for height, size := first, 0; height <= last && size < batch; height++ {
 		record, err := s.store.Block(height)
 		if err != nil {
 			return nil, coded(err)
 		}
+		size += proto.Size(record)
 		if request.GetDigestOnly() {
 			digest.add(record)
 		} else {
-			response.Records, size = append(response.Records, record), size+proto.Size(record)
+			response.Records = append(response.Records, record)
 		}
 	}
 	if request.GetDigestOnly() {

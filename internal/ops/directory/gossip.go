@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -62,7 +64,8 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 		}
 		if ours := f.current.Record(theirs.Name); theirs.Follows(ours) == nil && theirs.Verify() == nil {
 			f.heard[theirs.Name], learned = theirs, true
-		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < limit.RecordOffers {
+		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < limit.RecordOffers &&
+			proto.Size(offer)+2*limit.RecordBytes <= limit.ExchangeBytes {
 			offer.Offers = append(offer.Offers, ours.Encode())
 		}
 	}

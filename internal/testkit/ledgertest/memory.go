@@ -108,7 +108,8 @@ func (m *Memory) Start() {
 	m.Host.Register(services)
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
-	go func() { served <- rpcserver.Serve(ctx, listener, services, rpcserver.ServerConfig{Key: m.key}) }()
+	serving := rpcserver.ServerConfig{Key: m.key, Claim: m.Host.Claim}
+	go func() { served <- rpcserver.Serve(ctx, listener, services, serving) }()
 	m.stop = sync.OnceFunc(func() {
 		cancel()
 		err := <-served

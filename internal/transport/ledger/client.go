@@ -31,6 +31,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -134,6 +135,7 @@ func Dial(config Config) (*Client, error) {
 		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping, Unprobed: config.Unprobed,
+			AnswerBytes: answerBytes,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
@@ -151,6 +153,16 @@ func Dial(config Config) (*Client, error) {
 		c.watcher.Go(c.approach)
 	}
 	return c, nil
+}
+
+// answerBytes bounds what a relay takes from a node, which any member's record may list. A list of numbers takes eight
+// times its bytes once decoded, and all of a ledger's nodes may be asked at once.
+var answerBytes = map[string]int{
+	ledgerv1connect.LedgerServiceInfoProcedure: 4 << 10,
+	// This has room for a brief of a thousand peers.
+	ledgerv1connect.LedgerServiceSurveyProcedure:    128 << 10,
+	ledgerv1connect.LedgerServiceCarryProcedure:     limit.DeliveryBytes,
+	ledgerv1connect.LedgerServiceReadRouteProcedure: 2 * limit.DeliveryBytes,
 }
 
 // entryNodes is how many of a ledger's nodes its clients start with, unless it takes more to include a sound one.

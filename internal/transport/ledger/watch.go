@@ -70,8 +70,21 @@ func (c *Client) probe(ctx context.Context, enough int) (heights []int64) {
 
 // SurveyAll returns the brief survey of each node that answers in time. What Witnesses of them say, a sound one says.
 func (c *Client) SurveyAll(ctx context.Context) []*ledgerv1.SurveyResponse {
-	surveys := poll(ctx, c, c.quorum, service.Survey, &ledgerv1.SurveyRequest{Brief: true})
+	surveys := poll(ctx, c, c.quorum, briefOnly, &ledgerv1.SurveyRequest{Brief: true})
 	return slices.DeleteFunc(surveys, func(survey *ledgerv1.SurveyResponse) bool { return survey == nil })
+}
+
+// briefOnly keeps nothing that is much larger in memory than it was on the link.
+func briefOnly(node service, ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+	response, err := node.Survey(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	brief := response.GetBrief()
+	if len(brief.GetHeadAgesMs()) > len(brief.GetHeads()) {
+		return nil, errors.New("the survey has more ages than heads")
+	}
+	return &ledgerv1.SurveyResponse{Brief: brief, Height: response.GetHeight()}, nil
 }
 
 // poll returns each node's answer, or nil. Once enough have answered, the rest have only as long again.

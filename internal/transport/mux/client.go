@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -111,6 +112,7 @@ func (t *Transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 		c.lastCall++
 	}
 	s := &clientStream{stream: c.newStream(ctx, c.lastCall), spec: spec}
+	s.limit = cmp.Or(t.config.AnswerBytes[spec.Procedure], s.limit)
 	c.queue(s.call, kindOpen, []byte(spec.Procedure))
 	s.unwatch = context.AfterFunc(s.ctx, s.leave)
 	if silence, bounded := ctx.Value(silenceKey{}).(time.Duration); bounded {

@@ -47,6 +47,9 @@ type conn struct {
 	// out is the frames that wait for the socket, or nil. room is closed when the writer takes them.
 	out  []byte
 	room chan struct{}
+	// answered are the calls whose ends are in out, and chatter is the part of it that belongs to no call.
+	answered []*stream
+	chatter  int
 	// mayDoze says that the peer has had a patient message, and urgent that out has something else.
 	mayDoze, urgent bool
 }
@@ -134,6 +137,13 @@ func (c *conn) queue(call uint32, k kind, body []byte) {
 	c.urgent = true
 }
 
+// chat queues a frame that no call is charged for, under the lock.
+func (c *conn) chat(call uint32, k kind, body []byte) {
+	c.queue(call, k, body)
+	c.chatter += headerBytes + len(body)
+	c.flush()
+}
+
 func (c *conn) flush() { wake.Raise(c.queued) }
 
 func (c *conn) send(call uint32, k kind, body []byte) {
@@ -145,7 +155,7 @@ func (c *conn) send(call uint32, k kind, body []byte) {
 
 // crowded returns, under the lock, nil if the queue has room, and otherwise what to wait for.
 func (c *conn) crowded() <-chan struct{} {
-	if len(c.out) < queueBytes {
+	if len(c.out) < queueBytes && c.chatter < chatterBytes {
 		return nil
 	}
 	if c.room == nil {
@@ -163,11 +173,11 @@ func (c *conn) write() error {
 		case <-c.queued:
 		}
 		c.mu.Lock()
-		out, padded := c.out, c.mayDoze && c.urgent
+		out, answered, padded := c.out, c.answered, c.mayDoze && c.urgent
 		if c.room != nil {
 			close(c.room)
 		}
-		c.out, c.room, c.urgent = nil, nil, false
+		c.out, c.room, c.urgent, c.answered, c.chatter = nil, nil, false, nil, 0
 		c.mu.Unlock()
 		if out == nil {
 			continue
@@ -177,10 +187,17 @@ func (c *conn) write() error {
 		if padded {
 			write = c.writePadded
 		}
-		if _, err := write(out); err != nil {
+		_, err := write(out)
+		if unuse(answered); err != nil {
 			return err
 		}
 		pool.Put(out)
+	}
+}
+
+func unuse(streams []*stream) {
+	for _, s := range streams {
+		s.unuse()
 	}
 }
 
@@ -205,10 +222,8 @@ func (c *conn) read() error {
 		switch {
 		case h.kind != kindMessage && h.length > maxTextBytes+1:
 			err = errProtocol
-		case int64(h.length) > int64(c.config.MaxMessageBytes) && h.kind == kindMessage:
-			_, err = io.CopyN(io.Discard, bodyReader{c}, int64(h.length))
 		case h.kind == kindMessage:
-			body, err = readBody(bodyReader{c}, int(h.length))
+			body, err = c.readMessage(h)
 		default:
 			body, err = readBody(c, int(h.length))
 		}
@@ -225,6 +240,25 @@ func (c *conn) read() error {
 			runtime.Gosched()
 		}
 	}
+}
+
+// readMessage keeps nothing of a message that is over its call's bound, or whose call is over.
+func (c *conn) readMessage(h header) (body []byte, err error) {
+	c.mu.Lock()
+	s := c.streams[h.call]
+	if s != nil {
+		s.users.Add(1)
+		defer s.unuse()
+	}
+	c.mu.Unlock()
+	if c.accept != nil && h.length > maxTextBytes {
+		defer c.whileMoving(requestWait, func() { c.fail(errStalled) })()
+	}
+	if s == nil || int64(h.length) > int64(s.limit) {
+		_, err = io.CopyN(io.Discard, bodyReader{c}, int64(h.length))
+		return nil, err
+	}
+	return readBody(bodyReader{c}, int(h.length))
 }
 
 func (c *conn) dispatch(h header, body []byte) error {
@@ -245,8 +279,7 @@ func (c *conn) dispatch(h header, body []byte) error {
 	case h.kind == kindPing:
 		// With a crowded queue the peer is about to hear plenty.
 		if c.crowded() == nil {
-			c.queue(0, kindPong, nil)
-			c.flush()
+			c.chat(0, kindPong, nil)
 		}
 	case h.kind == kindPong && len(body) == 4 && !server:
 		c.moved.Add(int64(binary.BigEndian.Uint32(body)))

@@ -31,6 +31,8 @@ const Protocol = "ferry/1"
 type Config struct {
 	// MaxMessageBytes bounds each message that this end receives.
 	MaxMessageBytes int
+	// AnswerBytes has a client's lower bounds, by procedure.
+	AnswerBytes map[string]int
 	// Decode decodes each of them, and keeps nothing of encoded.
 	Decode func(encoded []byte, message proto.Message) error
 	// Ping is the silence after which the peer is probed, and PingTimeout how long it then has.
@@ -44,6 +46,8 @@ const (
 	messageCharge = 64
 	// queueBytes may wait for the socket before senders wait too.
 	queueBytes = 8 << 20
+	// chatterBytes of pongs and refusals, for which no caller is charged, may wait before the reader does too.
+	chatterBytes = 16 << 10
 	// leastBufferBytes holds a small call's frames. From largeBytes on, a message is worth a turn of the scheduler.
 	leastBufferBytes = 1 << 10
 	largeBytes       = 64 << 10

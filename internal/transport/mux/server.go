@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -20,8 +21,9 @@ type Server struct {
 	Config
 	Services *connect.Server
 	Logger   *slog.Logger
-	// Hold, if set, is called with each call's context, and its result when the call is over.
-	Hold func(context.Context) (release func())
+	// Admit, if set, is asked before any of a call is read, and must not block. It may lower the bound on the call's
+	// messages. refund is called once the call holds no more memory, which is after its answer has been written.
+	Admit func(procedure string) (requestBytes int, refund func(), refusal error)
 }
 
 // Serve answers calls on a socket until it fails or ctx ends, which every handler's context derives
@@ -30,19 +32,31 @@ func (server *Server) Serve(ctx context.Context, socket net.Conn) {
 	c := newConn(ctx, socket, server.Config)
 	var handlers sync.WaitGroup
 	c.accept = func(call uint32, procedure string) error {
-		if len(c.streams) >= maxCalls {
-			c.queue(call, kindEnd,
-				encodeStatus(connect.Errorf(connect.CodeUnavailable,
-					"%d calls are already running on this connection", maxCalls)))
-			c.flush()
+		limit, refund, refusal := server.admit(len(c.streams), procedure)
+		if refusal != nil {
+			c.chat(call, kindEnd, encodeStatus(refusal))
 			return nil
 		}
 		s := c.newStream(c.ctx, call)
+		s.limit, s.refund = min(cmp.Or(limit, s.limit), s.limit), refund
+		s.users.Store(1)
 		handlers.Go(func() { server.handle(s, procedure) })
 		return nil
 	}
 	c.run()
 	handlers.Wait()
+	unuse(c.answered)
+}
+
+func (server *Server) admit(running int, procedure string) (requestBytes int, refund func(), refusal error) {
+	switch {
+	case running >= maxCalls:
+		return 0, nil, connect.Errorf(connect.CodeUnavailable, "%d calls are already running on this connection",
+			maxCalls)
+	case server.Admit == nil:
+		return 0, nil, nil
+	}
+	return server.Admit(procedure)
 }
 
 func (server *Server) handle(s *stream, procedure string) {
@@ -57,12 +71,10 @@ func (server *Server) handle(s *stream, procedure string) {
 		c.mu.Lock()
 		s.finish(io.EOF)
 		c.queue(s.call, kindEnd, encodeStatus(err))
+		c.answered = append(c.answered, s)
 		c.mu.Unlock()
 		c.flush()
 	}()
-	if server.Hold != nil {
-		defer server.Hold(s.ctx)()
-	}
 	info := &connect.CallInfo{Protocol: Protocol, Codec: connect.CodecNameProto, TransportInfo: s.conn.socket}
 	for spec := range server.Services.Specs() {
 		if spec.Procedure == procedure {

@@ -30,6 +30,11 @@ type stream struct {
 	// owed is the credit that the peer has used, and read the part of it that is ready to be returned.
 	owed, read int
 	credit     int
+	// limit bounds each message that arrives.
+	limit int
+	// refund is a server's. It is called once users is zero: the answer is written, and no message is half read.
+	refund func()
+	users  atomic.Int32
 	// finished means that the connection has forgotten the call.
 	finished bool
 	// patient says that a Patient message has been received. It needs no lock.
@@ -46,6 +51,7 @@ type parcel struct {
 func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 	s := &stream{
 		conn: c, call: call, credit: creditBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+		limit: c.config.MaxMessageBytes,
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	c.streams[call] = s
@@ -92,6 +98,12 @@ func (s *stream) take() (p parcel) {
 	return p
 }
 
+func (s *stream) unuse() {
+	if s.users.Add(-1) == 0 && s.refund != nil {
+		s.refund()
+	}
+}
+
 func (s *stream) cancel() { s.end(nil) }
 
 var errStalled = errors.New("the connection has stopped moving")
@@ -106,7 +118,7 @@ func (s *stream) Receive(message any) error {
 	}
 	if p.length != len(p.body) {
 		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length,
-			s.conn.config.MaxMessageBytes)
+			s.limit)
 	}
 	defer pool.Put(p.body)
 	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {

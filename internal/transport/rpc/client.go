@@ -43,7 +43,9 @@ type ClientConfig struct {
 	Unprobed func() bool
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
-	Interceptors    []connect.ClientInterceptor
+	// AnswerBytes has lower bounds for a mux client, by procedure.
+	AnswerBytes  map[string]int
+	Interceptors []connect.ClientInterceptor
 	// Options are for HTTP. They follow the standard ones, and so override them.
 	Options []connecthttp.Option
 }
@@ -92,7 +94,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := mux.NewTransport(dial, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
-		Ping: ping, PingTimeout: ping,
+		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping,
 	})
 	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close, transport.Moved}, nil
 }

@@ -45,6 +45,8 @@ type ServerConfig struct {
 	Anonymous bool
 	// MaxMessageBytes bounds each request message. Zero means rpc.DefaultMaxMessageBytes.
 	MaxMessageBytes int
+	// Claim, if set, says what each request may cost. The key is zero if the caller showed none. It must not block.
+	Claim func(caller identity.PublicKey, procedure string) Claim
 	// Options are for HTTP. They follow the standard ones, which allow binary protobuf alone, and so override them.
 	Options []connecthttp.Option
 	// Choose, if set, may pick another certificate than the key's own, for which it returns nil.
@@ -78,15 +80,8 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 // Hold keeps a request's connection from being closed to make room for another, until release. An
-// anonymous server calls it once it knows the caller. Other servers do so for every request.
-func Hold(ctx context.Context) (release func()) {
-	conn := dozerOf(ctx)
-	if conn == nil {
-		return func() {}
-	}
-	conn.slot.Hold()
-	return conn.slot.Release
-}
+// anonymous server calls it once it knows the caller. Other servers go by the request's Claim.
+func Hold(ctx context.Context) (release func()) { return dozerOf(ctx).hold() }
 
 // Serve answers requests for services on listener until ctx ends, which also ends every handler's
 // context. It returns once all handlers have, so the caller may then close what they use.
@@ -123,6 +118,10 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	for spec := range services.Specs() {
 		streams[spec.Procedure] = spec.StreamType&connect.StreamTypeClient != 0
 	}
+	accounts := &accounts{claim: config.Claim, byKey: map[identity.PublicKey]*account{}}
+	if !config.Anonymous {
+		handler = accounts.over(handler, streams)
+	}
 	handler = withDeadlines(handler, streams)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -135,9 +134,6 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 				return
 			}
 			defer handlers.RUnlock()
-			if !config.Anonymous {
-				defer Hold(r.Context())()
-			}
 			dozerOf(r.Context()).requested()
 			handler.ServeHTTP(w, r)
 		}),
@@ -167,7 +163,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 				MaxMessageBytes: maxBytes, Decode: rpc.DecodeLedgerMessage, Ping: rpc.ServerPing,
 				PingTimeout: rpc.ServerPing,
 			},
-			Services: services, Logger: logger, Hold: Hold,
+			Services: services, Logger: logger,
 		}
 		tlsConfig.NextProtos = []string{mux.Protocol}
 		server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -176,6 +172,10 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 					defer handlers.RUnlock()
 					ctx := withDozer(ctx, conn)
 					dozerOf(ctx).stopProbing()
+					framed, state := framed, conn.ConnectionState()
+					framed.Admit = func(procedure string) (int, func(), error) {
+						return accounts.admit(dozerOf(ctx), &state, procedure, 0)
+					}
 					framed.Serve(ctx, conn)
 				}
 			},

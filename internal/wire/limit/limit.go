@@ -46,6 +46,8 @@ const (
 	Validators = 256
 	// AnnouncedRotations bounds the signatures that one announcement makes a ledger check.
 	AnnouncedRotations = 8
+	// AnnouncementBytes holds that many, each with its root and proof, and the proof of the key.
+	AnnouncementBytes = (AnnouncedRotations + 1) * (RootBytes + ProofBytes)
 )
 
 // What the terms between two ledgers may allow.
@@ -67,6 +69,8 @@ const (
 	RecordBytes = 64 << 10
 	// RecordOffers bounds the records in one request, and so the signatures that a stranger can have a node check.
 	RecordOffers = 64
+	// ExchangeBytes bounds that request, and so the memory that a stranger can have a node hold.
+	ExchangeBytes = 1 << 20
 	// BlockOrders bounds the orders of one block, and so the signatures that its proposer can have checked.
 	BlockOrders = 32
 )

@@ -1,0 +1,62 @@
+package host
+
+import (
+	"slices"
+
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// Each charge is about the request and its answer, both as they are built and as they are encoded.
+var (
+	// A relay needs one stream and four reads, and may be doubled.
+	relayClaims = map[string]rpcserver.Claim{
+		ledgerv1connect.LedgerServiceCarryProcedure:     {RequestBytes: 2 * limit.DeliveryBytes, Bytes: 16 << 20},
+		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
+	}
+	siblingClaims = map[string]rpcserver.Claim{
+		catchupv1connect.CatchUpServiceReadChangesProcedure: {RequestBytes: smallRequestBytes, Bytes: 16 << 20},
+		catchupv1connect.CatchUpServiceReadHistoryProcedure: {RequestBytes: smallRequestBytes, Bytes: 16 << 20},
+		// Its request has a key of the state, which a handler may have made long.
+		catchupv1connect.CatchUpServiceReadStateProcedure: {RequestBytes: 2 * limit.HandlerBytes, Bytes: 16 << 20},
+	}
+	// Other members' processes have no role, and bring records and proofs.
+	openClaims = map[string]rpcserver.Claim{
+		memberv1connect.MemberServiceExchangeProcedure: {RequestBytes: limit.ExchangeBytes, Bytes: 2 << 20},
+		sightingv1connect.SightingServiceKeepProcedure: {RequestBytes: 2 << 20, Bytes: 2 << 20},
+	}
+	smallClaim = rpcserver.Claim{RequestBytes: smallRequestBytes, Bytes: 256 << 10}
+)
+
+const smallRequestBytes = 16 << 10
+
+// Claim is for rpcserver.ServerConfig. Only the ledger's gateways and admin are trusted with its memory.
+func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Claim {
+	var role Role
+	if latest := h.chain.latest.Load(); latest != nil && !caller.IsZero() {
+		role = latest.roles.byKey[registry.Key(caller)]
+	}
+	if role&Member != 0 {
+		return rpcserver.Claim{Known: true}
+	}
+	sibling := slices.ContainsFunc(h.config.Keyring.Siblings, func(n ledger.Node) bool { return n.Key == caller })
+	claim, listed := openClaims[procedure]
+	if !listed && role == Relay {
+		claim, listed = relayClaims[procedure]
+	}
+	if !listed && sibling {
+		claim, listed = siblingClaims[procedure]
+	}
+	if !listed {
+		claim = smallClaim
+	}
+	claim.Known = role == Relay || sibling
+	return claim
+}
