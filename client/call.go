@@ -75,7 +75,11 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 
 // Sender keeps the order of its calls on each pair, while many are in flight, through refusals and
 // failover. Each call is saved only after the key of the one before it, so once a call is refused and
-// its key has no call, the sender's later calls on that pair fail too. Their keys can be sent again.
+// its key has no call, the sender's later calls on that pair fail too. They are refused as out of order, which
+// bars no key, so a new Sender can send them again.
+//
+// A key that has a call already may be sent at any place, and changes no other call's turn. To know of such keys,
+// the client looks up those that the app supplies before it lets later calls go.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.
@@ -119,8 +123,12 @@ type Pending struct {
 	// open counts the attempts that may still save the call, with one for an earlier process's if the key is the app's.
 	open     int
 	finished bool
-	// follows says that the call's After names the call before it on its chain.
+	// follows says that the call must name the one before it on its chain, and link is what its follower names.
 	follows bool
+	link    string
+	use     keyUse
+	// twin is an earlier call under the same key, which had no answer when this one came.
+	twin *Pending
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
 }
@@ -144,12 +152,12 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 // own says that the key is the app's.
 func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
-	p := &Pending{done: make(chan struct{}), call: &ferryv1.Call{
+	p := &Pending{done: make(chan struct{}), link: call.Key, use: keyUnused, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
 	}}
 	if own {
-		p.open = 1
+		p.open, p.use = 1, keyUnchecked
 	}
 	// Unless the key or its service is impossible, an earlier process may have saved a call under it.
 	unknown := own && utf8.ValidString(call.From)

@@ -15,17 +15,19 @@ import (
 type flight struct {
 	call    *Pending
 	attempt int
-	// first says that every call before it on its chain is known to be saved.
-	first bool
+	// number counts the attempts at all of the client's calls.
+	number uint64
+	after  string
 }
 
-// message names no earlier call that is known to be saved: the ledger may have forgotten its key by now.
 func (f flight) message() *ferryv1.Call {
 	c := f.call.call
-	if !f.first || !f.call.follows {
+	if f.after == c.After {
 		return c
 	}
-	return &ferryv1.Call{From: c.From, To: c.To, Lane: c.Lane, Key: c.Key, TimeoutMs: c.TimeoutMs, Payload: c.Payload}
+	return &ferryv1.Call{
+		From: c.From, To: c.To, Lane: c.Lane, Key: c.Key, After: f.after, TimeoutMs: c.TimeoutMs, Payload: c.Payload,
+	}
 }
 
 // callStream is one stream's share of the pipeline's work.
@@ -150,13 +152,16 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		}
 		delete(c.flights, a.Position)
 		c.answer(f, a)
-		progress = progress || a.Height > 0
+		if a.Height > 0 {
+			progress, c.keys.answered = true, max(c.keys.answered, f.number)
+		}
 		cause := a.Failure.GetCause()
 		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
 		if lostTrack || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
 			err = errors.New(a.Failure.GetMessage())
 		}
 	}
+	c.startChecks()
 	if len(c.flights) == 0 {
 		c.silence.Stop()
 	} else if progress {

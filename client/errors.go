@@ -29,9 +29,15 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return "refused: " + r.Message }
 
-// Is makes the refusal of a forgotten key match ErrUnknown.
+// Is makes a refusal match ErrUnknown if it may hide a saved call: the key is forgotten, or the call's block is lost.
 func (r *Refusal) Is(target error) bool {
-	return target == ErrUnknown && r.Cause == ferryv1.Cause_CAUSE_FORGOTTEN
+	return target == ErrUnknown &&
+		(r.Cause == ferryv1.Cause_CAUSE_FORGOTTEN || r.Cause == ferryv1.Cause_CAUSE_HISTORY_LOST)
+}
+
+func hasCause(err error, cause ferryv1.Cause) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Cause == cause
 }
 
 // CallError is the error of a call that was not seen to be saved. Unless it matches ErrUnknown, the

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 )
 
 // lagging is a gateway that answers from one block, and names that block in each answer.
@@ -22,6 +24,50 @@ func (g lagging) Lookup(_ context.Context, req *ferryv1.LookupRequest) (*ferryv1
 
 func (g lagging) Query(context.Context, *ferryv1.QueryRequest) (*ferryv1.QueryResponse, error) {
 	return &ferryv1.QueryResponse{Height: g.height, Output: fmt.Append(nil, g.height)}, nil
+}
+
+func (g lagging) Info(context.Context, *ferryv1.InfoRequest) (*ferryv1.InfoResponse, error) {
+	return &ferryv1.InfoResponse{Height: g.height}, nil
+}
+
+func (g lagging) ListCalls(context.Context, *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
+	return &ferryv1.ListCallsResponse{Height: g.height}, nil
+}
+
+func (g lagging) Prove(context.Context, *ferryv1.ProveRequest) (*ferryv1.ProveResponse, error) {
+	if g.height < 4 {
+		return nil, cause.Error(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "there is no such call"))
+	}
+	return &ferryv1.ProveResponse{Proof: "proof"}, nil
+}
+
+func TestListingsInfoAndRefusalsAreNoOlderThanWhatWasHeard(t *testing.T) {
+	afterFailover := func() *Client {
+		c := &Client{ctx: t.Context(), patience: time.Minute, links: []*Link{
+			{GatewayServiceClient: lagging{height: 3}}, {GatewayServiceClient: lagging{height: 5}},
+		}}
+		c.hear(4)
+		return c
+	}
+	if page, err := afterFailover().ListCalls(t.Context(), nil); page.GetHeight() != 5 {
+		t.Errorf("the listing is %v: %v", page, err)
+	}
+	if info, err := afterFailover().Info(t.Context()); info.GetHeight() != 5 {
+		t.Errorf("the info is %v: %v", info, err)
+	}
+	if proof, err := afterFailover().Prove(t.Context(), "", "a"); string(proof) != "proof" {
+		t.Errorf("the call that block 4 saved has no proof: %v", err)
+	}
+}
+
+func TestARefusalThatMayHideASavedCallIsUnknown(t *testing.T) {
+	for number := range ferryv1.Cause_name {
+		why := ferryv1.Cause(number)
+		want := why == ferryv1.Cause_CAUSE_FORGOTTEN || why == ferryv1.Cause_CAUSE_HISTORY_LOST
+		if got := errors.Is(&Refusal{Cause: why}, ErrUnknown); got != want {
+			t.Errorf("%v matches ErrUnknown: %t", why, got)
+		}
+	}
 }
 
 func TestNoReadIsOlderThanASavedCall(t *testing.T) {

@@ -23,51 +23,7 @@ const (
 	// maxRequestBytes is where a request is cut, well inside what a gateway reads.
 	maxRequestBytes   = 1 << 20
 	callOverheadBytes = 256
-	// After a refusal for want of room a chain has at least leastAllowed calls out, and each call that
-	// ends makes way for allowedGrowth more. So a stuck pair resends little, and a freed one is soon at full rate.
-	leastAllowed  = 16
-	allowedGrowth = 16
 )
-
-// chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
-// refusal it goes back to that call, because all that follow will be refused too.
-type chain struct {
-	calls []*Pending
-	// gone counts the calls that have left its front, and next is the first of calls yet to be sent.
-	gone, next int
-	// queued says that the chain is in the pipeline's ready list; paused, that it waits out a refusal.
-	queued, paused bool
-	// allowed is how many of calls may be out, or zero for all. goneAtRefusal is gone when it last shrank.
-	allowed, goneAtRefusal int
-	// last is the key that its next call must follow.
-	last string
-	// broken says that the call which last left its front had failed.
-	broken bool
-	sender *Sender
-	pair   pairName
-}
-
-// sendable is how many of the chain's calls may be out now.
-func (c *chain) sendable() int {
-	switch {
-	case c.paused:
-		return 0
-	case c.allowed > 0:
-		return min(c.allowed, len(c.calls))
-	}
-	return len(c.calls)
-}
-
-// goBack makes p the next call to be sent, unless an earlier one is.
-func (c *chain) goBack(p *Pending, full bool) {
-	if p.place-c.gone >= c.next {
-		return
-	}
-	c.next = p.place - c.gone
-	if full {
-		c.allowed, c.goneAtRefusal = max(leastAllowed, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
-	}
-}
 
 // pipeline holds a client's unanswered calls, and keeps one stream to a gateway busy with them.
 type pipeline struct {
@@ -79,6 +35,7 @@ type pipeline struct {
 	mu     sync.Mutex
 	chains map[*chain]struct{}
 	ready  []*chain
+	keys   keyChecks
 	// addedCalls and addedBytes count what was added since the last request.
 	addedCalls, addedBytes int
 	closed                 bool
@@ -89,7 +46,7 @@ type pipeline struct {
 func newPipeline(c *Client) *pipeline {
 	return &pipeline{
 		client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1),
-		chains: map[*chain]struct{}{},
+		chains: map[*chain]struct{}{}, keys: keyChecks{unanswered: map[serviceKey]*Pending{}},
 	}
 }
 
@@ -138,11 +95,12 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 			sender.chains[p.pair()] = p.chain
 		}
 	} else {
-		p.call.After, p.follows = p.chain.last, true
+		p.follows = true
 	}
-	p.chain.last, p.place = p.Key(), p.chain.gone+len(p.chain.calls)
+	p.place = p.chain.gone + len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
+	l.noteKey(p)
 }
 
 // reject answers a call that cannot be sent. Left unknown, it would be sent again for ever. It takes
@@ -150,11 +108,11 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, invalid *CallError) (*Pending, error) {
 	l.mu.Lock()
 	p.withdrawing = true
-	l.join(p, sender)
 	if !invalid.unknown {
 		// No call has this key, which may not even be fit to send. None has a random one either.
-		p.chain.last = rand.Text()
+		p.link, p.use = rand.Text(), keyUnused
 	}
+	l.join(p, sender)
 	l.mu.Unlock()
 	var saved Saved
 	if invalid.unknown {
@@ -171,7 +129,7 @@ func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, inval
 }
 
 func (l *pipeline) enqueue(c *chain) {
-	if c.queued || c.next >= c.sendable() {
+	if c.queued || !c.hasSendable() {
 		return
 	}
 	c.queued = true
@@ -194,12 +152,13 @@ func (l *pipeline) take() (flights []flight, more bool) {
 	for len(l.ready) > 0 && size < maxRequestBytes {
 		c := l.ready[0]
 		l.ready, c.queued = l.ready[1:], false
-		for ; c.next < c.sendable() && size < maxRequestBytes; c.next++ {
+		for ; c.hasSendable() && size < maxRequestBytes; c.next++ {
 			if p := c.calls[c.next]; !p.finished && !p.withdrawing {
 				p.attempts++
 				p.open++
-				size += p.size() + len(p.call.After)
-				flights = append(flights, flight{p, p.attempts, c.next == 0 && !c.broken})
+				l.keys.sent++
+				f := flight{call: p, attempt: p.attempts, number: l.keys.sent, after: c.after(c.next)}
+				flights, size = append(flights, f), size+p.size()+len(f.after)
 			}
 		}
 		l.enqueue(c)
@@ -232,7 +191,7 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	again := a.Failure.GetRetry() == ferryv1.Retry_RETRY_SAME_KEY
 	if cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER {
 		// Waiting helps only if it is this client that is still saving the call before.
-		again = p.follows && (p.place > p.chain.gone || !p.chain.broken)
+		again = p.follows && (p.place > p.chain.gone || !p.chain.broken())
 	}
 	switch {
 	case again:
@@ -323,25 +282,18 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 		return
 	}
 	p.finished, p.saved, p.err = true, saved, err
+	l.forgetKey(p)
 	l.client.hear(saved.Height)
 	close(p.done)
 	if p.share != nil {
 		l.room.giveBack(p.share, p.size())
 	}
 	c := p.chain
-	for len(c.calls) > 0 && c.calls[0].finished {
-		// Only the first call's failure dooms the next: those before a later one may yet be saved.
-		c.broken = c.calls[0].err != nil
-		if c.allowed > 0 {
-			c.allowed = min(c.allowed+allowedGrowth-1, roomBytes/callOverheadBytes)
-		}
-		c.calls[0] = nil
-		c.calls, c.gone, c.next = c.calls[1:], c.gone+1, max(c.next-1, 0)
-	}
+	c.dropFinished()
 	l.enqueue(c)
 	if len(c.calls) == 0 {
 		delete(l.chains, c)
-		if c.sender != nil && !c.broken {
+		if c.sender != nil && !c.broken() {
 			delete(c.sender.chains, c.pair)
 		}
 	}

@@ -18,9 +18,11 @@ func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
 		l := newPipeline(new(Client))
 		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
 		for _, key := range []string{"first", "second", "third"} {
-			if _, err := sender.Send(t.Context(), Call{To: "bank/echo", Key: key}); err != nil {
+			p, err := sender.Send(t.Context(), Call{To: "bank/echo", Key: key})
+			if err != nil {
 				t.Fatal(err)
 			}
+			p.use = keyUnused // as a look-up finds
 		}
 		flights, _ := l.take()
 		l.answer(flights[0], answer)

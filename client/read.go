@@ -12,7 +12,7 @@ type service = ferryv1connect.GatewayServiceClient
 
 // Info returns the ledger's name and height, and the token's services.
 func (c *Client) Info(ctx context.Context) (*ferryv1.InfoResponse, error) {
-	return ask(ctx, c, &ferryv1.InfoRequest{}, service.Info)
+	return read(ctx, c, &ferryv1.InfoRequest{}, service.Info)
 }
 
 // Lookup returns the record of the call under a service's key. If there is none its stage says so,
@@ -28,19 +28,19 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 
 // Await returns a saved call's record once it is settled. To follow many calls, use Outcomes.
 func (c *Client) Await(ctx context.Context, from string, call Saved) (status *ferryv1.CallStatus, err error) {
+	req := &ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: max(call.Height, c.heard.Load())}
 	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
 		a.answered() // The outcome may rightly take days.
-		res, err := a.Lookup(ctx,
-			&ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: call.Height})
+		res, err := readAt(ctx, c, req.MinHeight, a, req, service.Lookup)
 		status = res.GetCall()
-		c.hear(res.GetHeight())
 		return err
 	})
 	return status, err
 }
 
 // Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
-// For a dated key that the ledger has forgotten, and whose call it cannot find, the error matches ErrUnknown.
+// An error leaves that open. It matches ErrUnknown if asking again cannot help, though the key may have a call: the
+// ledger has forgotten the key, or has lost the block in which its call ended.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
 	res, err := ask(ctx, c, &ferryv1.WithdrawRequest{Service: from, Key: key}, service.Withdraw)
 	c.hear(res.GetHeight())
@@ -72,7 +72,7 @@ func (c *Client) ProveVerdict(ctx context.Context, pair *ferryv1.Pair, index, he
 }
 
 func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, error) {
-	res, err := ask(ctx, c, req, service.Prove)
+	res, err := read(ctx, c, req, service.Prove)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, 
 // ListCalls returns a page of the ended calls that req asks for, oldest first. While the page has a Next,
 // even if it has no calls, ask again with that as the cursor.
 func (c *Client) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
-	return ask(ctx, c, req, service.ListCalls)
+	return read(ctx, c, req, service.ListCalls)
 }
 
 // Query runs the read-only handler of a service's contract on finalized state.
@@ -106,6 +106,11 @@ func (c *Client) Outcomes(
 	return func(yield func(*ferryv1.OutcomesResponse, error) bool) {
 		cursor, live, broke := req.GetCursor(), req.GetLive(), false
 		err := c.retry(ctx, func(ctx context.Context, a *attempt) error {
+			if live {
+				if err := caughtUp(ctx, a, c.heard.Load()); err != nil {
+					return err
+				}
+			}
 			rest := &ferryv1.OutcomesRequest{
 				Services: req.GetServices(), Encoding: req.GetEncoding(), Cursor: cursor, Live: live,
 			}

@@ -77,15 +77,19 @@ func (c *Client) Work(ctx context.Context, worker Worker) error {
 	if worker.Vote == nil || worker.Commit == nil {
 		return errors.New("client: a worker needs both Vote and Commit")
 	}
+	w := c.newWork(ctx, worker)
+	w.group.Go(func() error { return c.retry(w.ctx, w.followVerdicts) })
+	w.group.Go(func() error { return c.retry(w.ctx, w.followOffers) })
+	defer w.reserved.releaseAll()
+	return w.group.Wait()
+}
+
+func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 	group, ctx := errgroup.WithContext(ctx)
-	w := &work{
+	return &work{
 		Worker: worker, client: c, ctx: ctx, group: group, voting: semaphore.NewWeighted(maxVoteRequests),
 		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]decision{}, reserved: reservations{},
 	}
-	group.Go(func() error { return c.retry(ctx, w.followVerdicts) })
-	group.Go(func() error { return c.retry(ctx, w.followOffers) })
-	defer w.reserved.releaseAll()
-	return group.Wait()
 }
 
 // work is a running worker.
@@ -105,6 +109,9 @@ type work struct {
 	// decided holds the latest committed decision of each pair that an offer might still trail.
 	decided  map[pairName]decision
 	reserved reservations
+	// failure is the first error of a handler, after which neither runs. The decisions of a failed Commit are
+	// neither reserved nor applied, so a later vote would promise their stock again.
+	failure error
 }
 
 type decision struct{ index, height uint64 }
@@ -120,14 +127,21 @@ func (w *work) followVerdicts(ctx context.Context, a *attempt) error {
 func (w *work) commit(res *ferryv1.VerdictsResponse) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.failure != nil {
+		return w.failure
+	}
 	for _, d := range res.Decisions {
 		pair := nameOf(d.Pair)
 		w.decided[pair] = decision{d.Index, res.Height}
 		w.reserved.releaseThrough(pair, d.Index)
 	}
+	if len(res.Decisions) > 0 {
+		w.client.hear(res.Height)
+	}
 	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
 		if err := w.Commit(w.ctx, res.Decisions, res.Cursor); err != nil {
-			return fmt.Errorf("committing block %d: %w", res.Height, err)
+			w.failure = fmt.Errorf("committing block %d: %w", res.Height, err)
+			return w.failure
 		}
 		w.Cursor = res.Cursor
 	}
@@ -155,7 +169,7 @@ func (w *work) answer(res *ferryv1.OffersResponse) error {
 	for _, run := range runs {
 		votes, err := w.vote(run)
 		if err != nil {
-			return fmt.Errorf("voting on calls from %s: %w", run.Pair.GetFrom(), err)
+			return err
 		}
 		var ballot *ferryv1.Ballot
 		for i, v := range votes {
@@ -202,6 +216,9 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 			return nil, err
 		}
 	}
+	if w.failure != nil {
+		return nil, w.failure
+	}
 	pair := nameOf(run.Pair)
 	if run.Restart {
 		w.reserved.release(pair)
@@ -216,6 +233,10 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 	votes, err := w.Vote(w.ctx, run)
 	if err == nil && len(votes) != len(run.Offers) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
+	}
+	if err != nil {
+		err = fmt.Errorf("voting on calls from %s: %w", run.Pair.GetFrom(), err)
+		w.failure = err
 	}
 	for i, v := range votes {
 		if v.Release != nil && err != nil {

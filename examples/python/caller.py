@@ -4,7 +4,7 @@ import time
 
 from psycopg.types.json import Jsonb
 
-from ferry import RETRY_SECONDS, Database, Gateway, Message, Refusal, apply_once, retry_seconds, run
+from ferry import RETRY_SECONDS, Database, Gateway, Message, Refusal, Unknown, apply_once, retry_seconds, run
 
 SERVICE = "echo"
 BATCH_CALLS = 500
@@ -37,13 +37,16 @@ def settle_refusal(gateway: Gateway, key: str, failure: Message) -> str:
     """Returns a refused row's state. An attempt from before a crash may still save its call, until the key is withdrawn."""
     if failure["retry"] == "RETRY_NEW_KEY":
         return "refused"
-    call = gateway.ask("Withdraw", {"service": SERVICE, "key": key})["call"]
+    try:
+        call = gateway.ask("Withdraw", {"service": SERVICE, "key": key})["call"]
+    except Unknown:
+        return "unknown"
     return "refused" if call["stage"] == "STAGE_WITHDRAWN" else "saved"
 
 
 def leave_new(db: Database, shipment: str, state: str, why: str | None = None) -> None:
     """The outcome may have come first, and then it stays."""
-    answer = Jsonb(why) if state == "refused" else None
+    answer = Jsonb(why) if state != "saved" else None
     db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s AND state = 'new'", [state, answer, shipment])
 
 

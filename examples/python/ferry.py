@@ -31,6 +31,10 @@ class Refusal(Exception):
     """An error that sending the request again would not change."""
 
 
+class Unknown(Refusal):
+    """A refusal that may hide a saved call: its key is forgotten, or its block is lost. Never send it under a new key."""
+
+
 class Gateway:
     """One gateway, trusted by its own certificate."""
 
@@ -79,6 +83,8 @@ def failure_of(message: Message) -> Message:
 
 def retry_seconds(failure: Message) -> float:
     """Returns how long to wait before the same request is sent again, unless that would not help."""
+    if failure["cause"] in ("CAUSE_FORGOTTEN", "CAUSE_HISTORY_LOST"):
+        raise Unknown(failure["message"])
     if failure["retry"] != "RETRY_SAME_KEY":
         raise Refusal(failure["message"])
     return max(RETRY_SECONDS, float(failure.get("retryAfterMs", 0)) / 1000)

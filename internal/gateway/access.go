@@ -113,12 +113,18 @@ func (t *grant) service(name string) (string, *ferryv1.Failure) {
 }
 
 // registered is grant.service for a request that would otherwise wait for ever on a mistyped name.
-func (g *gateway) registered(t *grant, name string) (service, contract string, failure *ferryv1.Failure) {
-	service, failure = t.service(name)
+func (g *gateway) registered(ctx context.Context, name string) (service, contract string, failure *ferryv1.Failure) {
+	service, failure = grantOf(ctx).service(name)
 	if failure != nil {
 		return "", "", failure
 	}
 	contract, ok := g.access.Load().contracts[service]
+	if !ok {
+		if failure := g.catchUp(ctx); failure != nil {
+			return "", "", failure
+		}
+		contract, ok = g.access.Load().contracts[service]
+	}
 	if !ok {
 		return "", "", cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, service)
 	}
@@ -127,6 +133,9 @@ func (g *gateway) registered(t *grant, name string) (service, contract string, f
 
 // Info implements the API.
 func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.InfoResponse, error) {
+	if failure := g.catchUp(ctx); failure != nil {
+		return nil, cause.Error(failure)
+	}
 	t := grantOf(ctx)
 	services := slices.Sorted(maps.Keys(g.access.Load().contracts))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })

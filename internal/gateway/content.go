@@ -37,6 +37,10 @@ func bodyOf(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fa
 	if err := encoder.Encode(value.AsInterface()); err != nil {
 		return nil, cause.Invalid("json: %v", err)
 	}
+	// A request's own bound on depth leaves room for the deepest envelope.
+	if err := checkJSON(body.Bytes(), maxJSONDepth); err != nil {
+		return nil, cause.Invalid("json: %v", err)
+	}
 	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
 }
 

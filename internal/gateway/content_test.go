@@ -85,3 +85,12 @@ func TestRenderingLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestJSONIsTakenOnlyAsDeepAsItIsRendered(t *testing.T) {
+	for depth, want := range map[int]bool{maxJSONDepth: true, maxJSONDepth + 1: false} {
+		call, err := decodeJSON(t, `{"json": `+strings.Repeat("[", depth)+strings.Repeat("]", depth)+`}`)
+		if _, failure := bodyOf(nil, "", call.Json); (err == nil && failure == nil) != want {
+			t.Errorf("%d deep: %v, %v", depth, err, failure)
+		}
+	}
+}

@@ -108,6 +108,22 @@ func TestReadsAreNeverOlderThanAnswers(t *testing.T) {
 	}
 }
 
+func TestAQueryIsNotRefusedOnAnOlderStateThanAnswers(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	_, err := n.Control("port").StaleReads(n.Ctx, &simv1.StaleReadsRequest{Share: 0.5, Blocks: 5})
+	n.Must(err)
+	for _, call := range echoes("k", 12) {
+		call.From = "desk"
+		_, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
+		n.Must(err)
+		// A new client has heard of no block, and so leaves the whole matter to the gateway.
+		if _, err := n.Client("port").Query(n.Ctx, "desk", []byte("last is "+call.Key)); err != nil {
+			t.Fatalf("after %s was saved: %v", call.Key, err)
+		}
+	}
+}
+
 func TestFloodLeavesRoomForOthersR8(t *testing.T) {
 	t.Parallel()
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockSteps, l.BlockMS = 400, 200 })

@@ -10,9 +10,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/gateway/cause"
-	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -105,52 +102,4 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		}
 		return g.waiters.wake(block)
 	})
-}
-
-// read asks the ledger, and takes no answer older than minHeight or than a block that the gateway has
-// reported. So what an app has heard is never missing from a later read.
-func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Context, g *gateway, minHeight uint64,
-	method func(context.Context, Request) (Response, error), req Request,
-) (res Response, failure *ferryv1.Failure) {
-	minHeight = max(minHeight, g.feed.height(), g.lastRead.Load())
-	ctx, cancel := context.WithTimeout(ctx, readWait)
-	defer cancel()
-	failure = g.unreachable()
-	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
-		res, err := method(ctx, req)
-		switch {
-		case err == nil && res.GetHeight() >= minHeight:
-			for last := g.lastRead.Load(); last < res.GetHeight(); last = g.lastRead.Load() {
-				g.lastRead.CompareAndSwap(last, res.GetHeight())
-			}
-			return res, nil
-		case err == nil:
-			failure = cause.Unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,
-				res.GetHeight(), minHeight))
-		case ledger.Refusal(err):
-			return res, readRefusal(err)
-		}
-		wake.Sleep(ctx, pause)
-	}
-	return res, failure
-}
-
-func (g *gateway) unreachable() *ferryv1.Failure {
-	return cause.Unavailable("the gateway cannot reach ledger " + g.name)
-}
-
-func readRefusal(err error) *ferryv1.Failure {
-	if failure := archiveFailure(err); failure != nil {
-		return failure
-	}
-	switch connect.CodeOf(err) {
-	case connect.CodeNotFound:
-		return cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err)
-	case connect.CodeFailedPrecondition:
-		return cause.Final(ferryv1.Cause_CAUSE_CONTRACT, "%v", err)
-	case connect.CodePermissionDenied, connect.CodeUnauthenticated:
-		return cause.Unavailable("the ledger refuses this gateway")
-	default:
-		return cause.Invalid("%v", err)
-	}
 }

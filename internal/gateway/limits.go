@@ -33,8 +33,6 @@ const (
 	answerWait = 30 * time.Second
 	// readWait is how long a read tries to reach a node that is up to date.
 	readWait = 3 * time.Second
-	// queryWait leaves the time to ask whether a ledger that has not answered a Query is there at all.
-	queryWait = readWait - 2*readPatience
 	// outageGrace is how long a block may be overdue before the gateway doubts its ledger, and probeWait how
 	// long it then waits for an answer. Together they ride out a failover.
 	outageGrace = 3 * time.Second

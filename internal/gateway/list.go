@@ -49,6 +49,9 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if failure := g.catchUp(ctx); failure != nil {
+		return nil, cause.Error(failure)
+	}
 	height, timeMs := g.feed.tip()
 	p.res = &ferryv1.ListCallsResponse{Height: height, TimeUnixMs: timeMs}
 	wanted := &ledgerv1.FindRequest{

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +36,12 @@ func TestMain(m *testing.M) {
 			return nil
 		},
 		Execute: func(contract.Context, contract.Call) ([]byte, error) { return nil, contract.ErrNotReady },
-		Query:   func(state contract.Reader, input []byte) ([]byte, error) { return state.Get(string(input)), nil },
+		Query: func(state contract.Reader, input []byte) ([]byte, error) {
+			if want, asked := strings.CutPrefix(string(input), "last is "); asked && want != string(state.Get("last")) {
+				return nil, errors.New("it is not")
+			}
+			return state.Get(string(input)), nil
+		},
 	}})
 }
 

@@ -54,7 +54,7 @@ type offerStream struct {
 func (g *gateway) Offers(
 	ctx context.Context, req *ferryv1.OffersRequest, stream ferryv1connect.GatewayServiceOffersServerStream,
 ) error {
-	service, failure := g.worker(grantOf(ctx), req.Service)
+	service, failure := g.worker(ctx, req.Service)
 	if failure != nil {
 		return cause.Error(failure)
 	}

@@ -17,8 +17,10 @@ import (
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
-// endlessNode never answers a Query, as a node of the second release does not while the handler runs.
+// endlessNode has a Query handler that never returns. It says so, unless it is paused. It answers Info in any case, as
+// a node does that has just woken.
 type endlessNode struct {
+	paused bool
 	ledgerv1connect.UnimplementedLedgerServiceHandler
 	runs atomic.Int32
 }
@@ -29,13 +31,16 @@ func (*endlessNode) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.Info
 
 func (n *endlessNode) Query(ctx context.Context, _ *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
 	n.runs.Add(1)
+	if !n.paused {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "the Query handler has not returned")
+	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-func TestAnEndlessQueryIsRunOnceAndBlamedOnItsHandler(t *testing.T) {
-	t.Parallel()
-	node, services, key := &endlessNode{}, connect.NewServer(), identity.NewKey()
+// gatewayOf returns a gateway for one scripted node. The test moves its feed.
+func gatewayOf(t *testing.T, node ledgerv1connect.LedgerServiceHandler) *gateway {
+	services, key := connect.NewServer(), identity.NewKey()
 	ledgerv1connect.RegisterLedgerServiceHandler(services, node)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
@@ -51,12 +56,21 @@ func TestAnEndlessQueryIsRunOnceAndBlamedOnItsHandler(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	t.Cleanup(client.Close)
+	return &gateway{name: "port", ledger: client, feed: newFeed()}
+}
 
-	g := &gateway{ledger: client, feed: newFeed()}
-	_, failure := read(t.Context(), g, 0, g.query, &ledgerv1.QueryRequest{Service: "report"})
-	if failure.GetCause() != ferryv1.Cause_CAUSE_CONTRACT || failure.GetRetry() != ferryv1.Retry_RETRY_NEVER ||
-		node.runs.Load() != 1 {
-		t.Errorf("after %d runs, the app is told %v", node.runs.Load(), failure)
+func TestAnUnansweredQueryIsRunOnceAndBlamedOnItsHandlerOnlyByTheNode(t *testing.T) {
+	t.Parallel()
+	for paused, want := range map[bool]*ferryv1.Failure{
+		false: {Cause: ferryv1.Cause_CAUSE_CONTRACT, Retry: ferryv1.Retry_RETRY_NEVER},
+		true:  {Cause: ferryv1.Cause_CAUSE_UNAVAILABLE, Retry: ferryv1.Retry_RETRY_SAME_KEY},
+	} {
+		node := &endlessNode{paused: paused}
+		g := gatewayOf(t, node)
+		_, failure := read(t.Context(), g, 0, g.query, &ledgerv1.QueryRequest{Service: "report"})
+		if failure.GetCause() != want.Cause || failure.GetRetry() != want.Retry || node.runs.Load() != 1 {
+			t.Errorf("paused %t: after %d runs, the app is told %v", paused, node.runs.Load(), failure)
+		}
 	}
 }

@@ -2,10 +2,7 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"math"
-
-	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -118,7 +115,7 @@ func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv
 
 // Query implements the API.
 func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv1.QueryResponse, error) {
-	service, _, failure := g.registered(grantOf(ctx), req.Service)
+	service, _, failure := g.registered(ctx, req.Service)
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
@@ -142,17 +139,8 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	return res, nil
 }
 
-// query blames the handler if a ledger that answers other reads leaves this one open, so that nobody runs it again.
+// query names the floor to the nodes, since a handler's refusal comes with no height to check.
 func (g *gateway) query(ctx context.Context, req *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
-	running, cancel := context.WithTimeout(ctx, queryWait)
-	defer cancel()
-	res, err := g.ledger.Query(running, req)
-	if err == nil || !errors.Is(running.Err(), context.DeadlineExceeded) {
-		return res, err
-	}
-	if _, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{}); err != nil {
-		return nil, err
-	}
-	return nil, connect.Errorf(connect.CodeFailedPrecondition, "the Query handler of %s has not returned within %v",
-		req.Service, queryWait)
+	req.MinHeight = g.floor()
+	return g.ledger.Query(ctx, req)
 }

@@ -144,7 +144,7 @@ func (g *gateway) Outcomes(
 	wanted := t.covers
 	if len(req.Services) > 0 {
 		for _, name := range req.Services {
-			service, _, failure := g.registered(t, name)
+			service, _, failure := g.registered(ctx, name)
 			if failure != nil {
 				return cause.Error(failure)
 			}
@@ -156,6 +156,9 @@ func (g *gateway) Outcomes(
 	if req.Live {
 		if from != nil {
 			return cause.InvalidError("give a cursor or live, not both")
+		}
+		if failure := g.catchUp(ctx); failure != nil {
+			return cause.Error(failure)
 		}
 		height, timeMs := g.feed.tip()
 		from = &ferryv1.Cursor{Height: height + 1, Mark: g.mark(height, timeMs)}
@@ -192,7 +195,7 @@ func (g *gateway) Outcomes(
 func (g *gateway) Verdicts(
 	ctx context.Context, req *ferryv1.VerdictsRequest, stream ferryv1connect.GatewayServiceVerdictsServerStream,
 ) error {
-	service, failure := g.worker(grantOf(ctx), req.Service)
+	service, failure := g.worker(ctx, req.Service)
 	if failure != nil {
 		return cause.Error(failure)
 	}

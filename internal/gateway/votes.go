@@ -17,8 +17,8 @@ import (
 const workerContract = "worker"
 
 // worker is registered for a service that a worker serves.
-func (g *gateway) worker(t *grant, name string) (string, *ferryv1.Failure) {
-	service, contract, failure := g.registered(t, name)
+func (g *gateway) worker(ctx context.Context, name string) (string, *ferryv1.Failure) {
+	service, contract, failure := g.registered(ctx, name)
 	if failure == nil && contract != workerContract {
 		failure = cause.Invalid("service %s runs contract %q, not %q", service, contract, workerContract)
 	}
@@ -73,7 +73,7 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 	var entries []submit.Entry
 	maxOpBytes := g.submitter.MaxOpBytes()
 	for _, ballot := range req.Ballots {
-		service, failure := g.worker(grantOf(ctx), ballot.Pair.GetTo())
+		service, failure := g.worker(ctx, ballot.Pair.GetTo())
 		if failure != nil {
 			return nil, cause.Error(failure)
 		}

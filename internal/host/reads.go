@@ -246,6 +246,9 @@ func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledg
 
 func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.QueryResponse, error) {
+		if r.height < request.GetMinHeight() {
+			return nil, connect.Errorf(connect.CodeUnavailable, "this node has only reached block %d", r.height)
+		}
 		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
 			output, err := s.queries.answer(ctx, r, request.GetService(), input)
 			return output, len(output), err

@@ -16,15 +16,13 @@ const gateway = connect(address, certificate, token);
 const key = `declare-${shipment}`;
 const call = { from: "echo", to: "customs/clearance", key, json: fromJson(ValueSchema, { shipment, tonnes: Number(tonnes) }) };
 
-let attempts = 0;
 try {
-  const { outcome } = await persist(() => (attempts++, gateway.call({ call, wait: true })));
+  const { outcome } = await persist(() => gateway.call({ call, wait: true }));
   console.log(JSON.stringify(toJson(OutcomeSchema, outcome!)));
 } catch (error) {
-  // A refusal answers one attempt. An earlier one may yet save the call, unless its key is barred.
-  if (attempts > 1) {
-    const { call: status } = await persist(() => gateway.withdraw({ service: call.from, key }));
-    if (status?.stage !== Stage.WITHDRAWN) throw new Error(`a call is saved under ${key}; look it up`, { cause: error });
-  }
-  throw error;
+  // A refusal answers one attempt. An earlier one, or an earlier run's, may have saved the call or may yet do so,
+  // unless its key is barred.
+  const withdrawn = await persist(() => gateway.withdraw({ service: call.from, key })).catch(() => undefined);
+  if (withdrawn?.call?.stage === Stage.WITHDRAWN) throw error;
+  throw new Error(`${key} may have a call: look it up, and do not send it under a new key`, { cause: error });
 }

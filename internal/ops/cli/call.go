@@ -55,6 +55,10 @@ func (a *app) callCommand() *cobra.Command {
 		call.From, call.To = args[0], args[1]
 		saved, err := c.Send(ctx, call)
 		if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
+			if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
+				return hint.Next(err, "it may have run, so do not send it under a new key until the records of %s "+
+					"show that it has not", call.To)
+			}
 			return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
 		} else if err != nil {
 			return hint.Next(err, "put the cause right, and send it under a new key")

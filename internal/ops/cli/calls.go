@@ -15,12 +15,14 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
 	// timeToMillisecond keeps the lines of a listing aligned.
 	timeToMillisecond = "2006-01-02T15:04:05.000Z07:00"
 	callsPerPage      = 10_000
+	askTimeEvery      = 200 * time.Millisecond
 )
 
 func (a *app) callsCommand() *cobra.Command {
@@ -31,7 +33,8 @@ func (a *app) callsCommand() *cobra.Command {
 		Short: "List the calls that a service made or received, once they have ended",
 		Long: "Calls lists, oldest first, the calls whose outcomes a service has had, or with --incoming " +
 			"those that it\n" +
-			"has decided. It prints a line for each, which with --json is an object.",
+			"has decided. It prints a line for each, which with --json is an object. With --until it succeeds\n" +
+			"only once the ledger's time has passed that, so that no more calls can end before it.",
 		Example: `  ferry calls port/gate --since 2027-01-05 --until 2027-01-06
   ferry calls customs/clearance --incoming --peer port --verdict rolled-back --since 2h`,
 		Args: Arguments(1, 1),
@@ -56,21 +59,52 @@ func (a *app) callsCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return a.appCommand(cmd, func(_ context.Context, c *client.Client, args []string) error {
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		req.Service, req.Limit = args[0], callsPerPage
+		awaitUntil(ctx, c, &req)
 		for {
-			next, err := printPage(cmd, c, &req)
-			req.Cursor = next
-			if next == nil {
+			page, err := printPage(cmd, c, &req)
+			if err != nil {
 				return err
+			}
+			if req.Cursor = page.Next; page.Next == nil {
+				return checkComplete(page, req.UntilUnixMs)
 			}
 		}
 	})
 }
 
-// printPage returns the cursor of the next page, if there is one. Each page has the whole of --wait,
-// since a listing may be of millions of calls.
-func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsRequest) (*ferryv1.Cursor, error) {
+// awaitUntil returns once the ledger has a final block from the end of the listing or later, or that is not
+// to be expected before ctx ends. The listing itself reports what goes wrong.
+func awaitUntil(ctx context.Context, c *client.Client, req *ferryv1.ListCallsRequest) {
+	until := req.UntilUnixMs
+	if deadline, _ := ctx.Deadline(); until == 0 || until > deadline.UnixMilli() {
+		return
+	}
+	empty := &ferryv1.ListCallsRequest{Service: req.Service, SinceUnixMs: until, UntilUnixMs: until}
+	for {
+		page, err := c.ListCalls(ctx, empty)
+		if err != nil || page.TimeUnixMs >= until {
+			return
+		}
+		empty.Cursor = page.Next
+		wake.Sleep(ctx, askTimeEvery)
+	}
+}
+
+func checkComplete(last *ferryv1.ListCallsResponse, untilMs int64) error {
+	if last.TimeUnixMs >= untilMs {
+		return nil
+	}
+	return hint.Next(fmt.Errorf("the listing is not complete: the ledger's last final block is from %s, so more "+
+		"calls may end before --until", time.UnixMilli(last.TimeUnixMs).UTC().Format(timeToMillisecond)),
+		"list again once the ledger has passed that time, or leave --until out to see what has ended so far")
+}
+
+// printPage gives each page the whole of --wait, since a listing may be of millions of calls.
+func printPage(
+	cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsRequest,
+) (*ferryv1.ListCallsResponse, error) {
 	wait, _ := cmd.Flags().GetDuration("wait") // appCommand defines it
 	ctx, cancel := context.WithTimeout(cmd.Context(), wait)
 	defer cancel()
@@ -89,10 +123,7 @@ func printPage(cmd *cobra.Command, c *client.Client, req *ferryv1.ListCallsReque
 			writeEnded(out, call)
 		}
 	}
-	if err := out.Flush(); err != nil {
-		return nil, err
-	}
-	return page.Next, nil
+	return page, out.Flush()
 }
 
 func writeEnded(w io.Writer, call inspect.EndedCall) {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/testkit/testnet"
@@ -27,4 +28,17 @@ func TestCallsListsBothEnds(t *testing.T) {
 	o.Expect("calls port/echo --since yesterday", 2, "is not a time")
 	o.Expect("calls port/echo --verdict good", 2, "neither executed nor rolled-back")
 	o.Expect("calls port/echo --since 1h --until 2h", 2, "before --since")
+}
+
+func TestCallsUntilATimeWaitsForTheLedgerToPassItOrFails(t *testing.T) {
+	o := testnet.Running(t, "--finality-ms", "1000")
+	o.OK("call", "port/echo", "customs/echo", "--key", "tea", "--detach")
+	// The call is still open when the listing begins.
+	until := time.Now().Add(4 * time.Second).Format(time.RFC3339)
+	before := o.OK("calls", "port/echo", "--until", until)
+	o.OK("call", "port/echo", "customs/echo", "--key", "tea")
+	if after := o.OK("calls", "port/echo", "--since", until); strings.Count(before+after, `key "tea"`) != 1 {
+		t.Errorf("before %s ended %q, and from then on %q", until, before, after)
+	}
+	o.Expect("calls port/echo --until 2999-01-01", 1, `key "tea"`, "the listing is not complete")
 }

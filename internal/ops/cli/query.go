@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -20,7 +21,9 @@ func (a *app) queryCommand() *cobra.Command {
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		output, err := c.Query(ctx, args[0], []byte(strings.Join(args[1:], "")))
-		if err != nil {
+		if err != nil && !errors.As(err, new(*client.Refusal)) {
+			return a.unread(err)
+		} else if err != nil {
 			return hint.Next(err, "check that the service's contract has a Query handler, and what input it takes")
 		}
 		return Print(cmd, map[string]any{"output": inspect.Data(output)}, func(w io.Writer) {

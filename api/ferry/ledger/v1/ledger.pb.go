@@ -2846,8 +2846,10 @@ func (x *RegistryResponse) GetBuild() []byte {
 type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the ledger's name.
-	Service       string   `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Inputs        [][]byte `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Service string   `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Inputs  [][]byte `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// A node that has not reached this block answers `unavailable`, and does not run the handler.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2894,6 +2896,13 @@ func (x *QueryRequest) GetInputs() [][]byte {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *QueryRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
 }
 
 type QueryResponse struct {
@@ -3269,10 +3278,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\fR\x05build\"@\n" +
+	"\x05build\x18\x03 \x01(\fR\x05build\"_\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06inputs\x18\x02 \x03(\fR\x06inputs\"A\n" +
+	"\x06inputs\x18\x02 \x03(\fR\x06inputs\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"A\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aoutputs\x18\x02 \x03(\fR\aoutputs\"%\n" +

@@ -1,0 +1,105 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+func keyed(lane uint8, key, payload string) client.Call {
+	call := echo(payload)
+	call.Lane, call.Key = lane, fmt.Sprint(key, lane)
+	return call
+}
+
+func sendAll(n *testnet.Net, sender *client.Sender, calls ...client.Call) (pending []*client.Pending) {
+	for _, call := range calls {
+		p, err := sender.Send(n.Ctx, call)
+		n.Must(err)
+		pending = append(pending, p)
+	}
+	return pending
+}
+
+func TestAKeyThatHasACallLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	for lane, test := range []struct {
+		savedBefore bool
+		resent      string
+	}{{false, "open"}, {true, "open"}, {true, "other content"}} {
+		lane := uint8(lane)
+		open := keyed(lane, "open", "open")
+		calls := []client.Call{
+			open, keyed(lane, "debit", "decline"), keyed(lane, "open", test.resent), keyed(lane, "release", ""),
+		}
+		if test.savedBefore {
+			_, err := n.Client("port").Send(n.Ctx, open)
+			n.Must(err)
+			calls = calls[1:]
+		}
+		sender := port.NewSender()
+		pending := sendAll(n, sender, calls...)
+		if saved, err := pending[len(calls)-2].Wait(n.Ctx); (err == nil && saved.Index == 1) != (test.resent == "open") {
+			t.Errorf("%+v: the resend gave %+v, %v", test, saved, err)
+		}
+		_, errInFlight := pending[len(calls)-1].Wait(n.Ctx)
+		_ = sendAndWait(n.Ctx, sender, open)
+		for _, err := range []error{errInFlight, sendAndWait(n.Ctx, sender, keyed(lane, "later", ""))} {
+			if refusal, ok := errors.AsType[*client.Refusal](err); !ok ||
+				refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
+				t.Errorf("%+v: a call behind the refused one gave %v", test, err)
+			}
+		}
+	}
+}
+
+func TestAKeyThatHasACallLetsNoLaterCallPassAWaitingOneR8(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.Terms.PayloadBytes, l.Terms.PairBytes = 4096, 4096 })
+	halt := func(halted bool) {
+		_, err := n.Control("bank").Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
+		n.Must(err)
+	}
+	halt(true)
+	open := keyed(0, "open", "open")
+	_, err := n.Client("port").Send(n.Ctx, open)
+	n.Must(err)
+	// The pair's window has room for the release, but not for the debit.
+	pending := sendAll(n, port.NewSender(), keyed(0, "debit", string(make([]byte, 4096))), open, keyed(0, "release", ""))
+	// Calls go out in order, so these answers show that the others have had theirs.
+	for lane := range uint8(2) {
+		_, err = port.Send(n.Ctx, keyed(lane+1, "other lane", ""))
+		n.Must(err)
+	}
+	halt(false)
+	for i, want := range []uint64{2, 1, 3} {
+		if saved, err := pending[i].Wait(n.Ctx); err != nil || saved.Index != want {
+			t.Errorf("%s: %+v, %v; want index %d", pending[i].Key(), saved, err, want)
+		}
+	}
+}
+
+func TestAnAppsOwnKeysShareBlocksWhetherNewOrResent(t *testing.T) {
+	t.Parallel()
+	n, _ := start(t, func(l *netfile.LedgerPlan) { l.FinalityMS = 300 })
+	// With a wait for finality at each call, either half would outlast the test.
+	const half = 500
+	var calls []client.Call
+	for i := range 2 * half {
+		calls = append(calls, keyed(0, fmt.Sprint(i, "-"), ""))
+	}
+	for _, count := range []int{half, 2 * half} {
+		for i, p := range sendAll(n, n.Client("port").NewSender(), calls[:count]...) {
+			if saved, err := p.Wait(n.Ctx); err != nil || saved.Index != uint64(i+1) {
+				t.Fatalf("call %d of %d: %+v, %v", i+1, count, saved, err)
+			}
+		}
+	}
+}
