@@ -46,7 +46,8 @@ func TestAKeyThatHasACallLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
 		}
 		sender := port.NewSender()
 		pending := sendAll(n, sender, calls...)
-		if saved, err := pending[len(calls)-2].Wait(n.Ctx); (err == nil && saved.Index == 1) != (test.resent == "open") {
+		saved, err := pending[len(calls)-2].Wait(n.Ctx)
+		if (err == nil && saved.Index == 1) != (test.resent == "open") {
 			t.Errorf("%+v: the resend gave %+v, %v", test, saved, err)
 		}
 		_, errInFlight := pending[len(calls)-1].Wait(n.Ctx)
@@ -72,7 +73,8 @@ func TestAKeyThatHasACallLetsNoLaterCallPassAWaitingOneR8(t *testing.T) {
 	_, err := n.Client("port").Send(n.Ctx, open)
 	n.Must(err)
 	// The pair's window has room for the release, but not for the debit.
-	pending := sendAll(n, port.NewSender(), keyed(0, "debit", string(make([]byte, 4096))), open, keyed(0, "release", ""))
+	debit := keyed(0, "debit", string(make([]byte, 4096)))
+	pending := sendAll(n, port.NewSender(), debit, open, keyed(0, "release", ""))
 	// Calls go out in order, so these answers show that the others have had theirs.
 	for lane := range uint8(2) {
 		_, err = port.Send(n.Ctx, keyed(lane+1, "other lane", ""))

@@ -51,6 +51,10 @@ func (g *gateway) start(ctx context.Context) error {
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.feed.start(info.Height, info.TimeUnixMs, time.Duration(info.AgeMs)*time.Millisecond)
+	if info.Pending {
+		// This gateway's last life, or another gateway, may have reported the next block.
+		g.lastRead.Store(info.Height + 1)
+	}
 	return g.loadRegistry(ctx, info.Height)
 }
 

@@ -23,7 +23,7 @@ func (g *gateway) catchUp(ctx context.Context) *ferryv1.Failure {
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
 	if _, err := g.feed.await(ctx, floor); err != nil {
-		return cause.Unavailable(fmt.Sprintf("the gateway has answered from block %d of ledger %s, and has "+
+		return cause.Unavailable(fmt.Sprintf("the gateway may have answered from block %d of ledger %s, and has "+
 			"followed it only to block %d", floor, g.name, g.feed.height()))
 	}
 	return nil

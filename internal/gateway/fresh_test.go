@@ -3,18 +3,31 @@ package gateway
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // nodeAt has a height, and no calls.
 type nodeAt struct {
 	ledgerv1connect.UnimplementedLedgerServiceHandler
-	height uint64
+	height  uint64
+	pending bool
+}
+
+func (n nodeAt) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	return &ledgerv1.InfoResponse{Height: n.height, Pending: n.pending}, nil
+}
+
+func (n nodeAt) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return &ledgerv1.RegistryResponse{Height: n.height, Registry: new(registry.Registry).Encode()}, nil
 }
 
 func (n nodeAt) Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
@@ -51,5 +64,23 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	go g.feed.publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
 	if info, err := g.Info(ctx, nil); info.GetHeight() != 6 {
 		t.Errorf("once the feed has caught up: %v, %v", info, err)
+	}
+}
+
+func TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned(t *testing.T) {
+	t.Parallel()
+	for _, pending := range []bool{false, true} {
+		// Two of four validators are left, and one of them may have signed block 7.
+		g := gatewayOf(t, nodeAt{height: 6}, nodeAt{height: 6, pending: pending}, nil, nil)
+		g.submitter = submit.New(submit.Config{
+			Key: identity.NewKey(), Limits: LimitsFor(1000, 1<<20, time.Second, time.Second),
+		})
+		if err := g.start(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		res, err := g.Pairs(asAnyService(t, g), &ferryv1.PairsRequest{})
+		if pending && connect.CodeOf(err) != connect.CodeUnavailable || !pending && res.GetHeight() != 6 {
+			t.Errorf("block 7 is signed: %t; the read gives %v, %v", pending, res, err)
+		}
 	}
 }

@@ -75,7 +75,7 @@ type gateway struct {
 	waiters           *waiters
 	lookups           *lookups
 	offering          offering
-	// lastRead is the latest block that a read has come from, which the feed may not have reached.
+	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -38,21 +39,29 @@ func (n *endlessNode) Query(ctx context.Context, _ *ledgerv1.QueryRequest) (*led
 	return nil, ctx.Err()
 }
 
-// gatewayOf returns a gateway for one scripted node. The test moves its feed.
-func gatewayOf(t *testing.T, node ledgerv1connect.LedgerServiceHandler) *gateway {
-	services, key := connect.NewServer(), identity.NewKey()
-	ledgerv1connect.RegisterLedgerServiceHandler(services, node)
-	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+// gatewayOf returns a gateway for scripted nodes, of which a nil one is down. The test moves its feed.
+func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *gateway {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	config := rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)}
-	serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
-	client, err := ledger.Dial(ledger.Config{
-		Key: key, Nodes: []ledger.Node{{Address: listener.Addr().String(), Key: identity.Public(key)}},
-	})
+	var nodes []ledger.Node
+	for i, handler := range handlers {
+		listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		config := rpcserver.ServerConfig{Key: identity.NewKey(), Logger: slog.New(slog.DiscardHandler)}
+		nodes = append(nodes, ledger.Node{
+			Name: fmt.Sprint("node", i), Address: listener.Addr().String(), Key: identity.Public(config.Key),
+		})
+		if handler == nil {
+			_ = listener.Close()
+			continue
+		}
+		services := connect.NewServer()
+		ledgerv1connect.RegisterLedgerServiceHandler(services, handler)
+		serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
+	}
+	client, err := ledger.Dial(ledger.Config{Key: identity.NewKey(), Nodes: nodes, OnDemand: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -119,6 +119,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			InvalidDeliveries: s.counts.deliveries[mempool.Invalid].Load(),
 			AgeMs:             max(0, time.Now().UnixMilli()-r.block.GetCutUnixUs()/1000),
 			StartedUnixMs:     s.started.UnixMilli(),
+			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
 		}
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()

@@ -91,7 +91,8 @@ const (
 	Cause_CAUSE_GATEWAY_FULL Cause = 4
 	// The gateway cannot reach its ledger, or is stopping. Nothing was submitted.
 	Cause_CAUSE_UNAVAILABLE Cause = 5
-	// A window of unsettled calls on the ledger is full. The message names it.
+	// There is no room for now: a window of unsettled calls is full, the destination is behind, the source's Send
+	// handler is slow, or the ledger is short of disk. The message says which.
 	Cause_CAUSE_BACKPRESSURE Cause = 6
 	// A call with other content is saved under the key.
 	Cause_CAUSE_CONFLICT Cause = 7
@@ -99,7 +100,7 @@ const (
 	Cause_CAUSE_WITHDRAWN Cause = 8
 	// The call named by `after` is not saved on the pair.
 	Cause_CAUSE_OUT_OF_ORDER Cause = 9
-	// The source service's contract said no.
+	// The source service's contract said no, or that it is not ready. `retry` tells which.
 	Cause_CAUSE_CONTRACT Cause = 10
 	// The source service, the destination ledger or the call does not exist.
 	Cause_CAUSE_NOT_FOUND Cause = 11
@@ -111,7 +112,8 @@ const (
 	Cause_CAUSE_NOT_SETTLED Cause = 14
 	// The dated key is older than the ledger's key window. It saves nothing any more, and may have had a call.
 	Cause_CAUSE_FORGOTTEN Cause = 20
-	// The answer is in an old block that the ledger's archive lacks, or has damaged.
+	// The answer is in an old block that the ledger's archive lacks, or has damaged. This is no refusal: the key
+	// may have a call that ended in that block.
 	Cause_CAUSE_HISTORY_LOST Cause = 21
 	// The destination is suspended, or it or this ledger is leaving the network.
 	Cause_CAUSE_CLOSED Cause = 22
@@ -312,7 +314,8 @@ type Call struct {
 	// Required, and unique within the source service. A call is saved at most once under its key.
 	// A key of the form `~tSECONDS.ANYTHING` is dated, and is forgotten some time after its call has ended.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// If set, the call is refused unless the call with this key is already saved on the same pair.
+	// If set, the call is refused unless the call with this key is already saved on the same pair. A resend of a
+	// saved call is answered whatever this says.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// 10 minutes if zero, and 7 days at most.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -1660,7 +1663,8 @@ func (x *OutcomesRequest) GetEncoding() Encoding {
 }
 
 // OutcomesResponse holds one block's outcomes, or a part of them. The first response comes at once,
-// with only the starting cursor. Blocks without outcomes are reported too, so that cursors advance.
+// with only the starting cursor. New blocks without outcomes are reported too, so that cursors advance, and a few
+// of the old ones.
 type OutcomesResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Height     uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`

@@ -83,11 +83,11 @@ const (
 	// The destination's block time was past the deadline.
 	Reason_REASON_EXPIRED   Reason = 2
 	Reason_REASON_CANCELLED Reason = 3
-	// The service was not ready within its stall limit.
+	// The service was not ready within its stall limit, or its worker could not have voted before the deadline.
 	Reason_REASON_STALLED         Reason = 4
 	Reason_REASON_UNKNOWN_SERVICE Reason = 5
 	Reason_REASON_NOT_ALLOWED     Reason = 6
-	// The contract panicked, or its result was too large.
+	// The contract panicked, its result was too large, or an admin skipped its handler.
 	Reason_REASON_FAILED Reason = 7
 )
 

@@ -1721,7 +1721,9 @@ type InfoResponse struct {
 	InvalidDeliveries   uint64 `protobuf:"varint,9,opt,name=invalid_deliveries,json=invalidDeliveries,proto3" json:"invalid_deliveries,omitempty"`
 	StartedUnixMs       int64  `protobuf:"varint,10,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// How long ago that block was cut, by the node's own clock.
-	AgeMs         int64 `protobuf:"varint,15,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,15,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The node has signed a later block than `height`, which other nodes may have shown already.
+	Pending       bool `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1831,6 +1833,13 @@ func (x *InfoResponse) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *InfoResponse) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // CallRef names a call by its service and key, or by its pair and index.
@@ -3192,7 +3201,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\abusy_us\x18\x0f \x01(\x03R\x06busyUs\x12\x1e\n" +
 	"\vsteps_per_s\x18\x10 \x01(\x04R\tstepsPerS\x12\x12\n" +
 	"\x04seed\x18\x14 \x01(\fR\x04seed\"\r\n" +
-	"\vInfoRequest\"\x91\x03\n" +
+	"\vInfoRequest\"\xab\x03\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\tR\x06engine\x12\x16\n" +
@@ -3208,7 +3217,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12invalid_deliveries\x18\t \x01(\x04R\x11invalidDeliveries\x12&\n" +
 	"\x0fstarted_unix_ms\x18\n" +
 	" \x01(\x03R\rstartedUnixMs\x12\x15\n" +
-	"\x06age_ms\x18\x0f \x01(\x03R\x05ageMs\"o\n" +
+	"\x06age_ms\x18\x0f \x01(\x03R\x05ageMs\x12\x18\n" +
+	"\apending\x18\x10 \x01(\bR\apending\"o\n" +
 	"\aCallRef\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
