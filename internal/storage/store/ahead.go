@@ -24,12 +24,21 @@ func (s *Store) WriteAhead(record *ledgerv1.Block) error {
 	if err != nil {
 		return err
 	}
-	logged, err := s.log.append(height, record, writes.parts())
+	logged, err := s.logBlock(height, record, writes)
 	if err != nil {
 		return s.fail(fmt.Errorf("write block %d: %w", height, err))
 	}
 	s.ahead = writtenAhead{record, logged}
 	return nil
+}
+
+// logBlock returns once a restart would find the block, and gives its plain size.
+func (s *Store) logBlock(height uint64, record *ledgerv1.Block, writes *writes) (int, error) {
+	plain, err := s.log.append(height, record, writes.parts())
+	if err != nil {
+		return 0, err
+	}
+	return plain, s.CheckPresent()
 }
 
 // readyLog prepares the log for the oldest unfinalized block, which must have this height, and returns its writes.
@@ -44,10 +53,11 @@ func (s *Store) readyLog(height uint64) (*writes, error) {
 		return nil, fmt.Errorf("commit block %d: block %d is next, and %d are sealed", height, next, len(pending))
 	}
 	var err error
-	if s.ahead.record != nil {
-		err = s.log.start(next) // cuts off the block that was discarded
-	} else {
+	if s.ahead.record == nil {
 		err = s.rotateIfFull()
+	}
+	if err == nil && (s.ahead.record != nil || s.log.file == nil) {
+		err = s.log.start(next) // cuts off the block that was discarded or torn
 	}
 	if err != nil {
 		return nil, s.fail(fmt.Errorf("start a new log at block %d: %w", next, err))

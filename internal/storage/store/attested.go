@@ -42,10 +42,10 @@ func (s *Store) writeOnce(finished *ledgerv1.Block, writes *writes, recordBytes 
 	if err != nil {
 		return err
 	}
-	if err := last.frames.SyncData(); err != nil {
+	if err := last.syncFrames(); err != nil {
 		return err
 	}
-	logged, err := s.log.append(finished.GetHeight(), nil, writes.parts())
+	logged, err := s.logBlock(finished.GetHeight(), nil, writes)
 	if err != nil {
 		return err
 	}

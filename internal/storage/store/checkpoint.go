@@ -70,11 +70,11 @@ func (s *Store) beginEpoch(memory *generation, height uint64) error {
 
 // checkpointIfDue starts the previous generation's checkpoint, always before the active one is full.
 func (s *Store) checkpointIfDue() {
-	if !s.unsaved || s.fullness() < checkpointFullness {
+	if !s.unsaved || !s.overdue && s.fullness() < checkpointFullness {
 		return
 	}
 	done, e := make(chan struct{}), s.epoch
-	s.checkpointing, s.unsaved = done, false
+	s.checkpointing, s.unsaved, s.overdue = done, false, false
 	go func() {
 		defer close(done)
 		if err := s.checkpoint(e); err != nil {

@@ -1,11 +1,12 @@
 package store
 
 import (
-	"os"
-	"syscall"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
-// openDirect opens a file for writes that pass by the page cache.
-func openDirect(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT, 0)
-}
+// uncached opens a file for writes that pass by the page cache.
+type uncached struct{}
+
+// Apply has nothing to report: where the file system lacks such writes, they are ordinary ones.
+func (uncached) Apply(file vfs.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }

@@ -2,9 +2,9 @@
 
 package store
 
-import (
-	"errors"
-	"os"
-)
+import "github.com/cockroachdb/pebble/v2/vfs"
 
-func openDirect(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+// uncached changes nothing on this system.
+type uncached struct{}
+
+func (uncached) Apply(vfs.File) {}

@@ -77,55 +77,43 @@ func (d directory) make() error {
 
 func (d directory) sync() error { return files.SyncDir(d.fs, d.path) }
 
-// readSynced returns a file's contents, which are then durable: a killed process may have left
-// bytes that only the page cache holds.
-func (d directory) readSynced(name string) ([]byte, error) {
-	file, err := d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	if err := readAt(file, data, 0); err != nil {
-		return nil, err
-	}
-	return data, file.SyncData()
-}
+func (d directory) read(name string) ([]byte, error) { return files.Read(d.fs, d.join(name)) }
 
-// format checks the directory's format version and returns its salt. It marks a new directory.
-func (d directory) format() (salt, error) {
+// format returns the directory's format version, if this program reads it, and its salt. It marks a new directory.
+func (d directory) format() (version int, s salt, err error) {
 	names, err := d.fs.List(d.path)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if !slices.Contains(names, formatName) {
 		if slices.Contains(names, historyName) || slices.Contains(names, tablesName) {
-			return 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
+			return 0, 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
 		}
-		s := salt(rand.Uint32())
-		return s, d.setFormat(usualFormat, s)
+		s = salt(rand.Uint32())
+		return usualFormat, s, d.setFormat(usualFormat, s)
 	}
-	text, err := d.readSynced(formatName)
+	text, err := d.read(formatName)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	var version int
-	var s salt
 	_, err = fmt.Sscanf(string(text), formatText, &version, &s)
 	switch {
 	case version > formatVersion:
-		return 0, fmt.Errorf("it has format %d and this program reads up to format %d; run the release that wrote it",
-			version, formatVersion)
+		return 0, 0, fmt.Errorf("it has format %d and this program reads up to format %d; run the release that "+
+			"wrote it", version, formatVersion)
 	case err != nil || version < 1:
-		return 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
-	case version < usualFormat:
-		return s, d.setFormat(usualFormat, s)
+		return 0, 0, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, formatName)
 	}
-	return s, d.sync()
+	return version, s, nil
+}
+
+// require fails if a file that the store has made is not there.
+func (d directory) require(name string) error {
+	_, err := d.fs.Stat(d.join(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: its %s file is missing", ErrCorrupt, name)
+	}
+	return err
 }
 
 func (d directory) setFormat(version int, s salt) error {

@@ -49,6 +49,13 @@ func (s salt) header(data []byte) (height, length uint64, ok bool) {
 	return height, length, height != 0 && binary.BigEndian.Uint32(data[20:]) == s.checksum(data[:20])
 }
 
+// couldStart reports whether a file that is named for a height could have been written with this salt. Its first
+// header lies within one sector, so a crash leaves all of that or none.
+func (s salt) couldStart(file []byte, height uint64) bool {
+	_, _, ok := s.header(file)
+	return ok || len(file) < frameHeaderBytes || binary.BigEndian.Uint64(file) != height
+}
+
 // body reports whether data starts with the intact frame of a height, and returns its plain body and what follows it.
 func (s salt) body(data []byte, height uint64) (body, rest []byte, ok bool) {
 	got, length, ok := s.header(data)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -36,44 +37,70 @@ type history struct {
 	using sync.RWMutex
 }
 
-func openHistory(dir directory, salt salt, runBytes int64) (_ *history, err error) {
-	list := fmt.Appendf(nil, runsLine, 1, 0)
-	if _, err = dir.fs.Stat(dir.join(runsName)); err == nil {
-		list, err = dir.readSynced(runsName)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// openHistory opens the runs, and finds the end of all but the last. Unless the log has been trimmed, the first
+// run's files may have yet to be made.
+func openHistory(dir directory, salt salt, runBytes int64, trimmed bool, pending *repairs) (*history, error) {
+	list, err := dir.read(runsName)
+	listed := !errors.Is(err, fs.ErrNotExist)
+	if !listed {
+		list = fmt.Appendf(nil, runsLine, 1, 0)
+	} else if err != nil {
 		return nil, err
+	}
+	extents, ok := parseRuns(string(list))
+	if !ok {
+		return nil, fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, runsName)
+	}
+	for _, e := range extents {
+		for _, kind := range [...]string{historyName, offsetsName} {
+			if err := dir.require(runFileName(kind, e.first)); err != nil && (listed || trimmed) {
+				return nil, err
+			}
+		}
 	}
 	h := &history{writer: writer{dir: dir, salt: salt}, runBytes: runBytes}
 	h.runs.Store(new([]*run))
-	if err := h.openRuns(string(list)); err != nil {
+	if err := h.openRuns(extents, pending); err != nil {
 		return nil, errors.Join(err, h.close())
 	}
 	return h, nil
 }
 
-func (h *history) openRuns(list string) error {
-	unreadable := fmt.Errorf("%w: its %s file is unreadable", ErrCorrupt, runsName)
-	var previous uint64
+// extent is a line of the file runsName.
+type extent struct{ first, last uint64 }
+
+// parseRuns takes only what setRuns could have written, since the file has no checksum.
+func parseRuns(list string) (extents []extent, ok bool) {
+	var previous extent
 	for line := range strings.Lines(list) {
-		var first, last uint64
-		if _, err := fmt.Sscanf(line, runsLine, &first, &last); err != nil || first <= previous {
-			return unreadable
+		var e extent
+		_, _ = fmt.Sscanf(line, runsLine, &e.first, &e.last) // the comparison refuses what this cannot read
+		if line != fmt.Sprintf(runsLine, e.first, e.last) || e.first <= previous.last || e.last+1 < e.first {
+			return nil, false
 		}
-		r, err := openRun(h.dir, h.salt, first)
+		extents, previous = append(extents, e), e
+	}
+	return extents, previous.first == previous.last+1
+}
+
+func (h *history) openRuns(extents []extent, pending *repairs) error {
+	for i, e := range extents {
+		r, err := openRun(h.dir, h.salt, e.first)
 		if err != nil {
 			return err
 		}
 		h.runs.Store(new(append(h.all(), r)))
-		if err := r.seek(last); err != nil {
+		if err := r.seek(e.last); err != nil {
 			return err
 		}
-		previous = last
+		// A gap may be only the list's, and the run still have those blocks.
+		if i+1 < len(extents) && e.last+1 < extents[i+1].first {
+			if err := r.extend(0, extents[i+1].first-1, pending); err != nil {
+				return err
+			}
+		}
 	}
-	if len(h.all()) == 0 {
-		return unreadable
-	}
-	return h.removeForgotten()
+	return nil
 }
 
 func (h *history) all() []*run { return *h.runs.Load() }
@@ -84,11 +111,17 @@ func (h *history) last() *run {
 }
 
 // recover finds the end of the history, which is known to be synced up to one height. The log ends at the other.
-func (h *history) recover(synced, logged uint64) error {
+func (h *history) recover(synced, logged uint64, pending *repairs) error {
 	if err := h.last().seek(synced); err != nil {
 		return err
 	}
-	return h.last().extend(logged)
+	if synced == logged && synced > 0 {
+		// The last block is no old one, and with an empty log nothing else shows that the salt is right.
+		if _, err := h.read(synced); err != nil {
+			return err
+		}
+	}
+	return h.last().extend(logged, math.MaxUint64, pending)
 }
 
 // full lets files grow with their number, so that a history of terabytes has only a few hundred.
@@ -142,11 +175,11 @@ func (h *history) insertAfter(before *run, first uint64) (*run, error) {
 	return r, nil
 }
 
-// setRuns needs the editing lock, and all runs but the last to be synced.
+// setRuns needs the editing lock. It lists each run as far as that has been synced.
 func (h *history) setRuns(runs []*run) error {
 	var list []byte
 	for i, r := range runs {
-		last := r.height.Load()
+		last := r.synced.Load()
 		if i == len(runs)-1 {
 			last = r.first - 1
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -71,28 +72,26 @@ func (i *Import) Install() error {
 	if err != nil {
 		return s.fail(fmt.Errorf("import block %d: %w", height, err))
 	}
-	s.unsaved = false
+	s.unsaved, s.overdue = false, false
 	return nil
 }
 
 // Abandon frees the disk of an import that was not installed. It may be deferred.
 func (i *Import) Abandon() { i.staged.abandon() }
 
-// finishInstall brings the history and the log up to an import, if they are not there yet.
-// Open calls it too, so a crash may come between any two of its steps.
+// installing reports whether the tables are those of an import, and the log is still that from before it.
+func (s *Store) installing(m mark) bool {
+	return m.imported != nil && len(s.log.firsts) > 0 && s.log.trimmed() < m.height
+}
+
+// finishInstall brings the history and the log up to an import. Open calls it too, so a crash may come between
+// any two of its steps.
 func (s *Store) finishInstall(m mark) error {
-	if m.imported == nil {
-		return nil
-	}
 	height, record := m.height, new(ledgerv1.Block)
 	if err := proto.Unmarshal(m.imported, record); err != nil {
 		return fmt.Errorf("%w: the last import: %w", ErrCorrupt, err)
 	}
-	firsts, err := s.log.dir.numbered(logPrefix)
-	if err != nil || len(firsts) == 0 || firsts[0] > height {
-		return err
-	}
-	if firsts[len(firsts)-1] <= height {
+	if !slices.ContainsFunc(s.log.firsts, func(first uint64) bool { return first > height }) {
 		if err := s.history.skip(m.attested, record); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,15 +65,8 @@ func openKeyIndex(dir directory, salt salt, numbers span, fail func(error) error
 
 // openFiles takes the widest files that cover the numbers.
 func (x *keyIndex) openFiles() error {
-	if err := x.dir.make(); err != nil {
-		return err
-	}
-	// A killed process may have left a merged file whose name only the page cache holds.
-	if err := x.dir.sync(); err != nil {
-		return err
-	}
 	names, err := x.dir.fs.List(x.dir.path)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	widest := map[uint64]uint64{}
@@ -98,6 +92,13 @@ func (x *keyIndex) openFiles() error {
 
 // removeLeftovers deletes the files that a crash left. It waits until the numbers are known to be the right ones.
 func (x *keyIndex) removeLeftovers() error {
+	if err := x.dir.make(); err != nil {
+		return err
+	}
+	// A killed process may have left a merged file whose name only the page cache holds.
+	if err := x.dir.sync(); err != nil {
+		return err
+	}
 	names, err := x.dir.fs.List(x.dir.path)
 	if err != nil {
 		return err

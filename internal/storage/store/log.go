@@ -19,14 +19,17 @@ const (
 
 // blockLog holds the committed blocks that Pebble or the history may still lack. Each file is named
 // for its first height and counts only up to the first height of the next, so a torn tail is cut
-// by starting a new file, and nothing that was synced is ever rewritten.
+// by starting a new file, and nothing that was synced is ever changed.
 type blockLog struct {
 	writer
-	name string
+	// file is nil from Open until the next block is written.
 	file vfs.File
+	name string
 	size int64
-	// naming is held to retire files, and to find and open one for another node.
+	// naming is held to use firsts, to retire files, and to find and open one for another node.
 	naming sync.Mutex
+	// firsts has the first height of each file, rising.
+	firsts []uint64
 }
 
 // loggedBlock is a frame's body: the record's length in 4 bytes, the record if any, and the writes.
@@ -52,7 +55,21 @@ func (l *blockLog) start(first uint64) error {
 		return err
 	}
 	l.name, l.file, l.size = logName(first), file, 0
-	return l.dir.sync()
+	if err := l.dir.sync(); err != nil {
+		return err
+	}
+	l.naming.Lock()
+	defer l.naming.Unlock()
+	l.firsts = slices.Compact(append(l.firsts, first))
+	return nil
+}
+
+// trimmed returns the height before the first file's. No checkpoint may be running.
+func (l *blockLog) trimmed() uint64 {
+	if len(l.firsts) == 0 {
+		return 0
+	}
+	return l.firsts[0] - 1
 }
 
 // append writes and syncs one block, and returns its plain size. The record is nil if the history has it, synced.
@@ -70,31 +87,7 @@ func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes [][]byte
 		return 0, err
 	}
 	l.size += int64(size)
-	if err := l.file.SyncData(); err != nil {
-		return 0, err
-	}
-	return plain, l.checkPresent()
-}
-
-// CheckPresent fails if a restart would not find the committed blocks. It belongs to the goroutine that commits.
-func (s *Store) CheckPresent() error { return s.log.checkPresent() }
-
-// checkPresent fails if a restart would not find the blocks that were synced. Writes to a file that has
-// been deleted, or replaced by a copy, go on succeeding.
-func (l *blockLog) checkPresent() error {
-	for _, name := range []string{formatName, tablesName} {
-		if _, err := l.dir.fs.Stat(l.dir.join(name)); err != nil {
-			return fmt.Errorf("%w: %w", ErrRemoved, err)
-		}
-	}
-	named, err := l.dir.fs.Stat(l.dir.join(l.name))
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrRemoved, err)
-	}
-	if named.Size() < l.size {
-		return fmt.Errorf("%w: %s is another file now", ErrRemoved, l.name)
-	}
-	return nil
+	return plain, l.file.SyncData()
 }
 
 func (l *blockLog) close() error {
@@ -110,15 +103,12 @@ func (l *blockLog) close() error {
 func (l *blockLog) trim(height uint64, keepBytes int64) error {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	firsts, err := l.dir.numbered(logPrefix)
-	if err != nil {
-		return err
-	}
-	for i := 0; i+1 < len(firsts) && firsts[i+1] <= height+1; i++ {
-		if err := l.dir.fs.Rename(l.dir.join(logName(firsts[i])),
-			l.dir.join(numberedName(keptPrefix, firsts[i]))); err != nil {
+	for len(l.firsts) > 1 && l.firsts[1] <= height+1 {
+		first := l.firsts[0]
+		if err := l.dir.fs.Rename(l.dir.join(logName(first)), l.dir.join(numberedName(keptPrefix, first))); err != nil {
 			return err
 		}
+		l.firsts = l.firsts[1:]
 		// Otherwise a crash could bring back this file without the next, and leave a gap.
 		if err := l.dir.sync(); err != nil {
 			return err
@@ -144,26 +134,33 @@ func (l *blockLog) trim(height uint64, keepBytes int64) error {
 	return nil
 }
 
-// read returns the consecutive blocks of the given files.
-func (l *blockLog) read(firsts []uint64) ([]loggedBlock, error) {
+// read returns the consecutive blocks of all the files.
+func (l *blockLog) read(pending *repairs) ([]loggedBlock, error) {
 	var blocks []loggedBlock
-	for i, height := range firsts {
-		name, last := logName(height), i == len(firsts)-1
-		data, err := l.dir.readSynced(name)
+	for i, first := range l.firsts {
+		name, last := logName(first), i == len(l.firsts)-1
+		data, err := l.dir.read(name)
 		if err != nil {
 			return nil, err
 		}
-		for ; last || height < firsts[i+1]; height++ {
-			body, rest, ok := l.salt.body(data, height)
+		if !l.salt.couldStart(data, first) {
+			return nil, fmt.Errorf("%w: the first header in %s is damaged, or else the salt in %s", ErrCorrupt, name,
+				formatName)
+		}
+		tail := data
+		for height := first; last || height < l.firsts[i+1]; height++ {
+			body, rest, ok := l.salt.body(tail, height)
 			if !ok {
-				if last && l.torn(data) {
+				if last && l.torn(tail) {
 					break
 				}
 				return nil, fmt.Errorf("%w: block %d in %s is damaged or missing", ErrCorrupt, height, name)
 			}
 			blocks = append(blocks, splitLogged(height, body))
-			data = rest
+			tail = rest
 		}
+		l.name, l.size = name, int64(len(data)-len(tail))
+		pending.add(l.dir.join(name), data[:l.size], 0)
 	}
 	return blocks, nil
 }

@@ -207,7 +207,7 @@ func TestTornTailIsCut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, lastLog, height := filled(t)
-			salt, err := directory{vfs.Default, dir}.format()
+			_, salt, err := directory{vfs.Default, dir}.format()
 			must(t, err)
 			frame := []byte(strings.Repeat("x", frameHeaderBytes+body))
 			salt.putHeader(frame, height+1, 0, frame[frameHeaderBytes:])

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,12 @@ type run struct {
 	// height is its last block, or the one before first.
 	height atomic.Uint64
 	end    int64
+	// synced is a height up to which it is durable.
+	synced atomic.Uint64
+
+	// The kernel tells only one caller that a file's sync has failed, so syncs take turns and share their failure.
+	syncing sync.Mutex
+	failure error
 }
 
 func runFileName(kind string, first uint64) string {
@@ -48,47 +55,68 @@ func openRun(dir directory, salt salt, first uint64) (*run, error) {
 	}
 	r := &run{salt: salt, first: first, name: framesName, frames: frames, offsets: offsets}
 	r.height.Store(first - 1)
+	r.synced.Store(first - 1)
 	return r, nil
 }
 
 // seek ends the run at a height up to which it is known to be synced. The next append overwrites what follows.
-func (r *run) seek(synced uint64) (err error) {
+// That block may be damaged, so long as its header or its offset still says where it ends.
+func (r *run) seek(synced uint64) error {
 	if synced < r.first {
 		return nil
 	}
-	if _, err := r.read(synced); err != nil {
+	start, errStart := r.endOf(synced - 1)
+	end, errEnd := r.endOf(synced)
+	info, errSize := r.frames.Stat()
+	if err := errors.Join(errStart, errEnd, errSize); err != nil {
 		return err
 	}
+	header := make([]byte, frameHeaderBytes)
+	if err := readAt(r.frames, header, start); err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if height, length, ok := r.salt.header(header); ok && height == synced {
+		end = start + frameHeaderBytes + int64(length)
+	}
+	if end == 0 || end > info.Size() {
+		return fmt.Errorf("%w: %s and its offsets disagree on block %d", ErrCorrupt, r.name, synced)
+	}
+	r.end = end
 	r.height.Store(synced)
-	r.end, err = r.endOf(synced)
-	return err
+	r.synced.Store(synced)
+	return nil
 }
 
-// extend takes in the intact frames that follow the end. One that is past the log's last height counts only if
-// it has its offset, which shows that the log once had its block.
-func (r *run) extend(logged uint64) error {
+// extend takes in the intact frames that follow the end, up to a last height. One that is past the log's last
+// height counts only if it has its offset, which shows that the log once had its block.
+func (r *run) extend(logged, last uint64, pending *repairs) error {
 	info, err := r.frames.Stat()
 	if err != nil {
 		return err
 	}
-	tail := make([]byte, info.Size()-r.end)
-	if err := readAt(r.frames, tail, r.end); err != nil {
+	start, height := r.end, r.height.Load()
+	tail := make([]byte, info.Size()-start)
+	if err := readAt(r.frames, tail, start); err != nil {
 		return err
 	}
-	for {
-		_, rest, ok := r.salt.body(tail, r.height.Load()+1)
-		if !ok {
-			return nil
-		}
-		frameBytes := len(tail) - len(rest)
-		if next := r.height.Load() + 1; next > logged && !r.hasOffset(next, r.end+int64(frameBytes)) {
-			return nil
-		}
-		if err := r.advance(frameBytes); err != nil {
-			return err
-		}
-		tail = rest
+	// The offset before the tail is written too, in case seek has had to correct it.
+	firstOffset, offsets := r.first, []byte(nil)
+	if height >= r.first {
+		firstOffset, offsets = height, binary.BigEndian.AppendUint64(nil, uint64(start))
 	}
+	for ; height < last; height++ {
+		_, rest, ok := r.salt.body(tail[r.end-start:], height+1)
+		end := info.Size() - int64(len(rest))
+		if !ok || height+1 > logged && !r.hasOffset(height+1, end) {
+			break
+		}
+		r.end, offsets = end, binary.BigEndian.AppendUint64(offsets, uint64(end))
+	}
+	pending.add(pending.dir.join(r.name), tail[:r.end-start], start)
+	pending.add(pending.dir.join(runFileName(offsetsName, r.first)), offsets, 8*int64(firstOffset-r.first))
+	r.height.Store(height)
+	r.synced.Store(height)
+	return nil
 }
 
 func (r *run) hasOffset(height uint64, want int64) bool {
@@ -174,8 +202,24 @@ func (r *run) endOf(height uint64) (int64, error) {
 
 // sync returns a height up to which the run is durable.
 func (r *run) sync() (uint64, error) {
-	height := r.height.Load()
-	return height, errors.Join(r.frames.SyncData(), r.offsets.SyncData())
+	r.syncing.Lock()
+	defer r.syncing.Unlock()
+	if height := r.height.Load(); r.failure == nil {
+		if r.failure = errors.Join(r.frames.SyncData(), r.offsets.SyncData()); r.failure == nil {
+			r.synced.Store(height)
+		}
+	}
+	return r.synced.Load(), r.failure
+}
+
+// syncFrames leaves out the offsets, which Open can make again.
+func (r *run) syncFrames() error {
+	r.syncing.Lock()
+	defer r.syncing.Unlock()
+	if r.failure == nil {
+		r.failure = r.frames.SyncData()
+	}
+	return r.failure
 }
 
 func (r *run) close() error { return errors.Join(r.frames.Close(), r.offsets.Close()) }

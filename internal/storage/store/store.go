@@ -60,6 +60,7 @@ type Store struct {
 	ahead   writtenAhead
 	history *history
 	tables  *tables
+	seen    seenDirectories
 	// raised says that this process has given the directory the newest format.
 	raised bool
 
@@ -68,6 +69,7 @@ type Store struct {
 
 	target        int           // the weight at which the active generation is full
 	unsaved       bool          // the previous generation's checkpoint has not started
+	overdue       bool          // Open replayed a full generation, whose checkpoint must not wait for the next to fill
 	checkpointing chan struct{} // closed unless a checkpoint is running
 	nextMemo      memo          // what the last checkpoint left for the next epoch, or nil
 

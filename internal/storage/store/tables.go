@@ -3,16 +3,19 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store/keyfile"
 	"tidewater.example/ferry/internal/wire/kv"
 )
@@ -28,6 +31,7 @@ const (
 // tables is the checkpointed state: Pebble, and the index of permanent keys. Pebble is written only by ingesting
 // sorted tables, so it needs no log or memtable of its own.
 type tables struct {
+	path    string
 	db      *pebble.DB
 	options *pebble.Options
 	keys    *keyIndex
@@ -38,27 +42,63 @@ type tables struct {
 	bytes atomic.Int64
 }
 
-func openTables(dir directory, salt salt, logger *slog.Logger, fail func(error) error) (*tables, mark, error) {
-	t := &tables{staging: directory{dir.fs, dir.join(stagingName)}, options: tableOptions(dir.fs, logger, fail)}
-	err := dir.fs.RemoveAll(t.staging.path)
-	if err == nil {
-		err = t.staging.make()
+// openTables checks the tables and reads their mark. They cannot be used until openForWriting.
+func openTables(
+	dir directory, salt salt, logger *slog.Logger, fail func(error) error, pending *repairs,
+) (*tables, mark, error) {
+	t := &tables{
+		path: dir.join(tablesName), staging: directory{dir.fs, dir.join(stagingName)},
+		options: tableOptions(dir.fs, logger, fail),
 	}
-	if err == nil {
-		t.db, err = pebble.Open(dir.join(tablesName), t.options)
+	m, err := peekMark(t.path, tableOptions(dir.fs, logger, fail), pending)
+	if errno := syscall.Errno(0); err != nil && (!errors.As(err, &errno) || errors.Is(err, fs.ErrNotExist)) {
+		// Pebble has no one error for files that do not fit together.
+		return nil, m, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	if err != nil {
-		return nil, mark{}, classify(err)
-	}
-	m, err := readMark(t.db)
 	if err == nil {
 		t.keys, err = openKeyIndex(dir, salt, m.keyFiles, fail)
 	}
 	if err != nil {
-		return nil, mark{}, errors.Join(err, t.db.Close())
+		return nil, m, err
+	}
+	return t, m, nil
+}
+
+// peekMark opens Pebble only for reading. Otherwise it would take a damaged end of its manifest for a torn
+// one, and delete the tables that were named there.
+func peekMark(path string, options *pebble.Options, pending *repairs) (mark, error) {
+	found, err := pebble.Peek(path, options.FS)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !found.Exists {
+		return mark{}, nil
+	} else if err != nil {
+		return mark{}, err
+	}
+	manifest, err := files.Read(options.FS, found.ManifestFilename)
+	if err != nil {
+		return mark{}, err
+	}
+	pending.add(found.ManifestFilename, manifest, 0)
+	options.ReadOnly = true
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return mark{}, err
+	}
+	m, err := readMark(db)
+	return m, errors.Join(err, db.Close())
+}
+
+func (t *tables) openForWriting() (err error) {
+	if err := t.staging.fs.RemoveAll(t.staging.path); err != nil {
+		return err
+	}
+	if err := t.staging.make(); err != nil {
+		return err
+	}
+	if t.db, err = pebble.Open(t.path, t.options); err != nil {
+		return classify(err)
 	}
 	t.measure()
-	return t, m, nil
+	return t.keys.removeLeftovers()
 }
 
 func tableOptions(disk vfs.FS, logger *slog.Logger, fail func(error) error) *pebble.Options {
@@ -83,6 +123,9 @@ func (t *tables) measure() {
 
 func (t *tables) close() error {
 	t.keys.close()
+	if t.db == nil {
+		return nil
+	}
 	return t.db.Close()
 }
 

@@ -28,10 +28,12 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 	}
 	w.salt.putHeader(header, height, flags, body...)
 	size := sizeOf(parts)
-	if size >= directBytes && vfs.Root(w.dir.fs) == vfs.Default {
-		if direct, err := openDirect(w.dir.join(name)); err == nil {
-			return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
+	if size >= directBytes {
+		direct, err := w.dir.fs.OpenReadWrite(w.dir.join(name), vfs.WriteCategoryUnspecified, uncached{})
+		if err != nil {
+			return 0, err
 		}
+		return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
 	}
 	for _, part := range parts {
 		// Unlike WriteAt, a vfs.File's Write may change its argument, and others still read the parts.
@@ -45,12 +47,13 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 
 // writeDirect keeps a frame's whole pages out of the page cache, where finding room for them takes longer
 // than the disk does. No page is written both ways, and none that holds another frame is written directly.
+// The last never is, so a file that was deleted, and made anew by opening it for this, is shorter than it should be.
 func (w *writer) writeDirect(direct, cached io.WriterAt, at int64, parts net.Buffers) error {
 	if w.buffer == nil {
 		w.buffer = make([]byte, directBufferBytes) // Go starts so large an object on a page
 	}
 	for end := at + int64(sizeOf(parts)); at < end; {
-		to, size := direct, min(directBufferBytes, (end-at)/pageBytes*pageBytes)
+		to, size := direct, min(directBufferBytes, (end-at-1)/pageBytes*pageBytes)
 		if at%pageBytes != 0 || size == 0 {
 			to, size = cached, min(end-at, pageBytes-at%pageBytes)
 		}
