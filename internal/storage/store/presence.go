@@ -91,11 +91,10 @@ func (s *Store) needed() ([]string, error) {
 	for _, file := range keys {
 		paths = append(paths, s.tables.keys.dir.join(file.name(keyFileName)))
 	}
-	found, err := pebble.Peek(s.tables.path, dir.fs)
-	if err != nil {
-		return nil, err
+	// This needs a descriptor, and the lack of one proves no removal.
+	if found, err := pebble.Peek(s.tables.path, dir.fs); err == nil {
+		paths = append(paths, cmp.Or(found.ManifestFilename, dir.fs.PathJoin(s.tables.path, "marker.manifest")))
 	}
-	paths = append(paths, cmp.Or(found.ManifestFilename, dir.fs.PathJoin(s.tables.path, "marker.manifest")))
 	levels, err := s.tables.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		paths = append(paths, dir.fs.PathJoin(s.tables.path, table.BackingSSTNum.String()+".sst"))

@@ -29,11 +29,11 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 	w.salt.putHeader(header, height, flags, body...)
 	size := sizeOf(parts)
 	if size >= directBytes {
+		// A node that is out of descriptors for a moment goes on through the one that it has.
 		direct, err := w.dir.fs.OpenReadWrite(w.dir.join(name), vfs.WriteCategoryUnspecified, uncached{})
-		if err != nil {
-			return 0, err
+		if err == nil {
+			return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
 		}
-		return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
 	}
 	for _, part := range parts {
 		// Unlike WriteAt, a vfs.File's Write may change its argument, and others still read the parts.
