@@ -109,3 +109,31 @@ func TestR18APardonedContradictionNamesNoService(t *testing.T) {
 		t.Errorf("the answer is %v", err)
 	}
 }
+
+// b takes the last key first, and then the first of two rotations.
+func TestR19ALateRotationDoesNotBringAnEarlierKeyBack(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.rotate("middle")
+	first := f.lastClaim(route.RotationTopic)
+	middle := f.announce(1, first)
+	delivery := f.a.Pending(f.b)
+	f.rotate("last")
+	f.equal(f.b.Step(f.announce(2, first, f.lastClaim(route.RotationTopic))).Errors, []error{nil})
+	f.equal(f.b.Step(delivery...).Errors, []error{nil})
+	f.unchanged(f.b, middle, route.ErrReplay)
+	f.keyAtB(2)
+}
+
+// The thief's rotations lead away from the validators who truly took over.
+func TestR19AThiefsKeyBehindItsOwnRotationsGivesWayToo(t *testing.T) {
+	f, thief := newFixture(t, brokertest.Terms()), newFixture(t, brokertest.Terms())
+	thief.a.Env.Time = thief.a.Env.Time.AddDate(100, 0, 0)
+	thief.rotate("the thief's")
+	first := thief.lastClaim(route.RotationTopic)
+	thief.rotate("the thief's next")
+	f.equal(f.b.Step(thief.announce(6, first, thief.lastClaim(route.RotationTopic))).Errors, []error{nil})
+	f.rotate("safe")
+	f.b.Receive(f.a)
+	f.equal(f.b.Step(f.announce(1)).Errors, []error{nil})
+	f.keyAtB(1)
+}

@@ -62,8 +62,8 @@ func (s service) ReadRoute(
 				return response, err
 			}
 			response.Deliveries = append(response.Deliveries, delivery)
+			s.feed.readers.served(relay, peer.Name, after+segments)
 			after, size = after+segments, size+len(delivery)
-			s.feed.readers.served(relay, peer.Name, after, allowed)
 		}
 		return response, nil
 	})

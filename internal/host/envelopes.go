@@ -3,8 +3,10 @@ package host
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -55,6 +57,7 @@ func (h *Host) takeEnvelope(encoded []byte, from origin) {
 	}
 	delivery, err := sealed.Open(h.ring.Keys()...)
 	if err == nil {
+		h.ring.Opened(sealed.Seal.Source)
 		h.deliver(parked{sealed.Seal.Source, delivery, from})
 		return
 	}
@@ -64,6 +67,11 @@ func (h *Host) takeEnvelope(encoded []byte, from origin) {
 	if errors.Is(err, envelope.ErrOtherKey) {
 		// An honest relay meets this when a key is replaced. It reads the segments again, as after any gap.
 		refusal.Admission = mempool.Gap
+		latest := h.chain.latest.Load()
+		if latest != nil && latest.roles.registry.Peer(refusal.Peer) != nil &&
+			h.ring.Misaddressed(refusal.Peer, time.Now()) {
+			wake.Raise(h.intake.arrived)
+		}
 	}
 	h.unparkRoute(refusal.Peer) // the answer has its cursor
 	h.refuse(refusal, from)

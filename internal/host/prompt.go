@@ -24,6 +24,8 @@ type prompter struct {
 	// surveys counts those by connected relays, and prompted the relays asked since the last.
 	surveys  uint64
 	prompted int
+	// eager has made the last survey, which did not count. It may be the last relay alive, so it is in every wave.
+	eager *sweeper
 	// patient says that the timer is set for more than sweep.Silence. A relay that leaves ends that.
 	patient bool
 }
@@ -34,6 +36,8 @@ type sweeper struct {
 	outboxes []*outbox
 	// survey is the number of its last, or zero.
 	survey uint64
+	// countsAt is when its surveys count again.
+	countsAt time.Time
 }
 
 // join adds a relay's stream, until leave is called.
@@ -62,11 +66,15 @@ func (p *prompter) join(key registry.Key, box *outbox) (leave func()) {
 	}
 }
 
-// surveyed ignores the ledger's members, who look and carry nothing.
-func (p *prompter) surveyed(key registry.Key, ledgers int) {
+// surveyed ignores the ledger's members, who look and carry nothing. A relay may do so too, so one that comes much more
+// often than its turn among so many does not keep the others from being prompted.
+func (p *prompter) surveyed(key registry.Key, ledgers, relays int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.relays[key]; s != nil {
+	if s := p.relays[key]; s != nil && time.Now().Before(s.countsAt) {
+		p.eager = s
+	} else if s != nil {
+		s.countsAt, p.eager = time.Now().Add(sweep.Period(relays)/2), nil
 		p.surveys++
 		s.survey, p.prompted, p.patient = p.surveys, 0, p.replicated
 		if p.patient {
@@ -89,7 +97,11 @@ func (p *prompter) wave() {
 		return cmp.Or(cmp.Compare(b.survey, a.survey), bytes.Compare(a.key[:], b.key[:]))
 	})
 	upTo := sweep.Wave(p.prompted, len(order))
-	for _, s := range order[min(p.prompted, upTo):upTo] {
+	wave := order[min(p.prompted, upTo):upTo]
+	if p.eager != nil {
+		wave = append(wave, p.eager)
+	}
+	for _, s := range wave {
 		for _, box := range s.outboxes {
 			box.prompt()
 			box.wake()

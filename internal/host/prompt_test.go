@@ -34,15 +34,15 @@ func TestPromptsSpreadUntilARelaySweeps_R16(t *testing.T) {
 		}
 		for range 5 {
 			after(time.Second)
-			p.surveyed(registry.Key{3}, 2)
+			p.surveyed(registry.Key{3}, 2, 1)
 		}
 		after(time.Second)
-		p.surveyed(registry.Key{'a', 'd', 'm', 'i', 'n'}, 2)
+		p.surveyed(registry.Key{'a', 'd', 'm', 'i', 'n'}, 2, 1)
 		after(sweep.Silence-time.Second, 3)
 		after(sweep.WaveInterval, 0, 1)
 		after(sweep.WaveInterval, 2, 4)
 		after(sweep.Silence, 3)
-		p.surveyed(registry.Key{4}, 2)
+		p.surveyed(registry.Key{4}, 2, 1)
 		after(sweep.Silence, 4)
 	})
 }
@@ -58,14 +58,30 @@ func TestOneOfSeveralNodesPromptsLaterUnlessARelayLeaves_R16(t *testing.T) {
 			response, _ := box.next()
 			return response.GetSweep()
 		}
-		p.surveyed(registry.Key{1}, 2)
+		p.surveyed(registry.Key{1}, 2, 1)
 		if promptedAfter(sweep.ReplicatedSilence-1) || !promptedAfter(1) {
 			t.Error("the first prompt is not at the end of the longer silence")
 		}
-		p.surveyed(registry.Key{1}, 2)
+		p.surveyed(registry.Key{1}, 2, 1)
 		leave()
 		if !promptedAfter(sweep.Silence) {
 			t.Error("no prompt follows the loss of a relay")
+		}
+	})
+}
+
+func TestARelayThatOnlySurveysKeepsNoOtherFromBeingPrompted_R16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p prompter
+		honest := newOutbox()
+		defer p.join(registry.Key{1}, newOutbox())()
+		defer p.join(registry.Key{2}, honest)()
+		for range 30 {
+			p.surveyed(registry.Key{1}, 2, 300)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if response, _ := honest.next(); !response.GetSweep() {
+			t.Error("the other relay has not been prompted in 3 s")
 		}
 	})
 }

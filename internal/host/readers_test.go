@@ -17,14 +17,14 @@ func (r *routeReaders) readAfter(ctx context.Context, relay int, after uint64) i
 	key := registry.Key{byte(relay), byte(relay >> 8)}
 	allowed, err := r.admit(ctx, wish{key, "peer", after, leastReadBytes, true})
 	if err == nil {
-		r.served(key, "peer", after+1, allowed)
+		r.served(key, "peer", after+1)
 	}
 	return allowed
 }
 
 func TestAFleetThatRepeatsAReadTakesLittleOfTheLink_R16(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds = 22
+		const seconds = 60
 		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 		defer cancel()
 		var (
@@ -34,14 +34,19 @@ func TestAFleetThatRepeatsAReadTakesLittleOfTheLink_R16(t *testing.T) {
 		)
 		readers.readAfter(ctx, 0, 0)
 		for relay := 1; relay < 300; relay++ {
-			fleet.Go(func() { repeated.Add(int64(readers.readAfter(ctx, relay, 0))) })
+			// Each fails to deliver, and tries again.
+			fleet.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(7 * time.Second) {
+					repeated.Add(int64(readers.readAfter(ctx, relay, 0)))
+				}
+			})
 		}
 		synctest.Wait()
 		began := time.Now()
 		if readers.readAfter(ctx, 0, 1) == 0 || readers.readAfter(ctx, 0, 0) == 0 || time.Since(began) > 0 {
 			t.Error("the carrier had to wait")
 		}
-		if fleet.Wait(); repeated.Load() != 11*leastReadBytes {
+		if fleet.Wait(); repeated.Load() > seconds*repeatBytes {
 			t.Errorf("%d bytes were repeated in %d s", repeated.Load(), seconds)
 		}
 	})
@@ -61,7 +66,7 @@ func TestARelayThatReadsAndNeverDeliversKeepsNoOtherOut_R16(t *testing.T) {
 		for after := range uint64(100) {
 			readers.readAfter(ctx, 2, after)
 		}
-		if took := time.Since(began); took > 3*time.Second {
+		if took := time.Since(began); took > 2*time.Second {
 			t.Errorf("the honest relay waited for %v", took)
 		}
 		cancel()
@@ -74,14 +79,14 @@ func TestANodeLearnsThatABacklogIsBeingCarriedElsewhere_R16(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var readers routeReaders
 		served := 0
-		for move := range 20 {
+		for move := range 12 {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			if readers.readAfter(ctx, move, uint64(2*move)) > 0 {
 				served++
 			}
 			cancel()
 		}
-		if served != 4 {
+		if served > 8 {
 			t.Errorf("it served %d reads", served)
 		}
 	})

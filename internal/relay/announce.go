@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -26,6 +27,8 @@ const (
 // announced is a ledger's last announcement of its encryption key.
 type announced struct {
 	latest atomic.Pointer[[]byte]
+	// replaced says that the ledger has announced something else since the relay's last sweep.
+	replaced atomic.Bool
 
 	mu sync.Mutex
 	// waiting takes the place of latest when a timer rings. paidAt is when the ration has paid for those before it.
@@ -41,6 +44,18 @@ func (t *track) announce() {
 	if latest := t.destination.announced.latest.Load(); latest != t.announced && latest != nil &&
 		t.from.offer(offer{kind: announcementOffer, bytes: *latest}) {
 		t.announced = latest
+	}
+}
+
+// spreadKey offers a ledger's new key to all the others. A quiet route whose watchers are gone has no other way to it.
+func (v *view) spreadKey(destination *link) {
+	if !destination.announced.replaced.Swap(false) {
+		return
+	}
+	for _, source := range v.links {
+		if s := source.stream.Load(); s != nil && source != destination {
+			s.offer(offer{kind: announcementOffer, bytes: destination.announced.get()})
+		}
 	}
 }
 
@@ -79,7 +94,9 @@ func (a *announced) set(encoded []byte, changed func()) {
 	pass := func() {
 		a.mu.Lock()
 		cost := announceEvery + time.Duration(len(*a.waiting))*time.Second/announceBytes
-		a.latest.Store(a.waiting)
+		if last := a.latest.Swap(a.waiting); last != nil && !bytes.Equal(*last, *a.waiting) {
+			a.replaced.Store(true)
+		}
 		a.waiting, a.paidAt = nil, time.Now().Add(max(time.Until(a.paidAt), 0)+cost)
 		a.mu.Unlock()
 		changed()

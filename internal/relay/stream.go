@@ -184,6 +184,13 @@ func (s *stream) settled() bool {
 	return len(s.offers) == 0 && s.echoed >= s.asked
 }
 
+// hasEchoed reports that the ledger has dealt with what was offered by a time, if no queue held that back.
+func (s *stream) hasEchoed(at time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.echoed >= at
+}
+
 func (s *stream) shortestTrip() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

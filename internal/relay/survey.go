@@ -125,6 +125,7 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 		rechecks.Go(func() { r.recheck(ctx, v, l, queue) })
 	}
 	for name, l := range v.links {
+		v.spreadKey(l)
 		// In a large fleet, some relay that uses sound nodes soon sweeps. In a small one there may be none.
 		if sweep.Period(v.roster.Len()) <= maxDoubtRest {
 			l.audit()

@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
@@ -44,6 +45,9 @@ type track struct {
 	// fetching is the read that is running, if one is.
 	fetching *fetch
 	carrying bool
+	// offeredAt is when a delivery last went into the queue of to, and moved is what to had counted at the last progress.
+	offeredAt time.Duration
+	moved     int64
 	// vouch is owed to the siblings, once the lock is released.
 	vouch time.Duration
 	// The timer rings at ringAt, or not at all if that is zero.
@@ -108,6 +112,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	}
 	t.told.note(now)
 	t.followFetch(now)
+	t.followOffers(now)
 	for !t.perform(now, t.core.Next(now)) {
 		now = t.relay.now()
 	}
@@ -180,6 +185,7 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 		t.relay.metrics.unqueued.Inc()
 		return false, false
 	}
+	t.offeredAt = now
 	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
 	if tacit {
 		t.assumeAccepted(now, head)
@@ -187,6 +193,18 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 		t.told.offeredAt = cmp.Or(t.told.offeredAt, now)
 	}
 	return true, tacit
+}
+
+// followOffers tells the core of deliveries that are slow but moving. Sent again, they would only be slower.
+func (t *track) followOffers(now time.Duration) {
+	if t.to == nil {
+		return
+	}
+	if moved := t.to.moved(); moved < t.moved || mux.Earned(moved-t.moved) >= silenceTimeout {
+		if t.moved = moved; !t.to.hasEchoed(t.offeredAt) {
+			t.core.Delivering(now)
+		}
+	}
 }
 
 // verify checks a delivery's seal, and returns its head. Only the destination can see whether the segments hash to

@@ -18,8 +18,8 @@ const siblingsSuffix = "-shared-with"
 
 // departed is the nodes that have left the ledger since this one last started, and the keys that they may hold.
 //
-// Nodes learn of a departure one by one, and those that have not yet heard go on sharing new keys. So each
-// replaces the keys that it held when it heard, and the last to hear leaves a key that was never shared.
+// Nodes learn of a departure one by one. Each replaces the keys that it held when it heard, and from then on swaps
+// none with a node that has not heard.
 type departed struct {
 	files   []string
 	exposed []route.PublicKey

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -13,34 +14,46 @@ import (
 )
 
 // A file holds a secret's 32 bytes, and is named after its public half.
-const fileSuffix = ".x25519"
+const fileSuffix, damagedSuffix = ".x25519", ".damaged"
 
 func fileOf(dir string, public route.PublicKey) string {
 	return filepath.Join(dir, public.String()+fileSuffix)
 }
 
-// load deletes a file that does not hold its secret, as a crash can leave it.
-func load(dir string) (keys []*envelope.Key, err error) {
+// load sets aside a file that does not hold its secret. That may yet be mended, and makes room for a sibling's copy.
+func load(dir string) (keys []*envelope.Key, damaged []route.PublicKey, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), fileSuffix) {
+		name, aside := strings.CutSuffix(entry.Name(), damagedSuffix)
+		name, ours := strings.CutSuffix(name, fileSuffix)
+		named, err := hex.DecodeString(name)
+		if !ours || err != nil || len(named) != len(route.PublicKey{}) {
 			continue
 		}
-		path := filepath.Join(dir, entry.Name())
-		stored, err := identity.ReadSecret(path)
-		if err != nil {
-			return nil, err
+		public, path := route.PublicKey(named), filepath.Join(dir, entry.Name())
+		if !aside {
+			stored, err := identity.ReadSecret(path)
+			if err != nil {
+				return nil, nil, err
+			}
+			if key := keyOf(stored); key.Public == public {
+				keys = append(keys, key)
+				continue
+			}
+			if err := os.Rename(path, path+damagedSuffix); err != nil {
+				return nil, nil, err
+			}
 		}
-		if key := keyOf(stored); path == fileOf(dir, key.Public) {
-			keys = append(keys, key)
-		} else if err := os.Remove(path); err != nil {
-			return nil, err
-		}
+		damaged = append(damaged, public)
 	}
-	return keys, nil
+	return keys, damaged, nil
+}
+
+func removeDamaged(dir string, public route.PublicKey) error {
+	return os.RemoveAll(fileOf(dir, public) + damagedSuffix)
 }
 
 // keyOf takes bytes of any length. The caller compares the public half with the one that it wants.

@@ -50,6 +50,9 @@ type Ring struct {
 	candidate route.PublicKey
 	offers    map[string]offered
 	departed  departed
+	// damaged are the keys whose files were set aside.
+	damaged      []route.PublicKey
+	misaddressed misaddressed
 }
 
 // Open reads the secrets that the node has kept.
@@ -58,7 +61,11 @@ func Open(config Config, log *slog.Logger) (*Ring, error) {
 		config: config, log: log, lacking: make(chan struct{}, 1),
 		held: map[route.PublicKey]*envelope.Key{}, offers: map[string]offered{},
 	}
-	kept, err := load(config.Dir)
+	r.misaddressed.byPeer, r.misaddressed.wait = map[string]refusals{}, firstDoubt
+	kept, damaged, err := load(config.Dir)
+	if r.damaged = damaged; len(damaged) > 0 {
+		log.Warn("a decryption key's file is damaged, so the key will be fetched or replaced", "dir", config.Dir)
+	}
 	for _, key := range kept {
 		r.held[key.Public] = key
 	}
@@ -101,7 +108,7 @@ func (r *Ring) Wanted() bool {
 }
 
 func (r *Ring) wanted() bool {
-	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil ||
+	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil || r.tip == r.misaddressed.outranked ||
 		slices.Contains(r.departed.exposed, r.tip)
 }
 
@@ -151,6 +158,10 @@ func (r *Ring) tidy() {
 			r.log.Warn("cannot delete a former decryption key", "error", err)
 		}
 	}
+	// What is left of a secret would still open recorded traffic.
+	r.damaged = slices.DeleteFunc(r.damaged, func(public route.PublicKey) bool {
+		return !r.tip.IsZero() && !slices.Contains(needed, public) && removeDamaged(r.config.Dir, public) == nil
+	})
 	r.list()
 	r.forgetDeparted()
 	wake.Raise(r.lacking)

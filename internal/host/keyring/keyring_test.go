@@ -54,10 +54,13 @@ func background(t *testing.T, work func(context.Context)) {
 	t.Cleanup(running.Wait)
 }
 
-// holder starts a node that has the ledger's key, and knows one sibling.
-func holder(t *testing.T, sibling ed25519.PrivateKey) (ledger.Node, route.PublicKey) {
-	key, services := identity.NewKey(), connect.NewServer()
-	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{{Key: identity.Public(sibling)}}})
+// holder starts a node that has a key of the ledger's.
+func holder(t *testing.T, key ed25519.PrivateKey, siblings ...ed25519.PrivateKey) (ledger.Node, route.PublicKey) {
+	config, services := keyring.Config{Key: key}, connect.NewServer()
+	for _, sibling := range siblings {
+		config.Siblings = append(config.Siblings, ledger.Node{Key: identity.Public(sibling)})
+	}
+	ring := open(t, config)
 	ring.Register(services)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	must(t, err)
@@ -121,9 +124,9 @@ func TestR19AKeyThatADepartedNodeMayHoldIsReplacedOnce(t *testing.T) {
 }
 
 func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
-	key := identity.NewKey()
-	node, public := holder(t, key)
-	other, _ := holder(t, key)
+	key, first, second := identity.NewKey(), identity.NewKey(), identity.NewKey()
+	node, public := holder(t, first, key, second)
+	other, _ := holder(t, second, key, first)
 	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{other, node}})
 	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
 	ring.SetTip(public, false)
@@ -134,7 +137,7 @@ func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
 }
 
 func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing.T) {
-	node, public := holder(t, identity.NewKey())
+	node, public := holder(t, identity.NewKey(), identity.NewKey())
 	ring := open(t, keyring.Config{Key: identity.NewKey(), Siblings: []ledger.Node{node}})
 	lost := make(chan struct{})
 	wake := sync.OnceFunc(func() { close(lost) })
@@ -146,5 +149,42 @@ func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing
 	}
 	if next := ring.Propose(); holds(ring, public) || next.IsZero() || !holds(ring, next) {
 		t.Errorf("it holds the refused key (%t), and proposes %v", holds(ring, public), next)
+	}
+}
+
+// The late node would pass the secret on to the one that has left, and may then die, or never propose.
+func TestR19ANodeThatHasNotHeardOfADepartureGetsNoSecret(t *testing.T) {
+	late := identity.NewKey()
+	node, public := holder(t, identity.NewKey(), late)
+	departed := ledger.Node{Key: identity.Public(identity.NewKey())}
+	ring := open(t, keyring.Config{Key: late, Siblings: []ledger.Node{node, departed}})
+	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
+	ring.SetTip(public, false)
+	if await(t, func() bool { return holds(ring, public) || ring.Wanted() }); holds(ring, public) {
+		t.Error("it was given the secret")
+	}
+}
+
+func TestR19ADamagedSecretIsKeptAsideUntilItsKeyIsReplaced(t *testing.T) {
+	config := keyring.Config{Dir: t.TempDir()}
+	first := open(t, config).Propose()
+	path := filepath.Join(config.Dir, first.String()+".x25519")
+	secret, err := os.ReadFile(path)
+	must(t, err)
+	secret[9] ^= 1
+	must(t, os.WriteFile(path, secret, 0o600))
+	open(t, config)
+
+	ring := open(t, config)
+	ring.SetFinal(first)
+	ring.SetTip(first, true)
+	if kept, err := os.ReadFile(path + ".damaged"); !slices.Equal(kept, secret) || holds(ring, first) {
+		t.Fatalf("the damaged secret is in use, or gone: %v", err)
+	}
+	second := ring.Propose()
+	ring.SetTip(second, false)
+	ring.SetFinal(second)
+	if _, err := os.Stat(path + ".damaged"); err == nil {
+		t.Error("it outlasts its key")
 	}
 }

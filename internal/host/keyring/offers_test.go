@@ -11,9 +11,9 @@ import (
 )
 
 func TestR19AProposerReplacesASoundKeyOnlyWithItsSecretAndNotAgainAtOnce(t *testing.T) {
-	key := identity.NewKey()
-	first, firstKey := holder(t, key)
-	second, secondKey := holder(t, key)
+	key, a, b := identity.NewKey(), identity.NewKey(), identity.NewKey()
+	first, firstKey := holder(t, a, key, b)
+	second, secondKey := holder(t, b, key, a)
 	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{first, second}})
 	ring.SetTip(ring.Propose(), false)
 	now := time.Now()

@@ -1,8 +1,11 @@
 package keyring
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	keyringv1 "tidewater.example/ferry/api/ferry/keyring/v1"
 	"tidewater.example/ferry/api/ferry/keyring/v1/keyringv1connect"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -24,6 +28,8 @@ const (
 	// every incoming route, and replacing a key that was not lost costs only a block.
 	askInterval = 500 * time.Millisecond
 	lostAfter   = 3
+
+	nodesDomain = "ferry/nodes/v1"
 )
 
 // Run fetches the secrets that the node lacks, until ctx ends. It calls lost when the ledger's is lost.
@@ -118,8 +124,19 @@ func (r *Ring) ask(ctx context.Context, sibling ledger.Node, public route.Public
 	}
 	defer link.Close()
 	response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(ctx,
-		&keyringv1.SecretRequest{PublicKey: public[:]})
+		&keyringv1.SecretRequest{PublicKey: public[:], Nodes: r.nodes()})
 	return response.GetSecret(), err
+}
+
+// nodes is the digest of this node's key and its siblings'. One that is moving is listed twice.
+func (r *Ring) nodes() []byte {
+	keys := []string{identity.Public(r.config.Key).String()}
+	for _, sibling := range r.config.Siblings {
+		keys = append(keys, sibling.Key.String())
+	}
+	slices.Sort(keys)
+	digest := sha256.Sum256([]byte(nodesDomain + strings.Join(slices.Compact(keys), "")))
+	return digest[:]
 }
 
 // Register adds the KeyringService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
@@ -135,6 +152,10 @@ func (s service) Secret(ctx context.Context, request *keyringv1.SecretRequest) (
 	if !known || !slices.ContainsFunc(s.ring.config.Siblings, func(n ledger.Node) bool { return n.Key == caller }) {
 		return nil, connect.NewError(connect.CodePermissionDenied,
 			"only the ledger's own nodes may have its decryption key")
+	}
+	// One of the two may not have heard yet that a node has left, and would give it the secret or has done so.
+	if theirs := request.GetNodes(); len(theirs) > 0 && !bytes.Equal(theirs, s.ring.nodes()) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node has another list of the ledger's nodes")
 	}
 	for _, key := range s.ring.Keys() {
 		if string(key.Public[:]) == string(request.GetPublicKey()) {

@@ -84,6 +84,7 @@ func (p *Pool) screenDelivery(c *Candidate) {
 		c.Peer, c.Offered = tx.Delivery.Seal.Source, tx.Delivery.Seal.Head.Segment
 	} else {
 		c.Peer = tx.Announcement.Ledger
+		p.trimAnnouncement(c)
 	}
 	p.placeDelivery(c)
 }
@@ -107,6 +108,8 @@ func (p *Pool) placeDelivery(c *Candidate) *lane {
 		c.refuse(fmt.Errorf("a delivery of %d bytes is over the terms' limit of %d", len(c.raw), l.maxDeliveryBytes))
 	case l.frozen:
 		c.Admission = Frozen
+	case c.entry.tx.Announcement != nil && c.entry.tx.Announcement.Key.Number < l.newest.Number:
+		c.Admission = Duplicate
 	case c.entry.tx.Announcement != nil:
 		c.receiver = l.pending
 		c.refuse(c.entry.tx.Announcement.Place(l.pending.Key))

@@ -93,6 +93,7 @@ func (q *queue) push(e entry) {
 type lane struct {
 	queue
 	peer             string
+	newest           newestKey
 	maxDeliveryBytes uint64
 	included         uint64
 	pending          route.Receiver
@@ -213,6 +214,7 @@ func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 				_ = p.extend(l, e) // whatever the error, the delivery is no longer of use
 			}
 		}
+		l.newest.follow(l.pending)
 	}
 	for _, s := range p.signers {
 		clear(s.next)
@@ -264,6 +266,7 @@ func (p *Pool) extend(l *lane, e entry) error {
 			e.load = loadOf(e.tx)
 		}
 		l.pending = intake.Next
+		l.newest.follow(l.pending)
 	}
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
@@ -276,7 +279,7 @@ func (p *Pool) extendKey(l *lane, e entry) error {
 	if err != nil {
 		return err
 	}
-	l.pending.Key = key
+	l.pending.Key, l.newest = key, newestKey{key, l.pending.Root}
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil

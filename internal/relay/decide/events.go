@@ -175,6 +175,9 @@ func (r *Route) Fetching(now time.Duration) {
 	}
 }
 
+// Delivering reports that the link to the destination is moving, so what is on its way has a whole timeout again.
+func (r *Route) Delivering(now time.Duration) { r.pipe.heardAt = now }
+
 // WantsFetch is false once another relay has moved the route, and what a Fetch brings would be dropped.
 func (r *Route) WantsFetch() bool { return r.role.carrying || r.steppingIn || r.fork.fetching }
 

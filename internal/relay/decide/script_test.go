@@ -120,6 +120,10 @@ func (s *script) play(words []string) string {
 		s.route.Neglected(now, uint64(s.number(args[0])))
 	case "vouched":
 		s.route.Vouched(cmp.Or(time.Duration(s.number(options["for"]))*time.Millisecond, now))
+	case "fetching":
+		s.route.Fetching(now)
+	case "delivering":
+		s.route.Delivering(now)
 	case "tick":
 	default:
 		s.t.Fatalf("unknown event %q", verb)

@@ -30,11 +30,11 @@ type conn struct {
 	born time.Time
 	// heard is the age of the connection when bytes last arrived.
 	heard atomic.Int64
-	// wrote is its age when a write last began.
-	wrote atomic.Int64
-	// moved is as Transport.Moved. unreceipted is the reader's count of the bytes that it has not told the peer of.
+	// moved is as Transport.Moved. unreceipted is the reader's count of the bytes that it has not told the peer of
+	// since the age receiptedAt.
 	moved       *atomic.Int64
 	unreceipted int
+	receiptedAt time.Duration
 	// timers guards those of whileMoving.
 	timers sync.Mutex
 	// queued has a value when the writer should look.
@@ -182,7 +182,6 @@ func (c *conn) write() error {
 		if out == nil {
 			continue
 		}
-		c.wrote.Store(int64(time.Since(c.born)))
 		write := c.socket.Write
 		if padded {
 			write = c.writePadded

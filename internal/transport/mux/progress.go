@@ -12,7 +12,7 @@ import (
 const (
 	// slowestBytes a second keep a transfer alive. That is a TLS record in less than any wait.
 	slowestBytes = 4 << 10
-	// An end that has written nothing for receiptEvery says when it has read receiptBytes more.
+	// An end says when it has read receiptBytes more, at most once in receiptEvery.
 	receiptEvery = time.Second
 	receiptBytes = 16 << 10
 )
@@ -82,14 +82,14 @@ func (t *Transport) Moved() int64 { return t.moved.Load() }
 // A bodyReader reads the body of a message.
 type bodyReader struct{ *conn }
 
-// Read tells a peer that hears nothing else of its progress. Its own ping would wait behind what it is sending.
+// Read tells the peer of its progress, since the peer's own ping would wait behind what it is sending.
 func (r bodyReader) Read(into []byte) (int, error) {
 	c := r.conn
 	n, err := c.Read(into)
 	c.moved.Add(int64(n))
 	c.unreceipted += n
-	if c.unreceipted >= receiptBytes && time.Duration(c.heard.Load()-c.wrote.Load()) >= receiptEvery {
-		c.wrote.Store(c.heard.Load())
+	if now := time.Duration(c.heard.Load()); c.unreceipted >= receiptBytes && now-c.receiptedAt >= receiptEvery {
+		c.receiptedAt = now
 		c.send(0, kindPong, binary.BigEndian.AppendUint32(nil, uint32(min(c.unreceipted, creditBytes))))
 		c.unreceipted = 0
 	}

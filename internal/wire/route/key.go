@@ -1,9 +1,11 @@
 package route
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -40,12 +42,20 @@ func ReadKey(r *codec.Reader) Key { return Key{Number: r.Uint(), Public: r.Hash(
 type HeldKey struct {
 	Key
 	Attester Hash
+	// Via has the hashes of the roots through which its announcement led to the attester, while the holder has yet to
+	// take those rotations itself. It is a string so that keys can be compared.
+	Via string
 }
+
+func hashOf(root TrustRoot) Hash { return sha256.Sum256(root.Encode()) }
 
 // After returns the key once the peer has rotated to a root. A key that others attested serves on, but
 // gives way to any that the new validators announce. Stolen keys may have given it the highest number.
+// A key of the new validators' successors keeps its number, or theirs could be replayed.
 func (k HeldKey) After(rotation TrustRoot) HeldKey {
-	if k.Attester != sha256.Sum256(rotation.Encode()) {
+	next := hashOf(rotation)
+	_, rest, onTheWay := strings.Cut(k.Via, string(next[:]))
+	if k.Via = rest; !onTheWay && k.Attester != next {
 		k.Number = 0
 	}
 	return k
@@ -91,6 +101,18 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 	return a, nil
 }
 
+// Since encodes the announcement without the rotations that led to a root, which its holder has no use for.
+func (a *Announcement) Since(root TrustRoot) []byte {
+	first := 0
+	for i, encoded := range a.rotations {
+		r := codec.NewReader(encoded)
+		if claim, _ := DecodeClaim(RotationTopic, ReadProof(&r).Statement); bytes.Equal(claim.Value, root.Encode()) {
+			first = i + 1
+		}
+	}
+	return EncodeAnnouncement(a.rotations[first:], a.proof)
+}
+
 // Place returns ErrReplay unless the announced key is later than the one that is held.
 func (a *Announcement) Place(held HeldKey) error {
 	if a.Key.Number <= held.Number {
@@ -112,5 +134,9 @@ func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldK
 	if _, err := trusted.Follow(verifiers, untrusted.rotations, KeyTopic, untrusted.proof); err != nil {
 		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)
 	}
-	return HeldKey{untrusted.Key, sha256.Sum256(trusted.Root.Encode())}, nil
+	held := HeldKey{Key: untrusted.Key, Attester: hashOf(trusted.Root)}
+	for _, root := range trusted.passed[min(1, len(trusted.passed)):] {
+		held.Via += string(root[:])
+	}
+	return held, nil
 }

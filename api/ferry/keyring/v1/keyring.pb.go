@@ -24,8 +24,11 @@ const (
 )
 
 type SecretRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// A digest of the keys of the nodes that the caller takes to be the ledger's, and so would pass the secret on to.
+	// A node that lists others refuses with `failed_precondition`. The third release leaves it out.
+	Nodes         []byte `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +66,13 @@ func (*SecretRequest) Descriptor() ([]byte, []int) {
 func (x *SecretRequest) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *SecretRequest) GetNodes() []byte {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -115,10 +125,11 @@ var File_ferry_keyring_v1_keyring_proto protoreflect.FileDescriptor
 
 const file_ferry_keyring_v1_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\x1eferry/keyring/v1/keyring.proto\x12\x10ferry.keyring.v1\".\n" +
+	"\x1eferry/keyring/v1/keyring.proto\x12\x10ferry.keyring.v1\"D\n" +
 	"\rSecretRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"(\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\fR\x05nodes\"(\n" +
 	"\x0eSecretResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret2]\n" +
 	"\x0eKeyringService\x12K\n" +

@@ -1,0 +1,66 @@
+package mempool
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// claim is the proof of what one of a's validators says at a height.
+func claim(t *testing.T, by byte, topic route.Topic, height uint64, value []byte) []byte {
+	said := route.Claim{Topic: topic, Network: target.Network, Ledger: "a", Height: height, Value: value}
+	commitment := route.Commit([][]byte{said.Statement()})
+	attestation, err := quorum.Attest(rootOf(by), []ed25519.PrivateKey{keyOf(by)},
+		quorum.Header{Height: height, Commitment: commitment.Root()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return commitment.Prove(0, attestation).Append(nil)
+}
+
+// announcement is of the key that follows so many rotations, each to the validator of the next seed.
+func announcement(t *testing.T, rotations byte) []byte {
+	var proofs [][]byte
+	for i := range rotations {
+		proofs = append(proofs, claim(t, validator+i, route.RotationTopic, uint64(i+1), rootOf(validator+i+1).Encode()))
+	}
+	key := route.Key{Number: uint64(rotations) + 1, Public: route.PublicKey{rotations + 1}}
+	return route.EncodeAnnouncement(proofs, claim(t, validator+rotations, route.KeyTopic, 100, key.Append(nil)))
+}
+
+func (l *ledger) setReceiver(change func(*route.Receiver)) {
+	receiver := l.tip.receivers["a"]
+	change(&receiver)
+	l.tip.receivers["a"] = receiver
+	l.Advance(l.tip)
+}
+
+func TestR19RotationsThatTheLedgerHasDoNotCountAgainstTheTerms(t *testing.T) {
+	l := newLedger(t, "a")
+	whole := announcement(t, 8)
+	l.byPeer["a"].maxDeliveryBytes = uint64(len(whole) / 2)
+	l.expect(whole, Invalid)
+	l.setReceiver(func(r *route.Receiver) { r.Root = rootOf(validator + 7) })
+	l.expect(whole, Accepted)
+	if size := len(l.offered()[0].Raw); size > len(whole)/2 {
+		t.Errorf("a block would get %d bytes", size)
+	}
+}
+
+func TestR19APoolRefusesAnEarlierKeyThatOlderRulesWouldTake(t *testing.T) {
+	l := newLedger(t, "a")
+	l.expect(announcement(t, 2), Accepted)
+	last, _ := l.Route("a")
+	l.byPeer["a"].empty()
+	// This is the state of rules 3, after that announcement and the first rotation.
+	l.setReceiver(func(r *route.Receiver) {
+		r.Root, r.Key = rootOf(validator+1), route.HeldKey{Key: route.Key{Public: last.Key.Public}}
+	})
+	l.expect(announcement(t, 1), Duplicate)
+
+	// The admin sets the root by hand, which forgets the key.
+	l.setReceiver(func(r *route.Receiver) { r.Key = route.HeldKey{} })
+	l.expect(announcement(t, 1), Accepted)
+}
