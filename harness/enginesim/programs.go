@@ -64,8 +64,9 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 	if peer.Name == l.Name {
 		peer = &w.file.Ledgers[1]
 	}
-	askPeer := func(ctx context.Context, next uint64) ([][]byte, error) {
-		return sighting.Ask(ctx, oneOf(ledger.NodesOf(peer)...), key, next)
+	askPeer := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
+		return sighting.Ask(ctx, oneOf(ledger.NodesOf(peer)...), key,
+			sighting.Question{Ledger: l.Name, Height: tip.Height, Head: tip.Heads[peer.Name]})
 	}
 	config := comet.Config{
 		Network: w.file.Name, Ledger: l.Name, Genesis: w.file.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
@@ -74,7 +75,8 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 		Key: key, ValidatorKeys: w.layout.SigningKeys(l, index), Watermark: keysDir + "/watermark", DataDir: dataDir,
 		Disk: m.disk, Logger: m.logger(), Sources: []hindsight.Source{{Name: peer.Name, Ask: askPeer}},
 		Sightings: sighting.Config{
-			File: self.Name + ".json", LedgerOf: func(identity.PublicKey) string { return peer.Name },
+			File: self.Name + ".json", Ledger: l.Name,
+			LedgersOf: func(identity.PublicKey) []string { return []string{peer.Name} },
 		},
 		Keyring: keyring.Config{
 			Dir: w.layout.DecryptionKeys(self.Name), Key: key,

@@ -81,6 +81,8 @@ type Config struct {
 	Keyring keyring.Config
 	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.
 	Sightings sighting.Config
+	// Unstarted, if set, returns the last final state or nil, for peers that ask what it has taken before Start.
+	Unstarted func() State
 	// Reads is nil unless some reads are to come from other blocks than the latest.
 	Reads   Reads
 	Stuck   Stuck
@@ -176,9 +178,10 @@ func New(config Config) (*Host, error) {
 	h.recalled = recall.New(config.Ledger, h.history.Since)
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
-	h.sightings = sighting.Open(config.Sightings, config.Logger)
+	h.sightings = sighting.Open(h.sightingConfig(), config.Logger)
 	h.readers.Go(func() { h.releaseForEver(ctx) })
 	h.readers.Go(func() { h.sightings.Run(ctx) })
+	h.readers.Go(func() { h.sightings.Borrow(ctx, config.Verifiers) })
 	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
 	return h, nil

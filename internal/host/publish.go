@@ -127,6 +127,7 @@ func (h *Host) Publish(p *Publication) {
 	p.pushes = nil
 	h.counts.published(p.block)
 	h.history.Published(p.block)
+	h.sightings.Published()
 	if last != nil {
 		close(last.superseded)
 	}

@@ -15,9 +15,17 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// errDiverged means that this node's state cannot be trusted.
-var errDiverged = errors.New("this node executed it differently from the other validators: " +
-	"give it the same program as they have, delete its data, and start it")
+// disputeWithin is how long a node that over a third contradict waits to be shown a quorum's attestation.
+const disputeWithin = 3 * time.Second
+
+var (
+	// errOutvoted means that this node's state is wrong, and that a quorum has the right one.
+	errOutvoted = errors.New("this node executed it differently from the quorum that attested it: " +
+		"give it the same program as they have, move its data aside, and start it")
+	// errDisputed means that any validator's data may be among the last sound copies.
+	errDisputed = errors.New("over a third of the validators executed it differently from this node, and no quorum " +
+		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/cometbft.md")
+)
 
 // unattested is a decided block that is gathering validators' signatures.
 type unattested struct {
@@ -31,6 +39,8 @@ type unattested struct {
 	agreeing    map[int][]byte
 	dissenting  map[int]bool
 	attestation []byte
+	// disputed is when over a third had dissented, or zero.
+	disputed time.Time
 	// own is this node's signature as a message, once it is made.
 	own []byte
 	// barred says that this node has signed another block at this height.
@@ -60,25 +70,33 @@ func (u *unattested) sign(keys *validatorKeys) {
 	}
 }
 
-// takeSignature ignores one that is not valid. It fails once an honest validator must have signed another block.
-func (u *unattested) takeSignature(message []byte) (agrees bool, err error) {
+// takeSignature ignores one that is not valid.
+func (u *unattested) takeSignature(message []byte) (agrees bool) {
 	r := codec.NewReader(message)
 	position := int(r.UpTo(math.MaxInt32))
 	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
 	signature := r.Take(ed25519.SignatureSize)
 	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted ||
 		!header.Signed(u.root, position, signature) {
-		return false, nil
+		return false
 	}
 	if header == u.header {
 		u.agree(position, signature)
-		return true, nil
+		return true
 	}
 	u.dissenting[position] = true
-	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
-		return false, fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
+	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) && u.disputed.IsZero() {
+		u.disputed = time.Now()
 	}
-	return false, nil
+	return false
+}
+
+// checkDispute fails once an honest validator has signed another block, and no quorum has settled which is right.
+func (u *unattested) checkDispute() error {
+	if u.disputed.IsZero() || time.Since(u.disputed) < disputeWithin {
+		return nil
+	}
+	return fmt.Errorf("block %d: %w", u.header.Height, errDisputed)
 }
 
 func (u *unattested) agree(position int, signature []byte) {
@@ -98,7 +116,7 @@ func (u *unattested) takeAttestation(attestation []byte) error {
 		return nil
 	}
 	if attested.Commitment != u.header.Commitment {
-		return fmt.Errorf("block %d: %w", u.header.Height, errDiverged)
+		return fmt.Errorf("block %d: %w", u.header.Height, errOutvoted)
 	}
 	u.attestation = attestation
 	return nil

@@ -11,9 +11,9 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-// These are the first versions of the rules under which a block has parts, and under which every node leaves a round
-// that another has passed.
-const partsRules, skippingRules = 3, 3
+// These are the first versions of the rules under which a block has parts, and under which every release
+// skips round 0 after a start, so that its signatures need no sync.
+const partsRules, lazyRules = 3, 3
 
 // ballot is the blocks that are offered for the height after the last decided one, and the work on them.
 type ballot struct {
@@ -63,12 +63,12 @@ func (n *node) newBallot(stamp time.Time) {
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
 	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
-	n.disk.lastSigned.Lazy.Store(b.rules >= skippingRules)
+	n.disk.lastSigned.Lazy.Store(b.rules >= lazyRules)
 	// The successor of a crowded block must be shared out all at once (R9).
 	crowded, ledgerNow := int(b.last.GetSteps()) > aheadSteps(n.cfg.BlockSteps), n.clock.now()
 	n.core.Begin(time.Now(), ledgerNow, decide.Ballot{
 		Height: b.height, Root: n.chain.epoch.Root, Turns: n.chain.epoch.Turns, LastStamp: stamp,
-		BeginsEpoch: b.beginsEpoch, Skipping: b.rules >= skippingRules, Parts: b.rules >= partsRules && !crowded,
+		BeginsEpoch: b.beginsEpoch, Parts: b.rules >= partsRules && !crowded,
 	})
 }
 

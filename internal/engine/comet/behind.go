@@ -9,46 +9,54 @@ import (
 	"tidewater.example/ferry/internal/engine/hindsight"
 )
 
-// tip is where the store ends.
+// tip is where the decided blocks end.
 func (n *node) tip() hindsight.Tip {
 	return hindsight.Tip{
-		Height: uint64(n.chain.height()), Root: n.chain.epoch.Root,
-		GenesisMs: n.cfg.GenesisTime.UnixMilli(),
+		Height: uint64(n.chain.height()), TimeMs: attestedTime(n.chain.last), Root: n.chain.epoch.Root,
+		GenesisMs: n.cfg.GenesisTime.UnixMilli(), Continuity: n.disk.continuity,
 	}
 }
 
-// search asks the sources outside the ledger for later blocks, and shows the peers what it finds.
+// search asks for later blocks than the present tip, in place of any earlier search. It shows the peers what it finds.
 func (n *node) search() {
 	tip := n.tip()
-	found := func(proof *hindsight.Proof) {
-		n.post(n.ctx, func() error {
-			if n.takeProof(proof.Source, proof.Attestation) {
-				n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
-			}
-			return nil
-		})
+	if tip.Height > 0 {
+		state := n.disk.store.Tip()
+		defer state.Release()
+		tip.Heads = hindsight.HeadsIn(n.chain.executor.broker.View(state))
 	}
+	n.stopSearch()
+	ctx, cancel := context.WithCancel(n.ctx)
+	n.stopSearch = cancel
 	n.workers.Go(func() {
-		proof, silent := tip.Search(n.ctx, n.cfg.Verifiers, n.cfg.Sources)
-		for name, err := range silent {
-			n.cfg.Logger.Debug("cannot ask for later blocks", "source", name, "error", err)
-		}
-		if proof != nil {
-			found(proof)
-		}
-		n.post(n.ctx, func() error {
-			n.core.Searched()
-			return nil
+		err := n.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
+			n.post(ctx, func() error {
+				n.takeFinding(found)
+				return nil
+			})
+			return true
 		})
-		tip.Pursue(n.ctx, n.cfg.Verifiers, n.cfg.Sources, silent, found)
+		n.post(ctx, func() error { return err })
 	})
 }
 
-// takeProof keeps an attestation if it is of a later block than any that this node has, or knows of.
+func (n *node) takeFinding(found hindsight.Finding) {
+	if proof := found.Proof; proof != nil && n.takeProof(proof.Source, proof.Attestation) {
+		n.cfg.Logger.Info("shown a later block", "proof", proof.Explain(uint64(n.chain.height())))
+		n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
+	}
+	n.core.Searched(found.Awaited)
+}
+
+// takeProof holds an attestation if it is of a later block than any that this node has, or knows of.
 func (n *node) takeProof(source string, untrusted []byte) (taken bool) {
-	proof := n.tip().Check(n.cfg.Verifiers, source, untrusted)
-	return proof != nil && n.core.Prove(time.Now(), decide.Proof{
-		Height: int64(proof.Height), Attestation: proof.Attestation, Root: proof.Root, Explain: proof.Explain,
+	proof := n.hindsight.Check(n.tip(), source, untrusted)
+	if proof == nil {
+		return false
+	}
+	return n.core.Prove(time.Now(), decide.Proof{
+		Height: int64(proof.Height), Attestation: proof.Attestation, Root: proof.Root, Source: source,
+		Explain: proof.Explain,
 	})
 }
 

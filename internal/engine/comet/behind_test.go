@@ -33,7 +33,7 @@ func (c *cluster) awaitReason(node int, words string) {
 }
 
 func showing(attestation []byte) []hindsight.Source {
-	return []hindsight.Source{{Name: "the archive", Ask: func(context.Context, uint64) ([][]byte, error) {
+	return []hindsight.Source{{Name: "the archive", Ask: func(context.Context, hindsight.Tip) ([][]byte, error) {
 		return [][]byte{attestation}, nil
 	}}}
 }
@@ -160,7 +160,7 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	s.stop(2)
 	s.twins = true // nothing tells them not to sign those heights again
 	var reachable atomic.Bool
-	sources, idle = []hindsight.Source{{Name: "a peer", Ask: func(context.Context, uint64) ([][]byte, error) {
+	sources, idle = []hindsight.Source{{Name: "a peer", Ask: func(context.Context, hindsight.Tip) ([][]byte, error) {
 		if !reachable.Load() {
 			return nil, os.ErrDeadlineExceeded
 		}

@@ -41,8 +41,10 @@ func (c *chain) height() int64   { return int64(c.last.GetHeight()) }
 func (c *chain) attested() int64 { return c.height() - int64(len(c.unattested)) }
 
 // firstFormat reports whether the last block was made under rules version 1.
-func (c *chain) firstFormat() bool {
-	return c.last != nil && attest.IsHeader(c.last.GetAttestation()) && !isNote(c.last.GetAttestation())
+func (c *chain) firstFormat() bool { return isFirstFormat(c.last) }
+
+func isFirstFormat(block *ledgerv1.Block) bool {
+	return block != nil && attest.IsHeader(block.GetAttestation()) && !isNote(block.GetAttestation())
 }
 
 // beginsEpoch reports whether the next block is the first of a CometBFT chain.
@@ -192,7 +194,10 @@ func (c *chain) publish() error {
 			c.metrics.published.Observe(time.Since(block.since).Seconds())
 		}
 	}
-	if !c.started && c.last != nil && len(c.unattested) == 0 {
+	if len(c.unattested) > 0 {
+		return c.unattested[0].checkDispute()
+	}
+	if !c.started && c.last != nil {
 		c.host.Start(host.Final{Block: c.last, State: c.disk.store.Tip()}, c.disk.store.Tip())
 		c.started = true
 	}

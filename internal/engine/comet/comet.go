@@ -88,7 +88,9 @@ type Config struct {
 	ValidatorKeys string
 	// Watermark is a file beside the keys, outside DataDir. The last signature is kept in its directory too.
 	Watermark string
-	DataDir   string
+	// Trace, if set, is the path of the watermark's trace, on a file system in memory.
+	Trace   string
+	DataDir string
 	// Disk holds those files, and is the machine's own unless set.
 	Disk      vfs.FS
 	Keyring   keyring.Config

@@ -18,6 +18,7 @@ type disk struct {
 	recent     *recent
 	log        bft.Log
 	watermark  *watermark.File
+	continuity watermark.Continuity
 	lastSigned *bft.LastSigned
 	closers    []func() error
 }
@@ -48,6 +49,9 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
+	if d.continuity, err = d.watermark.Trace(cfg.Trace); err != nil {
+		return nil, err
+	}
 	if signed := d.watermark.Mark().Height; alone && d.store.Signed() < signed {
 		return nil, fmt.Errorf("%w: it attested block %d, %s ends at block %d, and there is no other node to "+
 			"catch up from",

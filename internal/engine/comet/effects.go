@@ -14,10 +14,15 @@ func (n *node) perform(effect any) error {
 	switch e := effect.(type) {
 	case decide.Search:
 		n.search()
+	case decide.Remember:
+		return n.hindsight.Keep(e.Source, e.Attestation)
 	case decide.Admit:
 		n.forwarder.setOpen(e.On)
 	case decide.Serve:
 		n.serve(e)
+		if e.On {
+			return n.disk.watermark.BeginTrace()
+		}
 	case decide.Store:
 		return n.disk.flush()
 	case decide.Copy:

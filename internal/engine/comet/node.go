@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -45,8 +46,9 @@ type shared struct {
 // node is the running process. It tells the core what happens, and does what that decides.
 type node struct {
 	shared
-	ctx     context.Context
-	catchup *catchup.Node
+	ctx       context.Context
+	catchup   *catchup.Node
+	hindsight *hindsight.Search
 	// workers are the goroutines that the driver has started, apart from a ballot's.
 	workers sync.WaitGroup
 
@@ -59,15 +61,15 @@ type node struct {
 	courier    courier.Courier
 
 	// whole says that the history has no gap.
-	whole, tidied             bool
-	stopCopying, stopBackfill func()
+	whole, tidied                         bool
+	stopSearch, stopCopying, stopBackfill func()
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	n := &node{ctx: ctx, shared: shared{
+	n := &node{ctx: ctx, stopSearch: func() {}, shared: shared{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
@@ -80,6 +82,10 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.disk.close()) }()
+	n.hindsight, err = hindsight.Open(cfg.Disk, cfg.Disk.PathDir(cfg.Watermark), cfg.Verifiers, cfg.Sources)
+	if err != nil {
+		return err
+	}
 	config := decide.Config{
 		Pacer: cfg.pacer(), Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
 	}

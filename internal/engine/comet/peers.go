@@ -165,11 +165,9 @@ func (n *node) take(m message) error {
 	}
 	switch waiting := n.chain.waiting(m.height); {
 	case m.kind == signatureMessage && waiting != nil:
-		agrees, err := waiting.takeSignature(m.body)
-		if agrees {
+		if waiting.takeSignature(m.body) {
 			n.courier.Count(signatureParcel(m.height, m.body))
 		}
-		return err
 	case m.kind == attestationMessage && waiting != nil:
 		return waiting.takeAttestation(m.body)
 	case m.kind == decisionMessage:

@@ -87,12 +87,15 @@ func openRecent(disk vfs.FS, dir string) (_ *recent, err error) {
 		if r.files[i].File, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
 		}
-		// A killed process may have left records in the page cache alone.
 		written, err := files.Read(disk, path)
-		if err := errors.Join(err, r.files[i].SyncData()); err != nil {
+		if err == nil {
+			err = r.load(&r.files[i], written)
+		}
+		if err != nil {
 			return nil, err
 		}
-		if err := r.load(&r.files[i], written); err != nil {
+		// A killed process or a failed sync may have left records in the page cache alone.
+		if err := files.Resync(disk, path, written[:r.files[i].end], 0); err != nil {
 			return nil, err
 		}
 	}

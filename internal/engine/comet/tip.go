@@ -4,16 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // TipOf returns where a stopped node's data directory ends, which is at height 0 if it has no blocks. It fails if
@@ -41,21 +45,58 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 		return hindsight.Tip{}, err
 	}
 	if last.GetTimeUnixMs() < genesisMs {
-		return hindsight.Tip{}, fmt.Errorf("%s ends before the genesis of ledger %s", dataDir, ledger)
+		return hindsight.Tip{}, fmt.Errorf("it ends before the genesis of ledger %s", ledger)
 	}
 	for _, statement := range last.GetStatements() {
 		claim, err := route.DecodeClaim(route.StateTopic, statement)
 		if err == nil && (claim.Network != network || claim.Ledger != ledger) {
-			return hindsight.Tip{}, fmt.Errorf("%s holds ledger %s of network %s", dataDir, claim.Ledger, claim.Network)
+			return hindsight.Tip{}, fmt.Errorf("it holds ledger %s of network %s", claim.Ledger, claim.Network)
 		}
 	}
 	state := blocks.Final()
 	defer state.Release()
-	root := broker.New(broker.Config{Network: network, Ledger: ledger}).View(state).Registry().Root
+	view := broker.New(broker.Config{Network: network, Ledger: ledger}).View(state)
 	recent, err := openRecent(vfs.Default, filepath.Join(dataDir, "consensus"))
 	if err != nil {
 		return hindsight.Tip{}, err
 	}
 	defer func() { err = errors.Join(err, recent.close()) }()
-	return hindsight.Tip{Height: recent.reach(last.GetHeight()), GenesisMs: genesisMs, Root: root}, nil
+	tip := hindsight.Tip{
+		Height: recent.reach(last.GetHeight()), GenesisMs: genesisMs, Root: view.Registry().Root,
+		Heads: hindsight.HeadsIn(view),
+	}
+	if tip.Height == last.GetHeight() {
+		tip.TimeMs = attestedTime(last)
+		return tip, nil
+	}
+	// The last block is decided, and only a node can run it. It may seal on any route, and make any rotation in it.
+	for peer := range tip.Heads {
+		tip.Heads[peer] = math.MaxUint64
+	}
+	decision := recent.decision(int64(tip.Height))
+	tip.TimeMs = blockTime(decision.stamp, last).UnixMilli()
+	for _, raw := range recent.content(decision.height, decision.id).bodies {
+		if tx, invalid := txn.Parse(txn.Target{Network: network, Ledger: ledger}, raw); invalid == nil {
+			tip.Successors = append(tip.Successors, rotationsIn(tx)...)
+		}
+	}
+	return tip, nil
+}
+
+// attestedTime is zero for no block, and for one of rules version 1, whose header has a time of its own.
+func attestedTime(block *ledgerv1.Block) int64 {
+	if isFirstFormat(block) {
+		return 0
+	}
+	return block.GetTimeUnixMs()
+}
+
+// rotationsIn returns the roots to which a transaction asks to hand over.
+func rotationsIn(tx *txn.Tx) (roots []route.TrustRoot) {
+	for _, body := range tx.AdminChanges() {
+		if change, _, _ := registry.DecodeChange(body); change.Rotate != nil {
+			roots = append(roots, *change.Rotate)
+		}
+	}
+	return roots
 }

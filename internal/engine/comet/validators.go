@@ -81,10 +81,8 @@ func (k *validatorKeys) addresses() []address { return slices.Sorted(maps.Keys(k
 // execution. What the broker will refuse, it lets through.
 func (b *ballot) checkRotations(batches ...*txn.Tx) error {
 	for _, tx := range batches {
-		for _, body := range tx.AdminChanges() {
-			change, _, _ := registry.DecodeChange(body)
-			root := change.Rotate
-			if root == nil || root.Kind != attest.Kind || b.cfg.Verifiers.CheckRoot(*root) != nil {
+		for _, root := range rotationsIn(tx) {
+			if root.Kind != attest.Kind || b.cfg.Verifiers.CheckRoot(root) != nil {
 				continue
 			}
 			set := quorum.Validators(root.Data)

@@ -1,11 +1,8 @@
 package hindsight
 
 import (
-	"context"
 	"crypto/ed25519"
-	"errors"
 	"testing"
-	"testing/synctest"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/attest"
@@ -42,27 +39,4 @@ func TestOnlyALaterBlockOfTheTipsValidatorsIsProof(t *testing.T) {
 			t.Errorf("%s: %+v", name, proof)
 		}
 	}
-}
-
-func TestSearchKeepsTheHighestAndOutwaitsNoSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		key := identity.NewKey()
-		showing := func(name string, height uint64) Source {
-			return Source{name, func(context.Context, uint64) ([][]byte, error) {
-				return [][]byte{[]byte("noise"), attestation(t, key, height, 900)}, nil
-			}}
-		}
-		hung := Source{"hung", func(ctx context.Context, _ uint64) ([][]byte, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}}
-		proof, silent := Tip{Height: 8, Root: rootOf(key)}.Search(t.Context(), attest.NewVerifiers(),
-			[]Source{showing("near", 9), hung, showing("far", 51)})
-		if got := proof.Explain(8); got != "far holds an attestation of block 51, and this data ends at block 8" {
-			t.Error(got)
-		}
-		if len(silent) != 1 || !errors.Is(silent["hung"], context.DeadlineExceeded) {
-			t.Error(silent)
-		}
-	})
 }

@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/storage/store"
@@ -19,14 +20,16 @@ import (
 // chain is the running ledger.
 type chain struct {
 	Config
-	broker  *broker.Broker
-	store   *store.Store
-	signer  *signer
-	host    *host.Host
-	metrics metrics
-	faults  fault.Injector
-	// started says that the ledger has recovered.
-	started bool
+	broker     *broker.Broker
+	store      *store.Store
+	signer     *signer
+	continuity watermark.Continuity
+	host       *host.Host
+	metrics    metrics
+	faults     fault.Injector
+	// openedMs is the time of the last block at the start, and started says that the ledger has recovered.
+	openedMs int64
+	started  bool
 
 	// making is held to cut or discard blocks, and guards what they change.
 	making sync.Mutex
@@ -72,6 +75,9 @@ func (c *chain) open() (err error) {
 	if c.signer, err = openSigner(&c.Config, c.store.Height() == 0); err != nil {
 		return err
 	}
+	if c.continuity, err = c.signer.watermark.Trace(c.Trace); err != nil {
+		return err
+	}
 	unsigned := c.store.Unattested()
 	if err := c.checkWatermark(unsigned); err != nil {
 		return err
@@ -81,21 +87,39 @@ func (c *chain) open() (err error) {
 			return err
 		}
 	}
+	if height := c.store.Height(); height > 0 {
+		last, err := c.store.Block(height)
+		if err != nil {
+			return err
+		}
+		c.openedMs = last.GetTimeUnixMs()
+	}
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger,
 		Keyring:   keyring.Config{Dir: c.DecryptionKeys},
-		Sightings: c.Sightings,
-		History:   c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
+		Sightings: c.Sightings, Unstarted: c.finalState,
+		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
 	return err
+}
+
+// finalState returns nil before the genesis.
+func (c *chain) finalState() host.State {
+	if c.store.Height() == 0 {
+		return nil
+	}
+	return c.store.Final()
 }
 
 // start serves the last block.
 func (c *chain) start() error {
 	// No block binds anyone while its handlers run.
 	c.host.Attempting(new(host.Attempt))
+	if err := c.signer.watermark.BeginTrace(); err != nil {
+		return err
+	}
 	if c.store.Height() == 0 {
 		if err := c.commitGenesis(); err != nil {
 			return fmt.Errorf("genesis: %w", err)
@@ -137,7 +161,10 @@ func (c *chain) checkWatermark(unsigned []*ledgerv1.Block) error {
 	var err error
 	if attested := c.store.Attested(); mark.Height > attested {
 		record = unsigned[mark.Height-attested-1]
-	} else if record, err = c.store.Block(mark.Height); err != nil {
+	} else if record, err = c.store.Block(mark.Height); errors.Is(err, store.ErrNoBlock) {
+		// The mark is from a backup, and its block has gone to the archive. The data is far past all that it knows of.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if markOf(headerOf(record)) != mark {

@@ -4,49 +4,78 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // lookBack refuses data that the archive or a peer has seen past, since the watermark may have gone back with it.
-// A source that answers only later ends the group.
-func (c *chain) lookBack(ctx context.Context, group *errgroup.Group) error {
-	tip := c.finalTip()
-	proof, silent := tip.Search(ctx, c.Verifiers, c.Sources)
-	if proof != nil {
-		return c.checkProof(proof)
-	}
-	group.Go(func() (err error) {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		tip.Pursue(ctx, c.Verifiers, c.Sources, silent, func(proof *hindsight.Proof) {
-			if err = c.checkProof(proof); err != nil {
-				stop()
-			}
-		})
+// It closes cleared once the ledger may go on, and still fails if a source shows a later block after that.
+func (c *chain) lookBack(ctx context.Context, cleared chan<- struct{}) error {
+	search, err := hindsight.Open(c.Disk, c.Disk.PathDir(c.Watermark), c.Verifiers, c.Sources)
+	if err != nil {
 		return err
+	}
+	tip, err := c.finalTip()
+	if err != nil {
+		return err
+	}
+	var refusal error
+	var awaited string
+	err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
+		if refusal = c.checkProof(search, found.Proof); refusal != nil || cleared == nil {
+			return refusal == nil
+		}
+		if found.Awaited != awaited {
+			awaited = found.Awaited
+			c.explain(awaited)
+		}
+		if awaited == "" {
+			close(cleared)
+			cleared = nil
+		}
+		return true
 	})
-	return nil
+	if err != nil {
+		return err
+	}
+	return refusal
 }
 
-// checkProof fails unless the ledger has that block by now, or has changed its validators.
-func (c *chain) checkProof(proof *hindsight.Proof) (err error) {
-	defer kv.Catch(&err)
-	tip := c.finalTip()
-	if tip.Check(c.Verifiers, proof.Source, proof.Attestation) == nil {
+func (c *chain) explain(reason string) {
+	if reason != "" {
+		c.Logger.Warn("not answering", "reason", reason)
+	}
+	c.host.SetReason(reason)
+	if c.Waiting != nil {
+		c.Waiting(reason)
+	}
+}
+
+// checkProof fails unless there is none, or the ledger has that block by now, or has changed its validators.
+func (c *chain) checkProof(search *hindsight.Search, proof *hindsight.Proof) error {
+	if proof == nil {
 		return nil
+	}
+	tip, err := c.finalTip()
+	if err != nil || search.Check(tip, proof.Source, proof.Attestation) == nil {
+		return err
+	}
+	if err := search.Keep(proof.Source, proof.Attestation); err != nil {
+		return err
 	}
 	return fmt.Errorf("its data in %s is old: %s: %s", c.DataDir, proof.Explain(tip.Height), advice)
 }
 
-func (c *chain) finalTip() hindsight.Tip {
+func (c *chain) finalTip() (_ hindsight.Tip, err error) {
+	defer kv.Catch(&err)
 	state := c.store.Final()
 	defer state.Release()
-	tip := hindsight.Tip{Height: state.Height(), GenesisMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root}
-	if tip.Height > 0 {
-		tip.Root = c.broker.View(state).Registry().Root
+	tip := hindsight.Tip{
+		Height: state.Height(), GenesisMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root, Continuity: c.continuity,
 	}
-	return tip
+	if tip.Height > 0 {
+		view := c.broker.View(state)
+		tip.Root, tip.Heads, tip.TimeMs = view.Registry().Root, hindsight.HeadsIn(view), c.openedMs
+	}
+	return tip, nil
 }

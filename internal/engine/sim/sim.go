@@ -62,6 +62,8 @@ type Config struct {
 	// Watermark is the path of the file that records what the validators have signed. It belongs
 	// with their keys, outside DataDir.
 	Watermark string
+	// Trace, if set, is the path of the watermark's trace, on a file system in memory.
+	Trace string
 	// DecryptionKeys is the directory for the secret that opens deliveries. If it is empty, each start makes a new key.
 	DecryptionKeys string
 	// Validators returns every validator key that this process holds. It is called at the start, and
@@ -82,6 +84,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Ready, if set, is called once the ledger has recovered and is about to serve.
 	Ready func()
+	// Waiting, if set, is told why the ledger cannot yet know that its data is the latest, and then "".
+	Waiting func(reason string)
 	// Stuck is as in host.Config.
 	Stuck host.Stuck
 
@@ -137,9 +141,13 @@ func (c *chain) run(ctx context.Context) error {
 	group.Go(func() error {
 		return rpcserver.Serve(ctx, c.Listener, services, rpcserver.ServerConfig{Key: c.Key, Logger: c.Logger})
 	})
+	cleared := make(chan struct{})
+	group.Go(func() error { return c.lookBack(ctx, cleared) })
 	group.Go(func() error {
-		if err := catchFailure(func() error { return c.lookBack(ctx, group) }); err != nil || ctx.Err() != nil {
-			return err
+		select {
+		case <-cleared:
+		case <-ctx.Done():
+			return nil
 		}
 		if err := catchFailure(c.start); err != nil {
 			return err

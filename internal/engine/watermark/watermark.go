@@ -47,14 +47,15 @@ type File struct {
 
 	// staged says that the mark awaits its Sync.
 	staged bool
+	trace  trace
 }
 
 // Open reads the watermark at path on a disk, usually vfs.Default, and keeps every other opener out.
 // If there is none, keys that are unused get one at height 0; otherwise the error wraps fs.ErrNotExist.
 func Open(disk vfs.FS, path string, unused bool) (*File, error) {
-	lock, err := disk.Lock(path + ".lock")
+	lock, err := Lock(disk, path)
 	if err != nil {
-		return nil, fmt.Errorf("lock the watermark %s (is another process signing with these keys?): %w", path, err)
+		return nil, err
 	}
 	f := &File{lock: lock, slot: -1}
 	if err := f.load(disk, path, unused); err != nil {
@@ -63,18 +64,19 @@ func Open(disk vfs.FS, path string, unused bool) (*File, error) {
 	return f, nil
 }
 
+// Lock keeps every opener out, and so keeps the node from starting.
+func Lock(disk vfs.FS, path string) (io.Closer, error) {
+	lock, err := disk.Lock(path + ".lock")
+	if err != nil {
+		return nil, fmt.Errorf("lock the watermark %s (is another process signing with these keys?): %w", path, err)
+	}
+	return lock, nil
+}
+
 func create(disk vfs.FS, path string) error {
 	contents := make([]byte, 2*slotBytes)
 	copy(contents, Mark{}.encode())
-	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(contents)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return disk.Rename(path+".new", path)
+	return files.Replace(disk, path, contents)
 }
 
 func (f *File) load(disk vfs.FS, path string, unused bool) error {
@@ -103,8 +105,14 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 	if mark, ok := decode(contents[(1-f.slot)*slotBytes:]); ok {
 		f.previous = mark
 	}
-	// A killed process may have left the file, or its last mark, in the page cache alone.
-	return errors.Join(f.file.Sync(), files.SyncDir(disk, disk.PathDir(path)))
+	// A killed process or a failed sync may have left the file, or its marks, in the page cache alone. Each slot has a
+	// sync of its own, so that one stays whole.
+	for _, at := range []int{(1 - f.slot) * slotBytes, f.slot * slotBytes} {
+		if err := files.Resync(disk, path, contents[at:at+slotBytes], int64(at)); err != nil {
+			return err
+		}
+	}
+	return files.SyncDir(disk, disk.PathDir(path))
 }
 
 // Mark returns the last mark.
@@ -146,6 +154,9 @@ func (f *File) write(mark Mark, sync bool) error {
 		return fmt.Errorf("refusing to sign block %d: these keys have signed another block at height %d", mark.Height,
 			f.mark.Height)
 	}
+	if err := f.trace.raise(mark.Height); err != nil {
+		return err
+	}
 	slot := 1 - f.slot
 	_, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes))
 	if err == nil && sync {
@@ -162,7 +173,7 @@ func (f *File) Close() error {
 	if f.file == nil {
 		return f.lock.Close()
 	}
-	return errors.Join(f.file.Close(), f.lock.Close())
+	return errors.Join(f.trace.close(), f.file.Close(), f.lock.Close())
 }
 
 func (m Mark) encode() []byte {

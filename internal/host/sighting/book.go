@@ -3,7 +3,8 @@
 // Data from before a rotation can check only what the validators of its time signed, so nodes also leave the last
 // block of each earlier set with their peers.
 //
-// The book is a help and no promise. It is written now and then, and may be deleted.
+// The book is written within a second of each change. A node that lacks an entry borrows it from the ledger's other
+// nodes, and meanwhile says that it has taken more than it can show.
 package sighting
 
 import (
@@ -15,14 +16,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -31,15 +32,20 @@ import (
 const (
 	// keptRoots is how many of a peer's trust roots have an entry. Handovers stand for the earlier ones.
 	keptRoots = 8
-	// A write costs as much as a small block, and in a wide network there is always something to write.
-	writeEvery = 30 * time.Second
+	// writeGap follows each write, which costs as much as a small block.
+	writeGap = time.Second
 )
 
 // Config may be left zero, for a book that lives in memory and answers nobody.
 type Config struct {
 	File string
-	// LedgerOf names the ledger that has a node with this key, or returns "".
-	LedgerOf func(identity.PublicKey) string
+	// Ledger is this node's, and Siblings are its other nodes.
+	Ledger   string
+	Siblings []ledger.Node
+	// LedgersOf names the ledgers that list a node with this key. Any member can list another's.
+	LedgersOf func(identity.PublicKey) []string
+	// Incoming returns the ledger's end of each route to it, and fails while the node has no state. The host sets it.
+	Incoming func() ([]route.Receiver, error)
 	// Keepers, if set, lists the nodes with which this one, under Key, leaves its ledger's handovers.
 	Keepers func() []ledger.Node
 	Key     ed25519.PrivateKey
@@ -54,6 +60,8 @@ type Book struct {
 	// byPeer has each peer's entries, oldest first.
 	byPeer  map[string][]entry
 	changed bool
+	// unwritten is raised with changed, and published with each block.
+	unwritten, published wake.Signal
 	// rotations are the heights of this ledger's own, and rotated is raised when there are more.
 	rotations []uint64
 	rotated   wake.Signal
@@ -71,7 +79,10 @@ type entry struct {
 
 // Open reads the file. One that is damaged gives an empty book.
 func Open(config Config, logger *slog.Logger) *Book {
-	b := &Book{config: config, logger: logger, rotated: wake.NewSignal()}
+	b := &Book{
+		config: config, logger: logger,
+		rotated: wake.NewSignal(), unwritten: wake.NewSignal(), published: wake.NewSignal(),
+	}
 	stored, err := os.ReadFile(config.File)
 	if err == nil {
 		err = json.Unmarshal(stored, &b.byPeer)
@@ -89,16 +100,26 @@ func Open(config Config, logger *slog.Logger) *Book {
 func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	peer, segment := delivery.Seal.Source, delivery.Seal.Head.Segment
+	if e, segment := b.entryOf(delivery.Seal.Source, root), delivery.Seal.Head.Segment; segment > e.Segment {
+		e.Segment, e.Attestation = segment, bytes.Clone(delivery.Proof.Attestation)
+		b.markChanged()
+	}
+}
+
+// entryOf finds or makes an entry. It needs the lock, as markChanged does.
+func (b *Book) entryOf(peer string, root route.TrustRoot) *entry {
 	entries := b.byPeer[peer]
 	at := slices.IndexFunc(entries, func(e entry) bool { return bytes.Equal(e.Root, root.Data) })
 	if at < 0 {
 		entries = append(entries[max(0, len(entries)+1-keptRoots):], entry{Root: bytes.Clone(root.Data)})
 		b.byPeer[peer], at = entries, len(entries)-1
 	}
-	if e := &entries[at]; segment > e.Segment {
-		e.Segment, e.Attestation, b.changed = segment, bytes.Clone(delivery.Proof.Attestation), true
-	}
+	return &entries[at]
+}
+
+func (b *Book) markChanged() {
+	b.changed = true
+	wake.Raise(b.unwritten)
 }
 
 func (b *Book) attestationsOf(peer string) (attestations [][]byte) {
@@ -112,8 +133,12 @@ func (b *Book) attestationsOf(peer string) (attestations [][]byte) {
 
 // Run keeps the file up to date until ctx ends, and once more then.
 func (b *Book) Run(ctx context.Context) {
-	for b.config.File != "" && ctx.Err() == nil {
-		wake.Sleep(ctx, writeEvery)
+	for stopping := b.config.File == ""; !stopping; wake.Sleep(ctx, writeGap) {
+		select {
+		case <-b.unwritten:
+		case <-ctx.Done():
+			stopping = true
+		}
 		if err := b.write(); err != nil {
 			b.logger.Warn("cannot record what was last seen of other ledgers", "error", err)
 		}
@@ -129,9 +154,11 @@ func (b *Book) write() error {
 	encoded, _ := json.Marshal(b.byPeer) // every field has a type that marshals
 	b.changed = false
 	b.mu.Unlock()
-	return replace(b.config.File, encoded)
-}
-
-func replace(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	err := files.Replace(vfs.Default, b.config.File, encoded)
+	if err != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.markChanged()
+	}
+	return err
 }

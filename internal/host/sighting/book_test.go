@@ -28,8 +28,8 @@ func must(t *testing.T, err error) {
 
 func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 	own, port, quiet := identity.NewKey(), identity.NewKey(), slog.New(slog.DiscardHandler)
-	config := Config{File: filepath.Join(t.TempDir(), "book"), LedgerOf: func(key identity.PublicKey) string {
-		return map[identity.PublicKey]string{identity.Public(port): "port"}[key]
+	config := Config{File: filepath.Join(t.TempDir(), "book"), LedgersOf: func(key identity.PublicKey) []string {
+		return map[identity.PublicKey][]string{identity.Public(port): {"port"}}[key]
 	}}
 	must(t, os.WriteFile(config.File, []byte(`{"port":[{"ro`), 0o600))
 	book := Open(config, quiet)
@@ -56,10 +56,10 @@ func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 		served <- rpcserver.Serve(ctx, listener, services, rpcserver.ServerConfig{Key: own, Logger: quiet})
 	}()
 	node := ledger.Node{Address: listener.Addr().String(), Key: identity.Public(own)}
-	if got, err := Ask(ctx, node, port, 1); fmt.Sprintf("%s", got) != "[12 22 32 42 52 62 72 82]" {
+	if got, err := Ask(ctx, node, port, Question{}); fmt.Sprintf("%s", got) != "[12 22 32 42 52 62 72 82]" {
 		t.Errorf("got %s, %v", got, err)
 	}
-	if _, err := Ask(ctx, node, identity.NewKey(), 1); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if _, err := Ask(ctx, node, identity.NewKey(), Question{Height: 1}); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a stranger got %v", err)
 	}
 	cancel()
@@ -68,9 +68,10 @@ func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 
 func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) {
 	sound, liar, successor := identity.PublicKey{1}, identity.PublicKey{2}, identity.PublicKey{3}
-	nodes := map[identity.PublicKey]string{sound: "port", liar: "port", successor: "port"}
+	nodes := map[identity.PublicKey][]string{sound: {"port"}, liar: {"port"}, successor: {"port"}}
 	book := Open(Config{
-		File: filepath.Join(t.TempDir(), "book"), LedgerOf: func(key identity.PublicKey) string { return nodes[key] },
+		File:      filepath.Join(t.TempDir(), "book"),
+		LedgersOf: func(key identity.PublicKey) []string { return nodes[key] },
 	}, slog.New(slog.DiscardHandler))
 	list := func(size int, heights ...uint64) *sightingv1.KeepRequest {
 		list, err := listHandovers(heights, func(height uint64) (*ledgerv1.Block, error) {
@@ -85,9 +86,9 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 			t.Errorf("from block %d: got %.80s, want %s", from, got, want)
 		}
 	}
-	must(t, book.keep(sound, list(0, 10, 20, 30)))
-	must(t, book.keep(sound, list(0, 10)))
-	must(t, book.keep(liar, list(limit.AttestationBytes, 99)))
+	must(t, book.keep("port", sound, list(0, 10, 20, 30)))
+	must(t, book.keep("port", sound, list(0, 10)))
+	must(t, book.keep("port", liar, list(limit.AttestationBytes, 99)))
 	expect(1, "[10]")
 	expect(20, "[20]")
 	expect(21, "[30]")
@@ -98,11 +99,11 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 		t.Errorf("a list that is too long kept %d handovers, and not its first and last", len(kept))
 	}
 	long.Handovers = append(long.Handovers, long.GetHandovers()...)
-	if book.keep(liar, long) == nil {
+	if book.keep("port", liar, long) == nil {
 		t.Error("an oversized list was kept")
 	}
 
 	delete(nodes, sound)
-	must(t, book.keep(successor, list(0, 10, 20, 30, 40)))
+	must(t, book.keep("port", successor, list(0, 10, 20, 30, 40)))
 	expect(21, "[30]")
 }

@@ -11,12 +11,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -65,7 +67,7 @@ func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.
 		b.mu.Unlock()
 		list, err := listHandovers(heights, block)
 		if err == nil {
-			err = b.keep(identity.Public(b.config.Key), list)
+			err = b.keep(b.config.Ledger, identity.Public(b.config.Key), list)
 			b.tell(ctx, list, told)
 		}
 		if err != nil {
@@ -116,8 +118,7 @@ func (b *Book) tell(ctx context.Context, list *sightingv1.KeepRequest, told map[
 
 // keep stores a node's list unchecked, in a file of its own, so that a liar can spoil no other. Whoever is shown a
 // handover checks it. A node whose disk went back has a list that ends earlier, which replaces nothing.
-func (b *Book) keep(node identity.PublicKey, untrusted *sightingv1.KeepRequest) error {
-	peer := b.config.LedgerOf(node)
+func (b *Book) keep(peer string, node identity.PublicKey, untrusted *sightingv1.KeepRequest) error {
 	encoded, err := proto.Marshal(untrusted)
 	if err != nil || len(encoded) > mostListBytes {
 		return fmt.Errorf("a list of handovers may have %d bytes", mostListBytes)
@@ -134,11 +135,13 @@ func (b *Book) keep(node identity.PublicKey, untrusted *sightingv1.KeepRequest) 
 	// The lists of nodes that have left make room.
 	lists, err := os.ReadDir(b.listsOf(peer))
 	for _, list := range lists {
-		if key, _ := identity.ParsePublicKey(list.Name()); b.config.LedgerOf(key) != peer {
+		if key, _ := identity.ParsePublicKey(list.Name()); !slices.Contains(b.config.LedgersOf(key), peer) {
 			err = errors.Join(err, os.Remove(filepath.Join(b.listsOf(peer), list.Name())))
 		}
 	}
-	return errors.Join(err, replace(path, encoded))
+	// The list's directory and the one above it may be new.
+	return errors.Join(err, files.Replace(vfs.Default, path, encoded),
+		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))), files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
 }
 
 // handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left.

@@ -3,6 +3,9 @@ package sighting
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -22,19 +25,19 @@ func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	sightingv1connect.RegisterSightingServiceHandler(handlers, service{b})
 	rpcserver.Guard(server, handlers, func(ctx context.Context, _ string, serve func() error) error {
-		if b.ledgerOfCaller(ctx) == "" {
+		if len(b.ledgersOfCaller(ctx)) == 0 {
 			return connect.NewError(connect.CodePermissionDenied, "only a ledger's nodes may ask what was seen of it")
 		}
 		return serve()
 	})
 }
 
-func (b *Book) ledgerOfCaller(ctx context.Context) string {
+func (b *Book) ledgersOfCaller(ctx context.Context) []string {
 	key, shown := rpcserver.Caller(ctx)
-	if !shown || b.config.LedgerOf == nil {
-		return ""
+	if !shown || b.config.LedgersOf == nil {
+		return nil
 	}
-	return b.config.LedgerOf(key)
+	return b.config.LedgersOf(key)
 }
 
 type service struct{ *Book }
@@ -42,28 +45,77 @@ type service struct{ *Book }
 func (s service) Attestations(
 	ctx context.Context, request *sightingv1.AttestationsRequest,
 ) (*sightingv1.AttestationsResponse, error) {
-	peer := s.ledgerOfCaller(ctx)
-	return &sightingv1.AttestationsResponse{
-		Attestations: append(s.attestationsOf(peer), s.handoversFrom(peer, request.GetNext())...),
-	}, nil
+	subjects, named := s.ledgersOfCaller(ctx), request.GetLedger()
+	switch {
+	case named == "":
+	case slices.Contains(subjects, named):
+		subjects = []string{named}
+	case slices.Contains(subjects, s.config.Ledger):
+		return &sightingv1.AttestationsResponse{Attestations: s.attestationsOf(named)}, nil
+	default:
+		return nil, connect.Errorf(connect.CodePermissionDenied, "the caller is no node of ledger %.64q", named)
+	}
+	response := new(sightingv1.AttestationsResponse)
+	// The cursor is read first, so that the book is no older than it.
+	if named != "" && named != s.config.Ledger {
+		incoming, err := s.config.Incoming()
+		response.Unsure = err != nil
+		for _, r := range incoming {
+			if r.Source == named {
+				response.Taken = r.Cursor.Segment
+			}
+		}
+	}
+	for _, subject := range subjects {
+		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)
+	}
+	for _, subject := range subjects {
+		response.Attestations = append(response.Attestations, s.handoversFrom(subject, request.GetNext())...)
+	}
+	response.Attestations = bounded(response.GetAttestations())
+	return response, nil
 }
 
-func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (*sightingv1.KeepResponse, error) {
+func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (_ *sightingv1.KeepResponse, err error) {
 	caller, _ := rpcserver.Caller(ctx)
-	return &sightingv1.KeepResponse{}, s.keep(caller, request)
+	for _, peer := range s.ledgersOfCaller(ctx) {
+		err = errors.Join(err, s.keep(peer, caller, request))
+	}
+	return &sightingv1.KeepResponse{}, err
 }
 
-// Ask returns what a node says that it has seen, from a block on, of the ledger whose node has this key.
-func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, next uint64) (untrusted [][]byte, err error) {
+func bounded(attestations [][]byte) [][]byte {
+	return attestations[:min(len(attestations), mostAttestations)]
+}
+
+// Question says how far a ledger's data goes: to a block, and on its route to the ledger that is asked, to a segment.
+type Question struct {
+	Ledger       string
+	Height, Head uint64
+}
+
+// Ask returns what a node says that it has seen of a ledger, one of whose nodes has this key. With that it fails, if
+// the node may have seen more than it shows.
+func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Question) (untrusted [][]byte, err error) {
 	link, err := dial(node, key)
 	if err != nil {
 		return nil, err
 	}
 	defer link.Close()
 	response, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
-		&sightingv1.AttestationsRequest{Next: next})
-	untrusted = response.GetAttestations()
-	return untrusted[:min(len(untrusted), mostAttestations)], err
+		&sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger})
+	// Two founders have no state to go by, and a newcomer is a stranger until it has joined.
+	founding := q.Height == 0
+	switch {
+	case founding && connect.CodeOf(err) == connect.CodePermissionDenied:
+		err = nil
+	case response.GetUnsure() && !founding:
+		err = errors.New("it is starting or catching up")
+	case response.GetTaken() > q.Head:
+		err = fmt.Errorf("it says that it has taken segment %d of this ledger, and this data has made %d",
+			response.GetTaken(), q.Head)
+	}
+	return bounded(response.GetAttestations()), err
 }
 
 func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {

@@ -37,14 +37,14 @@ Stop those nodes first. Nothing changes if a node, a watermark, the archive or a
 }
 
 func printRestored(w io.Writer, ledger string, done *process.Restored) {
-	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger, done.Height, strings.Join(done.Nodes, ", "))
+	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger, done.Height, strings.Join(done.Here, ", "))
 	for _, dir := range done.Replaced {
 		fmt.Fprintf(w, "The earlier data is kept in %s.\n", dir)
 	}
 	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
-	if 3*len(done.Nodes) <= len(done.Nodes)+len(done.Elsewhere) {
+	if 3*len(done.Here) <= len(done.Here)+len(done.Elsewhere) {
 		fmt.Fprintf(w, "Over a third of the nodes need this data. Until then, run this on the machines of %s.\n",
 			strings.Join(done.Elsewhere, ", "))
 	}

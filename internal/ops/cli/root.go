@@ -108,6 +108,7 @@ func (a *app) root() *cobra.Command {
 		a.adminCommand(),
 		a.memberCommand(),
 		a.restoreCommand(),
+		a.vouchCommand(),
 		a.validateCommand(),
 		a.versionCommand(),
 	)

@@ -11,11 +11,14 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -70,7 +73,7 @@ func keepName(p *process) error {
 	path := filepath.Join(p.Layout.NodeState(p.Name), "network")
 	if served, _ := os.ReadFile(path); len(served) == 0 {
 		ready, record := p.Ready, sync.OnceFunc(func() {
-			if err := os.WriteFile(path, []byte(p.Network.Name), 0o600); err != nil {
+			if err := files.Replace(vfs.Default, path, []byte(p.Network.Name)); err != nil {
 				p.Logger.Warn("cannot record the network's name", "error", err)
 			}
 		})
@@ -89,8 +92,8 @@ func afterLedger(err error) error {
 		return hint.Next(err, "make room on that disk, without deleting any of the ledger's files, and start it again")
 	}
 	if errors.Is(err, store.ErrRemoved) {
-		return hint.Next(err, "stop whatever removes its files, put them back or else empty the data directory, "+
-			"and start it again")
+		return hint.Next(err, "stop whatever removes its files, put them back, and start it again; a node "+
+			"whose ledger goes on without it may instead have what is left moved aside")
 	}
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+

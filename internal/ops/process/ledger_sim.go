@@ -24,7 +24,8 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		Assist:         l.Assists(),
 		History:        past,
 		Sightings:      sightingsOf(p),
-		Sources:        sourcesOf(p, past),
+		Sources:        sourcesOf(p, past, nil),
+		Trace:          traceOf(p),
 		GenesisTime:    time.UnixMilli(l.GenesisUnixMS),
 		DataDir:        p.Layout.NodeData(p.Name),
 		Disk:           p.Disk,
@@ -33,6 +34,13 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
 		Key:            p.PrivateKey, Listener: p.Listener,
 		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) }, Stuck: p.Stuck,
+		Waiting: func(reason string) {
+			p.Waiting(reason)
+			// The launcher must not wait for a peer, which may be on another machine. /readyz does.
+			if reason != "" {
+				p.Launched()
+			}
+		},
 	})
 }
 

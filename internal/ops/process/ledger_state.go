@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
-	"watermark", "last-signed", "last-signed.json", "last-passed",
+	"watermark", "last-signed", "last-signed.json", "last-passed", hindsight.File,
 	"network", "decryption", "decryption-shared-with",
 }
 

@@ -80,6 +80,8 @@ type process struct {
 	// Ready must be called with true once the process serves: the launcher waits for that. Later calls
 	// change the answer of /readyz.
 	Ready func(ready bool)
+	// Launched ends the launcher's wait for a process that is not ready, and may not be for long.
+	Launched func()
 	// Waiting has /readyz say why the process is not ready.
 	Waiting func(reason string)
 	// Stuck.Tell makes /readyz fail and name a handler that has not returned, until it is given "".
@@ -116,16 +118,16 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 		defer pprof.StopCPUProfile()
 	}
 
-	var first sync.Once
+	p.Launched = sync.OnceFunc(func() {
+		p.Logger.Info("ready")
+		launch.ReportReady(server.Address())
+	})
 	p.Waiting = server.SetReason
 	p.Metrics, p.Stuck.Tell = server.Registry, server.SetStuck
 	p.Ready = func(ready bool) {
 		server.SetReady(ready)
 		if ready {
-			first.Do(func() {
-				p.Logger.Info("ready")
-				launch.ReportReady(server.Address())
-			})
+			p.Launched()
 		}
 	}
 	p.Logger.Info("starting", "network", p.Network.Name, "address", p.Address, "metrics", server.Address(),

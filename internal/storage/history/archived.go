@@ -2,28 +2,42 @@ package history
 
 import (
 	"context"
+	"iter"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 )
 
-// Archived returns the archive's copies of a block, which nobody has checked. It fails only if the archive does not
-// answer, and needs no open History.
-func (c Config) Archived(ctx context.Context, height uint64) (untrusted []*ledgerv1.Block, err error) {
-	if c.Archive == nil {
-		return nil, nil
+// furthestSpan is how far past a lost span the archive is searched. It cannot be listed, so the steps double.
+const furthestSpan = 1 << 10
+
+// Archived yields the archive's copies of a block and of the next, and then of the first blocks of some later spans.
+// Nobody has checked them. A copy that is there and cannot be read comes as an error, and the last error may be that
+// the archive does not answer. It needs no open History.
+func (c Config) Archived(ctx context.Context, height uint64) iter.Seq2[*ledgerv1.Block, error] {
+	heights := []uint64{height, height + 1}
+	if height == 0 {
+		heights = heights[1:]
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	manifests, err := offered(ctx, c.Archive, spanOf(height))
-	for _, manifest := range manifests {
-		if block, err := c.Archive.Block(ctx, manifest, height); err == nil {
-			untrusted = append(untrusted, block)
-		} else if !archive.IsLoss(err) {
-			return untrusted, err
+	for ahead := uint64(1); ahead <= furthestSpan; ahead *= 2 {
+		heights = append(heights, firstOf(spanOf(height+1)+ahead))
+	}
+	return func(yield func(*ledgerv1.Block, error) bool) {
+		if c.Archive == nil {
+			return
+		}
+		for _, wanted := range heights {
+			for manifest, err := range c.Archive.Manifests(ctx, firstOf(spanOf(wanted)), lastOf(spanOf(wanted))) {
+				var block *ledgerv1.Block
+				if err == nil {
+					block, err = c.Archive.Block(ctx, manifest, wanted)
+				}
+				if !yield(block, err) || err != nil && !archive.IsLoss(err) {
+					return
+				}
+			}
 		}
 	}
-	return untrusted, err
 }
 
 // offered returns those of the archive's manifests for a span that this node can open.

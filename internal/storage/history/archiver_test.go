@@ -118,8 +118,14 @@ func TestANodeWritesAgainWhatTheArchiveHasWrong(t *testing.T) {
 		n.awaitIndex(t)
 		checkReads(t, n, blocks)
 		checkFind(t, n, blocks, topics)
-		if copies, err := config.Archived(t.Context(), 10); len(copies) != 2 || !alike(copies[1], blocks[10]) {
-			t.Errorf("the archive has the copies %v: %v", copies, err)
+		var copies []*ledgerv1.Block
+		for block := range config.Archived(t.Context(), 10) {
+			if block.GetHeight() == 10 {
+				copies = append(copies, block)
+			}
+		}
+		if len(copies) != 2 || !alike(copies[1], blocks[10]) {
+			t.Errorf("the archive has the copies %v", copies)
 		}
 	}
 }

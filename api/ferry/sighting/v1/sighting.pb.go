@@ -26,7 +26,10 @@ const (
 type AttestationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first block that the caller lacks.
-	Next          uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	// The caller's own ledger, or any peer's if the caller is a node of the same ledger as this one. If it is empty, the
+	// answer is for every ledger that lists the caller's key.
+	Ledger        string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,10 +71,21 @@ func (x *AttestationsRequest) GetNext() uint64 {
 	return 0
 }
 
+func (x *AttestationsRequest) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
 type AttestationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of that ledger's last few trust roots, and the next handover of each list that its nodes have left.
-	Attestations  [][]byte `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	Attestations [][]byte `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// The last segment that this node's ledger has taken from that one. It proves nothing.
+	Taken uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	// This node has no state just now, so it cannot tell what its ledger has taken.
+	Unsure        bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +125,20 @@ func (x *AttestationsResponse) GetAttestations() [][]byte {
 		return x.Attestations
 	}
 	return nil
+}
+
+func (x *AttestationsResponse) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *AttestationsResponse) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // Handover is the last block that one set of validators attested.
@@ -251,11 +279,14 @@ var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\n" +
-	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\")\n" +
+	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"A\n" +
 	"\x13AttestationsRequest\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\":\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"h\n" +
 	"\x14AttestationsResponse\x12\"\n" +
-	"\fattestations\x18\x01 \x03(\fR\fattestations\"D\n" +
+	"\fattestations\x18\x01 \x03(\fR\fattestations\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
+	"\x06unsure\x18\x03 \x01(\bR\x06unsure\"D\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"H\n" +

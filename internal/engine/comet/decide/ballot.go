@@ -15,8 +15,6 @@ type Ballot struct {
 	LastStamp time.Time
 	// BeginsEpoch says that these validators have decided no block yet.
 	BeginsEpoch bool
-	// Skipping says that under the ledger's rules every peer follows this node out of a round that it passes.
-	Skipping bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
 }
@@ -76,7 +74,7 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		n.nextSlot = n.cfg.plan(n.nextSlot, next.LastStamp, ledgerNow)
 		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
 	}
-	n.ballot, n.skipping = b, next.Skipping
+	n.ballot = b
 }
 
 // Seat gives the last attested block, the node's validator keys, and the one with which it signs the ballot, if any.

@@ -14,6 +14,7 @@ type Proof struct {
 	Height      int64
 	Attestation []byte
 	Root        route.TrustRoot
+	Source      string
 	// Explain words it for the operator of a node that has so many blocks.
 	Explain func(stored uint64) string
 }
@@ -23,45 +24,59 @@ func (n *Node) Prove(now time.Time, proof Proof) bool {
 	if proof.Height <= n.proven {
 		return false
 	}
-	n.proof, n.proven, n.provenAt = proof, proof.Height, now
+	n.proof, n.proven, n.provenAt, n.remembered = proof, proof.Height, now, false
 	return true
 }
 
 // Proof is the one in hand.
 func (n *Node) Proof() Proof { return n.proof }
 
-// Searched says that the sources outside the ledger have answered, or have had their time.
-func (n *Node) Searched() {
-	n.searching = false
+// Searched says that the sources have answered or had their time. If the node must still wait for one, it gives the
+// reason, and is to be said again when that changes.
+func (n *Node) Searched(awaited string) {
+	n.searching, n.unanswered = awaited != "", awaited
 	n.judge()
 }
 
-// lookAround keeps the two waits that follow a start: for the sources outside the ledger, and for slow peers.
+// lookAround keeps the two waits that follow a start: for the sources of later blocks, and for slow peers.
 func (n *Node) lookAround() {
-	if n.searchedAt.IsZero() {
-		n.searchedAt, n.searching, n.early = n.facts.Now, true, true
-		n.do(Search{})
+	if n.startedAt.IsZero() {
+		n.startedAt = n.facts.Now
+		n.search()
 	}
-	if n.early && n.due(n.searchedAt.Add(connectWithin)) {
+	if n.early && n.due(n.startedAt.Add(connectWithin)) {
 		n.early = false
 		n.judge()
 	}
 }
 
-// reviewProof forgets a proof once the node has that block, or its validators have handed over. The sources are then
-// asked again, since the node could not check what the new validators had signed.
+func (n *Node) search() {
+	n.searching, n.searchedFrom = true, n.height
+	n.do(Search{})
+}
+
+// reviewProof forgets a proof once the node has that block, or its validators have handed over. The sources are asked
+// again after a handover, since the node could not check what the new validators had signed. So they are whenever a
+// node that is starting has got further, since they answered for the block that it had.
 func (n *Node) reviewProof() {
-	if n.proven == 0 {
-		return
-	}
-	handedOver := !n.proof.Root.Equal(n.ballot.Root)
-	if handedOver {
-		n.searchedAt = time.Time{}
-		n.lookAround()
-	}
-	if handedOver || n.proven <= n.facts.Attested {
+	handedOver := n.proven > 0 && !n.proof.Root.Equal(n.ballot.Root)
+	lapses := handedOver || n.proven > 0 && n.proven <= n.facts.Attested
+	if lapses {
 		n.proof, n.proven = Proof{}, 0
+	}
+	if handedOver || n.isSearching() && n.hasOutgrownSearch() {
+		n.search()
+	}
+	if lapses {
 		n.judge()
+	}
+}
+
+// rememberProof syncs the proof that keeps this node from answering.
+func (n *Node) rememberProof() {
+	if n.proven > 0 && !n.answering && !n.remembered {
+		n.remembered = true
+		n.do(Remember(n.proof))
 	}
 }
 

@@ -4,8 +4,10 @@ import "time"
 
 // These effects are for the node as a whole.
 type (
-	// Search asks the sources outside the ledger for later blocks. The caller owes a call of Searched.
+	// Search asks for later blocks than the last, in place of any earlier search. The caller owes a call of Searched.
 	Search struct{}
+	// Remember syncs a proof, for the search after the next start.
+	Remember Proof
 	// Admit starts or stops taking the peers' transactions.
 	Admit struct{ On bool }
 	// Serve starts or stops answering clients. So many validators are in reach.

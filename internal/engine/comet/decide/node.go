@@ -51,10 +51,13 @@ type Node struct {
 	machine *machine
 
 	signing, admitting, answering bool
-	searchedAt, provenAt          time.Time
-	proof                         Proof
-	asked                         request
-	told                          told
+	startedAt, provenAt           time.Time
+	// unanswered says why the search goes on, and remembered that the proof is on the disk.
+	unanswered string
+	remembered bool
+	proof      Proof
+	asked      request
+	told       told
 
 	// The rest is of the last call of Next.
 	facts    Facts
@@ -84,6 +87,7 @@ func (n *Node) Next(facts Facts) []any {
 	} else if n.canFollow() {
 		n.do(StopCopying{})
 	}
+	n.rememberProof()
 	n.explain()
 	n.report()
 	return n.effects

@@ -104,6 +104,8 @@ func (n *Node) obstacle() string {
 	case n.marked > stored:
 		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.marked,
 			stored) + remedy
+	case n.isSearching() && n.unanswered != "":
+		return n.unanswered
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")

@@ -126,13 +126,13 @@ func (s *script) tell(w words) {
 		s.tell(words{"searched"})
 		s.tell(words{"ballot", "1"})
 		s.tell(words{"hear", "bcd", "0"})
-		s.node.searchedAt = origin.Add(-time.Hour)
+		s.node.startedAt = origin.Add(-time.Hour)
 		s.tell(append(words{"ballot"}, w[1:]...))
 		s.tell(words{"hear", "bcd", fmt.Sprint(w.number(1) - 1), "signing"})
 		s.node.Next(s.facts)
 	case "ballot": // a proposes in round 0 of every fourth height
 		f.Height, f.Attested, f.Decided, f.Work, f.Trial = w.number(1)-1, w.number(1)-1, false, false, Trial{}
-		next := Ballot{Height: w.number(1), Turns: s.turns, Skipping: true, Parts: w.has("parts")}
+		next := Ballot{Height: w.number(1), Turns: s.turns, Parts: w.has("parts")}
 		if next.Height > 1 {
 			next.LastStamp = f.Now
 		}
@@ -146,7 +146,7 @@ func (s *script) tell(w words) {
 			s.tellOf(string(name), slices.Delete(slices.Clone(w), 1, 2))
 		}
 	case "searched":
-		n.Searched()
+		n.Searched(strings.Join(w[1:], " "))
 	case "prove":
 		n.Prove(f.Now, Proof{Height: w.number(1), Explain: func(uint64) string { return "proven" }})
 	case "entered":
@@ -235,6 +235,8 @@ func (s *script) word(effect any) string {
 		return fmt.Sprintf("Explain{%.26q %v}", e.Reason, e.Lasted)
 	case Proof:
 		return fmt.Sprintf("Proof{%d}", e.Height)
+	case Remember:
+		return fmt.Sprintf("Remember{%d}", e.Height)
 	case CutPart:
 		return fmt.Sprintf("CutPart{%d %v}", e.Stamp.Sub(origin).Milliseconds(), e.Work)
 	case Pass:

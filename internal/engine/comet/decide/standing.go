@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"math"
 	"slices"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -39,13 +40,11 @@ type standing struct {
 	// awaited is how many peers must report while the last block is from rules version 1, and otherwise zero.
 	// Such a block was shown as soon as one node had it, so no quorum can vouch for the ledger's height.
 	awaited int
-	// skipping is set under rules that no node of the second release can run, so that every peer follows this node
-	// out of a round that it passes.
-	skipping bool
 	// early is set for the moment after a start in which a peer that runs may not yet have connected.
 	early bool
-	// searching is set while the sources outside the ledger are asked for later blocks.
-	searching bool
+	// searching is set while it waits for the sources of later blocks than searchedFrom.
+	searching    bool
+	searchedFrom int64
 	// proven is the height of a block that is attested and that this node lacks, or zero.
 	proven int64
 
@@ -61,15 +60,13 @@ type standing struct {
 	doubtful int64
 	// current is set once it has every block that anyone can have shown before it started.
 	current bool
-	// informed is set once every other validator has said which of those signatures it holds.
-	informed bool
-	lagging  bool
+	lagging bool
 	// reached counts the validators in touch, with this node, and signers the others that sign.
 	reached, signers int
 }
 
 func newStanding(peers int, marked, maxLag int64) standing {
-	s := standing{marked: marked, maxLag: maxLag}
+	s := standing{marked: marked, maxLag: maxLag, searchedFrom: math.MaxInt64}
 	for range peers {
 		s.peers = append(s.peers, &peer{turn: noTurn})
 	}
@@ -150,11 +147,10 @@ func (s *standing) judge() {
 		lag = 1
 	}
 	vouchedFor := everyone || witnessed && (!s.early || s.isRunning())
-	if !s.cleared && vouchedFor && s.proven <= s.height {
+	if !s.cleared && vouchedFor && s.proven == 0 {
 		s.cleared, s.doubtful = true, s.height+2
 	}
 	s.current = s.current || s.quorumTestifies(func(r *Report) bool { return r.Decided <= s.height })
-	s.informed = s.informed || everyone
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
 	ahead := s.count(func(p *peer) bool { return p.connected && p.Height > s.height+lag })
@@ -164,8 +160,13 @@ func (s *standing) judge() {
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
 func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.turns)) }
 
-// isSearching reports whether the node still waits for the sources outside the ledger.
-func (s *standing) isSearching() bool { return s.searching && !s.cleared && !s.isRunning() }
+// isSearching reports whether the node still waits for the sources of later blocks.
+func (s *standing) isSearching() bool {
+	return (s.searching || s.hasOutgrownSearch()) && !s.cleared && !s.isRunning()
+}
+
+// hasOutgrownSearch reports whether the node has every block that it was shown, and more than it had when it asked.
+func (s *standing) hasOutgrownSearch() bool { return s.height > s.searchedFrom && s.proven <= s.height }
 
 func overAThird(part, whole int) bool { return 3*part > whole }
 
@@ -251,10 +252,9 @@ func (s *standing) count(test func(*peer) bool) (count int) {
 
 // maySign reports whether this node may sign at a height, apart from the votes that peers hold.
 //
-// At the doubtful heights it signs only in a fresh round: a peer can forget or hide a vote. Where peers may skip no
-// round, their word that they hold none has to do.
+// At the doubtful heights it signs only in a fresh round: a peer can forget or hide a vote.
 func (s *standing) maySign(height int64, inFreshRound bool) bool {
-	cannotRepeat := height > s.doubtful || inFreshRound || s.informed && !s.skipping
+	cannotRepeat := height > s.doubtful || inFreshRound
 	return s.cleared && !s.lagging && height > s.proven && cannotRepeat
 }
 

@@ -31,7 +31,7 @@ func TestStanding(t *testing.T) {
 			"two witnesses: the third may hold its votes", 0, 9,
 			reports{"b": from("b", 9, true), "c": from("c", 8, true)}, 12,
 		},
-		{"everyone", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 9, true)}, 10},
+		{"everyone", 0, 9, reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 9, true)}, 12},
 		{
 			"behind its witnesses", 0, 8,
 			reports{"b": from("b", 9, true), "c": from("c", 9, true), "d": from("d", 8, true)}, 0,
@@ -48,7 +48,7 @@ func TestStanding(t *testing.T) {
 			"three empty disks, and the fourth is away", 0, 0,
 			reports{"b": from("b", 0, false), "c": from("c", 0, false)}, 0,
 		},
-		{"genesis", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false), "d": from("d", 0, false)}, 1},
+		{"genesis", 0, 0, reports{"b": from("b", 0, false), "c": from("c", 0, false), "d": from("d", 0, false)}, 3},
 		{
 			"all data rewound, watermarks kept", 9, 5,
 			reports{"b": from("b", 5, false), "c": from("c", 5, false), "d": from("d", 5, false)}, 0,
@@ -163,7 +163,7 @@ func TestFirstBlockAfterTheUpgradeWaitsForEveryNode(t *testing.T) {
 		t.Error("it went on without the spare's last block")
 	}
 	s.advance(10, fourValidators, []Address{"a"})
-	if !s.maySign(11, false) {
+	if !s.maySign(11, true) || s.maySign(11, false) {
 		t.Error("it does not sign, though it has every node's blocks")
 	}
 }

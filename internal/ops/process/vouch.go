@@ -1,0 +1,39 @@
+package process
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+)
+
+// Vouch records, for each node of a ledger whose key is on this machine, that its data is the ledger's latest. They
+// must all be stopped.
+func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes, err error) {
+	if l.TrustRoot != nil {
+		return nil, errors.New("an attached ledger keeps its own blocks, and its adapters look for no later ones")
+	}
+	var nodes Nodes
+	local, err := localNodes(config, network, l, &nodes)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range local {
+		defer func() { err = errors.Join(err, handBack(p)) }()
+		held, err := watermark.Lock(vfs.Default, p.Layout.Watermark(p.Name))
+		if err != nil {
+			return nil, hint.Next(err, "stop %s, and run this again", p.Name)
+		}
+		defer held.Close()
+	}
+	for _, p := range local {
+		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name)); err != nil {
+			return nil, err
+		}
+	}
+	return &nodes, nil
+}
