@@ -20,7 +20,7 @@ func (b *Book) Published() { wake.Raise(b.published) }
 func (b *Book) Borrow(ctx context.Context, verifiers *route.Verifiers) {
 	// borrowed has each route's cursor when most siblings were last asked about it.
 	borrowed := map[string]uint64{}
-	for len(b.config.Siblings) > 0 && wake.Sleep(ctx, writeGap) {
+	for ; len(b.config.Siblings) > 0; wake.Sleep(ctx, writeGap) {
 		select {
 		case <-ctx.Done():
 			return
