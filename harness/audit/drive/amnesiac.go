@@ -37,7 +37,11 @@ func (a *amnesiac) start(ctx context.Context, hidden bool) error {
 		file = a.network.Own().File()
 	}
 	if a.deaf {
-		var err error
+		// A ledger that no peer answers goes on only on its operator's word.
+		err := a.network.Own().Ferry(ctx, "vouch", a.Name)
+		if err != nil {
+			return err
+		}
 		if file, err = a.network.Deafen(file); err != nil {
 			return err
 		}

@@ -172,3 +172,17 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	s.until("node 0 stops answering", func() bool { return !s.answers(0) })
 	s.awaitReason(0, fmt.Sprint("holds an attestation of block ", saved.GetHeight()))
 }
+
+func TestNodesThatWereShownALaterBlockStillWaitAfterARestart(t *testing.T) {
+	var sources []hindsight.Source
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = sources })
+	saved := s.goBack()
+	s.stop(2)
+	for _, sources = range [][]hindsight.Source{showing(saved.GetAttestation()), nil} {
+		s.start(0, 1, 3)
+		for _, node := range []int{0, 1, 3} {
+			s.awaitReason(node, fmt.Sprint(" holds an attestation of block ", saved.GetHeight()))
+		}
+		s.stop(0, 1, 3)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/store/disktest"
 )
 
 func (r *recent) keep(c *content) error { return r.list(c)() }
@@ -62,6 +64,26 @@ func TestRecentBlocksSurviveATornWrite(t *testing.T) {
 		}
 		if err := r.close(); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestADecisionThatAStartFindsAfterAFailedSyncIsOnTheDisk(t *testing.T) {
+	failing := false
+	disk := disktest.NewWriteback(func(string) bool { return failing })
+	r, block := must(openRecent(disk, "consensus")), contentOf(1, []byte("call"))
+	kept := r.keep(block)
+	failing = true
+	if kept != nil || r.decide(decisionOf(block.manifest)) == nil {
+		t.Fatal("the wrong write failed: ", kept)
+	}
+	failing = false
+	for _, when := range []string{"a restart", "a remount"} {
+		if err := r.close(); err != nil || when == "a remount" && disk.Remount() != nil {
+			t.Fatal("cannot prepare ", when)
+		}
+		if r = must(openRecent(disk, "consensus")); r.reach(0) != 1 {
+			t.Fatalf("after %s the block is gone", when)
 		}
 	}
 }

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
@@ -35,4 +38,26 @@ func TestALaterBlockKeepsAnEmptyLedgerFromItsGenesisOrStopsIt(t *testing.T) {
 		}
 		down.Store(true)
 	}
+}
+
+func TestAWatermarkFromABackupIsTakenOnceItsBlockIsArchived(t *testing.T) {
+	f := newFixture(t)
+	c := f.mustOpen()
+	backup, err := os.ReadFile(f.Watermark)
+	must(t, err)
+	// The history begins another file, and can drop the first, once it has enough bytes.
+	for _, err = c.store.Block(1); err == nil; _, err = c.store.Block(1) {
+		record := &ledgerv1.Block{Height: c.store.Height() + 1, Results: make([]byte, 6<<20)}
+		_, _ = rand.Read(record.Results)
+		c.store.Begin().Seal()
+		must(t, c.commit(&block{record: record, root: f.Genesis.Root}))
+		must(t, c.store.Forget(record.GetHeight()))
+	}
+	last := c.store.Height()
+	must(t, errors.Join(c.close(), os.WriteFile(f.Watermark, backup, 0o600)))
+	c = f.mustOpen()
+	if next := advance(t, c).GetHeight(); next != last+1 {
+		t.Errorf("block %d follows block %d", next, last)
+	}
+	must(t, c.close())
 }

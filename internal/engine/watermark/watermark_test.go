@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/store/disktest"
 )
 
 func markAt(height uint64) Mark { return Mark{Height: height, Digest: [32]byte{byte(height)}} }
@@ -104,5 +106,25 @@ func TestAPowerCutTakesANotedMarkAndLeavesTheOneBefore(t *testing.T) {
 	f, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "watermark", true)
 	if err != nil || f.Mark() != markAt(1) {
 		t.Fatal(f, err)
+	}
+}
+
+func TestAMarkThatAStartFindsAfterAFailedSyncIsOnTheDisk(t *testing.T) {
+	failing := false
+	disk := disktest.NewWriteback(func(string) bool { return failing })
+	f, err := Open(disk, "watermark", true)
+	check(t, err, f.Advance(markAt(1)))
+	if failing = true; f.Advance(markAt(2)) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	failing = false
+	check(t, f.Close())
+	for _, when := range []string{"a restart", "a remount"} {
+		f, err := Open(disk, "watermark", false)
+		check(t, err)
+		if f.Mark() != markAt(2) {
+			t.Errorf("after %s the mark is at %d", when, f.Mark().Height)
+		}
+		check(t, f.Close(), disk.Remount())
 	}
 }

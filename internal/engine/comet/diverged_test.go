@@ -1,0 +1,49 @@
+package comet_test
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/comet"
+)
+
+// Promise 1: nodes 2 and 3 get a program that writes something else for the second call.
+func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
+	var differ atomic.Bool
+	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
+		cfg.EmptyBlocks, cfg.Genesis.Services[0].Contract = false, "note"
+		cfg.Contracts = map[string]contract.Contract{"note": {Send: func(ctx contract.Context, c contract.Call) error {
+			if node >= 2 && differ.Load() {
+				ctx.Set("odd", []byte{1})
+			}
+			return nil
+		}}}
+	})
+	s.settle()
+	for _, node := range s.all() {
+		s.save(node)
+	}
+	s.save(0)
+	differ.Store(true)
+	call := s.nextCall()
+	s.submitAs(s.gatewayKey(), 0, call)
+	for _, node := range s.all() {
+		s.until("a node stops", s.ended[node].Load)
+		if err := s.tryStop(node); err == nil || !strings.Contains(err.Error(), "keep every node's data") {
+			t.Fatalf("node %d ended with: %v", node, err)
+		}
+	}
+
+	differ.Store(false)
+	s.twins = true // the two sign the block again, with the other result
+	for _, node := range []int{2, 3} {
+		s.check(os.Rename(s.data(node), s.data(node)+".aside"))
+		s.check(os.Rename(s.watermark(node), s.watermark(node)+".aside"))
+	}
+	s.start(s.all()...)
+	s.resend(0, call)
+	s.audit(3, s.save(3))
+}

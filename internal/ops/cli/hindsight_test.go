@@ -1,0 +1,123 @@
+package cli_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// snapshot copies the disks of stopped nodes, and returns the function that puts them back.
+func snapshot(o *testnet.Operator, nodes ...string) (putBack func()) {
+	kept := o.TempDir()
+	each := func(visit func(dir, copied string)) {
+		for _, node := range nodes {
+			visit(o.Layout.NodeData(node), filepath.Join(kept, node+".data"))
+			visit(o.Layout.ProcessKeys(node), filepath.Join(kept, node+".keys"))
+		}
+	}
+	each(func(dir, copied string) { copyDir(o, dir, copied) })
+	return func() { each(func(dir, copied string) { copyDir(o, copied, dir) }) }
+}
+
+// reboot makes the machine forget what the ledger's nodes signed on it.
+func reboot(o *testnet.Operator, ledger string) {
+	for _, node := range o.Network().Ledger(ledger).Nodes {
+		traces, err := filepath.Glob(fmt.Sprintf("/dev/shm/ferry-*/%s-*", node.Key))
+		o.Must(err)
+		for _, trace := range traces {
+			o.Must(os.Remove(trace))
+		}
+	}
+}
+
+func nodesOf(o *testnet.Operator, ledger string) (names []string) {
+	for _, node := range o.Network().Ledger(ledger).Nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+const awaitsPeer = "it waits for another ledger to say whether it has seen later blocks"
+
+// Promises 1 and 6: the only witness is away when the ledger starts.
+func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
+	for _, engine := range []string{"sim", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			o := testnet.Running(t, "--engine", engine)
+			defer o.LogOnFailure()
+			port, customs := nodesOf(o, "port"), nodesOf(o, "customs")
+			o.Expect("call port/echo customs/echo first", 0, "executed")
+			o.Stop(port...)
+			putBack := snapshot(o, port...)
+			o.Start()
+			o.Expect("call port/echo customs/echo pay", 0, "executed", "index 2")
+			o.Stop(append(port, customs...)...)
+			latest := snapshot(o, port...)
+
+			putBack()
+			reboot(o, "port")
+			o.Start(port...)
+			o.Eventually("doctor", awaitsPeer, "node customs.node")
+			o.Stop(port...)
+
+			// The operator's word ends the wait, and so does the machine's memory of the last block.
+			latest()
+			o.Expect("vouch port", 0, strings.Join(port, ", "))
+			for index := 3; index <= 4; index++ {
+				o.Start(port...)
+				o.Expect("vouch port", 1, "stop port.node0")
+				o.Eventually(fmt.Sprint("call port/echo customs/echo next --detach --key next-", index), "saved")
+				o.Stop(port...)
+			}
+
+			// Each of the two waits for the other, and answers it meanwhile.
+			reboot(o, "port")
+			reboot(o, "customs")
+			o.Start()
+			o.Expect("call port/echo customs/echo last", 0, "executed", "index 5")
+		})
+	}
+}
+
+// describe lists a tree with all that a write would change.
+func describe(o *testnet.Operator, dir string) (tree string) {
+	o.Must(filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil {
+			tree += fmt.Sprintln(path, info.Size(), info.ModTime())
+		}
+		return err
+	}))
+	return tree
+}
+
+func TestRestoreLeavesItsSourceAloneAndItsCopiesToTheirOwner(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port")
+	defer o.LogOnFailure()
+	port, backup := nodesOf(o, "port"), filepath.Join(t.TempDir(), "backup")
+	o.Eventually("status", "port")
+	o.Stop(port...)
+	copyDir(o, o.Layout.NodeData(port[3]), backup)
+	// Only root can give a directory away, and only root would leave files that its owner cannot read.
+	data, owner := o.Layout.NodeData(port[0]), os.Geteuid()
+	if owner == 0 {
+		owner = 4242
+		o.Must(os.Chown(data, owner, owner))
+	}
+	before := describe(o, backup)
+	o.Expect("restore port "+backup, 0, "Restored port")
+	if after := describe(o, backup); after != before {
+		t.Errorf("the backup was\n%s\nand is\n%s", before, after)
+	}
+	o.Must(filepath.Walk(data, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != owner {
+			t.Errorf("%s is not its directory's owner's", path)
+		}
+		return err
+	}))
+}

@@ -1,0 +1,61 @@
+package process
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+)
+
+// spare has 40 blocks.
+type spare struct {
+	catchupv1connect.UnimplementedCatchUpServiceHandler
+}
+
+func (spare) Tip(context.Context, *catchupv1.TipRequest) (*catchupv1.TipResponse, error) {
+	return &catchupv1.TipResponse{Committed: 40, Attested: 40}, nil
+}
+
+func (spare) ReadHistory(_ context.Context, r *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
+	return &catchupv1.ReadHistoryResponse{Records: []*ledgerv1.Block{{Attestation: []byte{byte(r.GetFirst())}}}}, nil
+}
+
+func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
+	services, key := connect.NewServer(), identity.NewKey()
+	catchupv1connect.RegisterCatchUpServiceHandler(services, spare{})
+	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		_ = rpcserver.Serve(t.Context(), listener, services,
+			rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)})
+	})
+	p := &process{Network: new(netfile.Network), PrivateKey: identity.NewKey()}
+	p.Ledger = &netfile.Ledger{Name: "port"}
+	siblings := []ledger.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}}
+	var shown []byte
+	for _, source := range sourcesOf(p, history.Config{}, siblings) {
+		attestations, _ := source.Ask(t.Context(), hindsight.Tip{Height: 8})
+		for _, attestation := range attestations {
+			shown = append(shown, attestation...)
+		}
+	}
+	if string(shown) != "\x09\x28" {
+		t.Errorf("it was shown the blocks %v", shown)
+	}
+}
