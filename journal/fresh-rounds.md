@@ -51,8 +51,8 @@ other, and both had forgotten. Everyone reported, nobody held a vote, and both v
 | No shortcut where peers skip rounds | Chosen. It deletes the flag. A start of all validators together takes the "All four, and three" row below, about a second more. |
 
 Whether peers skip was first a field of their reports, so a liar could have brought the shortcut back by denying it. It now follows from the ledger's rules.
-Nodes of the second release skip no round, so under rules 2 a node syncs as before and keeps the shortcut. With one validator
-down as well, a mixed ledger waits for that one, or for the rest of the upgrade.
+Nodes of the second release skip no round, so under rules 2 a node syncs as before. It kept the shortcut there too, until a tester
+[showed the double vote](bug-restored-validator-votes-twice-under-rules-2.md). A ledger that needs such a node and a restarted one waits for the rest of the upgrade.
 
 ## Figures
 

@@ -37,12 +37,13 @@ func (o *Operator) Freeze(key string) {
 	o.Start()
 	o.Expect("call port/echo customs/echo before", 0, "executed")
 
-	// With customs running, port would learn from it that its data is old, and refuse to start.
+	// Only its operator's word makes port go on without asking customs, which knows that its data is old.
 	o.Stop("relay-0", "port.gateway0", "port.node0", "customs.node0")
 	for _, dir := range state {
 		o.Must(os.RemoveAll(dir))
 		o.Must(os.Rename(dir+".backup", dir))
 	}
+	o.OK("vouch", "port")
 	// The relay comes last: port refuses new calls once it hears an ack of a segment that it has forgotten.
 	o.Start("port.node0", "port.gateway0")
 	o.Expect("call port/echo customs/echo after --detach --key "+key, 0, "stage saved")
