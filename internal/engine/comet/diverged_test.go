@@ -15,7 +15,7 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	var differ atomic.Bool
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		cfg.EmptyBlocks, cfg.Genesis.Services[0].Contract = false, "note"
-		cfg.Contracts = map[string]contract.Contract{"note": {Send: func(ctx contract.Context, c contract.Call) error {
+		cfg.Contracts = map[string]contract.Contract{"note": {Send: func(ctx contract.Context, _ contract.Call) error {
 			if node >= 2 && differ.Load() {
 				ctx.Set("odd", []byte{1})
 			}

@@ -108,7 +108,8 @@ func TestSearchKeepsTheHighestAndOutwaitsNoSource(t *testing.T) {
 
 func TestASlowPeerIsWaitedFor(t *testing.T) {
 	onNode(t, func(n *node) {
-		found, _ := n.start(showing("the archive", 0), of("customs", 1, showing("slow", 8*time.Second, n.block(9, ago(0)))))
+		slow := showing("slow", 8*time.Second, n.block(9, ago(0)))
+		found, _ := n.start(showing("the archive", 0), of("customs", 1, slow))
 		if found.Proof == nil {
 			n.t.Errorf("it went on: %+v", found)
 		}
@@ -143,8 +144,10 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 			sources: []Source{down("customs", 1, 0), up("bank", 1, 0)}, waits: true,
 			edit: func(tip *Tip) { tip.Continuity = watermark.WentBack },
 		},
-		"it is founded alone":          {sources: []Source{down("customs", 1, 0)}, edit: empty(time.Minute)},
-		"it is empty a day after that": {sources: []Source{down("customs", 1, 0)}, edit: empty(24 * time.Hour), waits: true},
+		"it is founded alone": {sources: []Source{down("customs", 1, 0)}, edit: empty(time.Minute)},
+		"it is empty a day after that": {
+			sources: []Source{down("customs", 1, 0)}, edit: empty(24 * time.Hour), waits: true,
+		},
 	} {
 		onNode(t, func(n *node) {
 			if c.edit != nil {

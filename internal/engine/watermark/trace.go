@@ -13,8 +13,9 @@ type Continuity int
 const (
 	// Untraced is that of a machine that has booted since the last mark, or never made one.
 	Untraced Continuity = iota
-	// Unbroken says that the mark is the last that was made on this machine, and WentBack that it is older.
+	// Unbroken says that the mark is the last that was made on this machine.
 	Unbroken
+	// WentBack says that the mark is older than that.
 	WentBack
 )
 

@@ -59,7 +59,8 @@ func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 	if got, err := Ask(ctx, node, port, Question{}); fmt.Sprintf("%s", got) != "[12 22 32 42 52 62 72 82]" {
 		t.Errorf("got %s, %v", got, err)
 	}
-	if _, err := Ask(ctx, node, identity.NewKey(), Question{Height: 1}); connect.CodeOf(err) != connect.CodePermissionDenied {
+	_, err = Ask(ctx, node, identity.NewKey(), Question{Height: 1})
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a stranger got %v", err)
 	}
 	cancel()

@@ -141,7 +141,8 @@ func (b *Book) keep(peer string, node identity.PublicKey, untrusted *sightingv1.
 	}
 	// The list's directory and the one above it may be new.
 	return errors.Join(err, files.Replace(vfs.Default, path, encoded),
-		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))), files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
+		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))),
+		files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
 }
 
 // handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left.

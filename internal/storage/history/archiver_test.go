@@ -119,8 +119,8 @@ func TestANodeWritesAgainWhatTheArchiveHasWrong(t *testing.T) {
 		checkReads(t, n, blocks)
 		checkFind(t, n, blocks, topics)
 		var copies []*ledgerv1.Block
-		for block := range config.Archived(t.Context(), 10) {
-			if block.GetHeight() == 10 {
+		for block, err := range config.Archived(t.Context(), 10) {
+			if err == nil && block.GetHeight() == 10 {
 				copies = append(copies, block)
 			}
 		}
