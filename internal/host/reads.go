@@ -119,6 +119,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			InvalidDeliveries: s.counts.deliveries[mempool.Invalid].Load(),
 			AgeMs:             max(0, time.Now().UnixMilli()-r.block.GetCutUnixUs()/1000),
 			StartedUnixMs:     s.started.UnixMilli(),
+			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
 		}
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()
@@ -246,6 +247,9 @@ func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledg
 
 func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.QueryResponse, error) {
+		if r.height < request.GetMinHeight() {
+			return nil, connect.Errorf(connect.CodeUnavailable, "this node has only reached block %d", r.height)
+		}
 		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
 			output, err := s.queries.answer(ctx, r, request.GetService(), input)
 			return output, len(output), err
