@@ -15,20 +15,17 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	var differ atomic.Bool
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		cfg.EmptyBlocks, cfg.Genesis.Services[0].Contract = false, "note"
-		cfg.Contracts = map[string]contract.Contract{"note": {Send: func(ctx contract.Context, _ contract.Call) error {
-			if node >= 2 && differ.Load() {
+		cfg.Contracts = map[string]contract.Contract{"note": {Send: func(ctx contract.Context, c contract.Call) error {
+			if node >= 2 && differ.Load() && string(c.Payload) == "odd" {
 				ctx.Set("odd", []byte{1})
 			}
 			return nil
 		}}}
 	})
 	s.settle()
-	for _, node := range s.all() {
-		s.save(node)
-	}
-	s.save(0)
 	differ.Store(true)
 	call := s.nextCall()
+	call.Body = []byte("odd")
 	s.submitAs(s.gatewayKey(), 0, call)
 	for _, node := range s.all() {
 		s.until("a node stops", s.ended[node].Load)
