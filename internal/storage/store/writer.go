@@ -28,8 +28,10 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 	}
 	w.salt.putHeader(header, height, flags, body...)
 	size := sizeOf(parts)
-	if size >= directBytes && vfs.Root(w.dir.fs) == vfs.Default {
-		if direct, err := openDirect(w.dir.join(name)); err == nil {
+	if size >= directBytes {
+		// A node that is out of descriptors for a moment goes on through the one that it has.
+		direct, err := w.dir.fs.OpenReadWrite(w.dir.join(name), vfs.WriteCategoryUnspecified, uncached{})
+		if err == nil {
 			return size, errors.Join(w.writeDirect(direct, file, at, parts), direct.Close())
 		}
 	}
@@ -45,12 +47,13 @@ func (w *writer) write(name string, file vfs.File, at int64, height uint64, part
 
 // writeDirect keeps a frame's whole pages out of the page cache, where finding room for them takes longer
 // than the disk does. No page is written both ways, and none that holds another frame is written directly.
+// The last never is, so a file that was deleted, and made anew by opening it for this, is shorter than it should be.
 func (w *writer) writeDirect(direct, cached io.WriterAt, at int64, parts net.Buffers) error {
 	if w.buffer == nil {
 		w.buffer = make([]byte, directBufferBytes) // Go starts so large an object on a page
 	}
 	for end := at + int64(sizeOf(parts)); at < end; {
-		to, size := direct, min(directBufferBytes, (end-at)/pageBytes*pageBytes)
+		to, size := direct, min(directBufferBytes, (end-at-1)/pageBytes*pageBytes)
 		if at%pageBytes != 0 || size == 0 {
 			to, size = cached, min(end-at, pageBytes-at%pageBytes)
 		}
