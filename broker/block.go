@@ -94,6 +94,7 @@ type Block struct {
 	// quotas are in the order of EncodeLimits.
 	quotas   []quota
 	skipping skipping
+	retries  retries
 
 	stats     Stats
 	rotation  *route.TrustRoot
@@ -126,6 +127,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
 	block.readOrders()
 	block.agenda = block.readAgenda()
+	block.retries.lead = block.retriesLead()
 	block.handler.block = block
 	block.adoptKey()
 	return block
@@ -223,8 +225,7 @@ func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
 // End does the queued work that fits, cuts segments and writes the block's state. A block with
 // nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
-	b.retryHeld()
-	b.workReady()
+	b.workQueued()
 	if b.env.AfterHandlers != nil {
 		b.env.AfterHandlers()
 	}

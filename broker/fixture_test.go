@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
@@ -31,6 +32,10 @@ func note(ctx contract.Context, what string, index uint64) {
 }
 
 func newFixture(t *testing.T, terms registry.Terms) *fixture {
+	return newFixtureUnder(t, terms, broker.NewestRules)
+}
+
+func newFixtureUnder(t *testing.T, terms registry.Terms, rules uint32) *fixture {
 	f := &fixture{T: t}
 	settle := func(what string) func(contract.Context, contract.Outcome) error {
 		return func(ctx contract.Context, outcome contract.Outcome) error {
@@ -80,8 +85,15 @@ func newFixture(t *testing.T, terms registry.Terms) *fixture {
 		Query: func(state contract.Reader, _ []byte) ([]byte, error) { return state.Get("runs"), nil },
 	}
 	services := map[string]contract.Contract{"app": app, "other": app}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
-		brokertest.Spec{Name: "b", Services: services}, brokertest.Spec{Name: "c", Services: services})
+	spec := func(name string) brokertest.Spec {
+		return brokertest.Spec{Name: name, Services: services, FirstRules: rules < broker.NewestRules}
+	}
+	ledgers := brokertest.New(t, terms, spec("a"), spec("b"), spec("c"))
+	if rules < broker.NewestRules {
+		for _, l := range ledgers {
+			f.admin(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}})
+		}
+	}
 	f.a, f.b, f.c = ledgers[0], ledgers[1], ledgers[2]
 	return f
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
-	f := newFixture(t, brokertest.Terms())
+	// Later rules share the runs as retry_test.go has it.
+	f := newFixtureUnder(t, brokertest.Terms(), broker.RetryRules-1)
 	others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
 	for i := range others {
 		others[i].Peer.Service = "other"

@@ -18,7 +18,16 @@ type remark struct {
 	voted, accept bool
 	round         uint64
 	result        []byte
+	// oversized says that the vote accepts with a result over the terms, which is not kept.
+	oversized bool
 }
+
+// A stored vote has one of these answers.
+const (
+	refusing = iota
+	accepting
+	acceptingOversized
+)
 
 // storedCancel starts a cancel's remark that has no hiddenFrom, as rules version 1 wrote it.
 const storedCancel = 1
@@ -48,7 +57,9 @@ func (s *state) remark(p *pair, index uint64) remark {
 	} else if m.doom != contract.Executed {
 		m.hiddenFrom = r.Uint()
 	}
-	m.waived, m.voted, m.accept, m.round, m.result = r.Bool(), r.Bool(), r.Bool(), r.Uint(), r.Rest()
+	m.waived, m.voted = r.Bool(), r.Bool()
+	answer := r.UpTo(acceptingOversized)
+	m.accept, m.oversized, m.round, m.result = answer != refusing, answer == acceptingOversized, r.Uint(), r.Rest()
 	mustDecode("remark", r.Done())
 	m.voted = m.voted && m.round == s.round(p)
 	return m
@@ -63,8 +74,12 @@ func (b *Block) setRemark(p *pair, index uint64, m remark) {
 	if m.doom != contract.Executed {
 		out = codec.AppendUints(out, m.hiddenFrom)
 	}
-	for _, flag := range [...]bool{m.waived, m.voted, m.accept} {
-		out = codec.AppendBool(out, flag)
+	answer := uint64(refusing)
+	if m.oversized {
+		answer = acceptingOversized
+	} else if m.accept {
+		answer = accepting
 	}
-	b.set(b.keys.numbered(tagRemark, p.id, index), append(codec.AppendUints(out, m.round), m.result...))
+	out = codec.AppendUints(codec.AppendBool(codec.AppendBool(out, m.waived), m.voted), answer, m.round)
+	b.set(b.keys.numbered(tagRemark, p.id, index), append(out, m.result...))
 }

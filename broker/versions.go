@@ -27,7 +27,12 @@ const (
 	groupRules     = 3 // forgets the dated keys of one second together
 	sameKindRules  = 3 // refuses a rotation to another kind of trust root
 	placelessRules = 3 // words a contract's error without its place in the source
+	firstVoteRules = 4 // counts a vote with an oversized result as a vote of its own
 )
+
+// RetryRules is the first version under which the retries of Limited work leave most of its allowance to pairs that
+// can move.
+const RetryRules = 4
 
 // BuildWith lists the versions that this program can run, given its contracts.
 func BuildWith(contracts map[string]contract.Contract) registry.Build {

@@ -148,5 +148,5 @@ func TestR17AnUpgradeCanBeCalledOff(t *testing.T) {
 	f.admin(f.b, upgrade(3, "app", 2))
 	f.admin(f.b, registry.Change{Upgrade: &registry.Upgrade{}})
 	f.b.Step()
-	f.equal(f.b.View().Registry().InForce().String(), "rules 3, contract app 1")
+	f.equal(f.b.View().Registry().InForce().String(), "rules 4, contract app 1")
 }

@@ -25,34 +25,9 @@ func (b *Block) step(p *pair) bool {
 		moved = b.decide(p)
 	}
 	if !moved {
-		p.routes.held.push(p)
+		b.retries.stuck = append(b.retries.stuck, p)
 	}
 	return moved && p.done < p.received
-}
-
-// retryHeld asks each held pair again, once. They get a quarter of the block at most, so that any
-// number of them leaves room for the pairs that can move (R5).
-//
-// Asking takes no step unless the pair moves. So held pairs claim room in the next block only as far
-// as they moved in this one, and those that wait for a dead peer claim none.
-func (b *Block) retryHeld() {
-	before := b.stats.Steps
-	for _, r := range b.agenda.holding {
-		r.unasked = r.held.len()
-	}
-	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
-		// A limited service's held pairs take their turns among its others, so that neither kind uses up its runs.
-		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) != Unlimited || b.step(p) {
-			b.makeReady(p)
-		}
-		r.unasked--
-		return r.unasked > 0
-	})
-	b.stats.Resumed, b.stats.Crowded = b.stats.Steps-before, b.full()
-	b.agenda.expected = 2 * uint64(b.stats.Resumed)
-	if b.stats.Crowded {
-		b.agenda.expected++
-	}
 }
 
 // workReady takes a step for each of a route's pairs in turn (R9). The pairs of a service that has spent its
@@ -61,7 +36,8 @@ func (b *Block) workReady() {
 	var putOff []*pair
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
 	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, func(r *peerRoutes) bool {
-		if p := b.nextTurn(&r.ready); b.allowance(p.queuedWork()) == Spent {
+		p := b.nextTurn(&r.ready)
+		if allowance := b.allowance(p.queuedWork()); allowance == Spent || allowance == Limited && b.retries.lead {
 			putOff = append(putOff, p)
 		} else if b.step(p) {
 			r.ready.push(p)
@@ -79,6 +55,7 @@ func (b *Block) Work(steps, bytes int) {
 	whole, before := b.env, b.stats.Steps
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
 	b.workReady()
+	b.holdStuck()
 	b.env, b.worked = whole, b.worked+b.stats.Steps-before
 	b.prepareEnd()
 }

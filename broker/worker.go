@@ -114,13 +114,18 @@ func (b *Block) vote(op *txn.Op) event.Result {
 	if oversized && !op.Accept {
 		result, oversized = []byte(cleanText(string(result))), false
 	}
-	switch {
-	case m.voted && (m.accept != op.Accept || !bytes.Equal(m.result, result)):
+	castOversized := oversized && b.settings.versions.Rules >= firstVoteRules
+	if castOversized {
+		result = nil
+	}
+	if m.voted && (m.accept != op.Accept || m.oversized != castOversized || !bytes.Equal(m.result, result)) {
 		return refuse(event.TooLate, "call %d already has another vote", op.Index)
-	case oversized:
+	}
+	if oversized {
 		m.condemn(contract.Failed, p)
-	default:
-		m.voted, m.accept, m.round, m.result = true, op.Accept, op.Round, result
+	}
+	if !oversized || castOversized {
+		m.voted, m.accept, m.oversized, m.round, m.result = true, op.Accept, oversized, op.Round, result
 	}
 	b.setRemark(p, op.Index, m)
 	return event.Result{Code: event.Done}

@@ -150,3 +150,21 @@ func TestAnOversizedResultFailsItsOwnCallW1(t *testing.T) {
 	f.reasons(contract.Refused, contract.Failed, contract.Executed, contract.Failed, contract.Executed)
 	f.equal(string(f.a.Outcomes()[0].Result), strings.Repeat("é", 128))
 }
+
+func TestW1TheFirstVoteStandsWhicheverIsOversized(t *testing.T) {
+	for _, oversizedFirst := range []bool{false, true} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Do(f.jobs(0, 2, 0)...)
+		f.b.Receive(f.a)
+		votes := f.yeses(f.newShift(1), 0, 0)
+		first, second, want := votes[1], votes[1], contract.Executed
+		first.Oversized, second.Oversized = oversizedFirst, !oversizedFirst
+		if oversizedFirst {
+			want = contract.Failed
+		}
+		f.codes(f.b.Do(first), event.Done)
+		f.codes(f.b.Do(second, first, votes[0]), event.TooLate, event.Done, event.Done)
+		f.a.Receive(f.b)
+		f.reasons(contract.Executed, want)
+	}
+}

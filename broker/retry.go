@@ -1,0 +1,103 @@
+package broker
+
+import "slices"
+
+// A held pair is asked again in later blocks. Any number of them must leave room for the pairs that can move (R5),
+// both in a block's steps and in a limited service's allowance, whether that counts runs, time or gas.
+// See journal/retries.md.
+
+// retries is a block's account of its held pairs.
+type retries struct {
+	// lead is set until the held pairs of limited services have been asked, if they go first in this block.
+	lead bool
+	// limited are those pairs, in turn order, while they are out of their queues and have not been asked.
+	limited []*pair
+	// stuck are the pairs that were asked and did not move, until they join their queues.
+	stuck []*pair
+}
+
+// retriesLead picks one block in four. Multiples of the golden ratio keep that share among every nth height too, so a
+// service that runs in every fourth block does not get only one kind.
+func (b *Block) retriesLead() bool {
+	const golden = 0x9e3779b97f4a7c15
+	return b.settings.versions.Rules >= RetryRules && b.agenda.held > 0 && b.env.Height*golden>>62 == 0
+}
+
+// workQueued does all the queued work that fits. The held pairs of a limited service get what its others leave,
+// unless they lead.
+func (b *Block) workQueued() {
+	b.retryHeld()
+	if b.retries.lead {
+		b.retryLimited()
+		b.retries.lead = false
+	}
+	b.workReady()
+	if moved := b.retryLimited(); moved {
+		b.workReady()
+	}
+	b.agenda.expected = 2 * uint64(b.stats.Resumed)
+	if b.stats.Crowded {
+		b.agenda.expected++
+	}
+
+	// Those that had no turn go first in the next block, and so do their routes.
+	for _, p := range b.retries.limited {
+		p.routes.held.push(p)
+		if !slices.Contains(b.agenda.holding, p.routes) {
+			b.agenda.holding = append(b.agenda.holding, p.routes)
+		}
+	}
+	b.holdStuck()
+}
+
+// retryHeld gives each held pair one turn, in a quarter of the block's steps at most.
+//
+// Asking takes no step unless the pair moves. So held pairs claim room in the next block only as far
+// as they moved in this one, and those that wait for a dead peer claim none.
+func (b *Block) retryHeld() {
+	for _, r := range b.agenda.holding {
+		r.unasked = r.held.len()
+	}
+	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
+		switch p := b.nextTurn(&r.held); {
+		case b.allowance(p.queuedWork()) == Unlimited:
+			b.retry(p)
+		case b.settings.versions.Rules >= RetryRules:
+			b.retries.limited = append(b.retries.limited, p)
+		default:
+			b.makeReady(p)
+		}
+		r.unasked--
+		return r.unasked > 0
+	})
+	b.stats.Crowded = b.full()
+}
+
+// retryLimited asks the pairs that retryHeld left, as far as their allowances go. It reports whether any moved.
+func (b *Block) retryLimited() (moved bool) {
+	before, unasked := b.stats.Resumed, b.retries.limited[:0]
+	for _, p := range b.retries.limited {
+		if b.full() || b.allowance(p.queuedWork()) == Spent {
+			unasked = append(unasked, p)
+		} else {
+			b.retry(p)
+		}
+	}
+	b.retries.limited = unasked
+	return b.stats.Resumed > before
+}
+
+func (b *Block) retry(p *pair) {
+	before := b.stats.Steps
+	if b.step(p) {
+		b.makeReady(p)
+	}
+	b.stats.Resumed += b.stats.Steps - before
+}
+
+func (b *Block) holdStuck() {
+	for _, p := range b.retries.stuck {
+		p.routes.held.push(p)
+	}
+	b.retries.stuck = b.retries.stuck[:0]
+}
