@@ -67,7 +67,10 @@ func (h *Host) watchHandlers() error {
 	h.handlers = handlers{
 		share: config.Interval / 2, logger: config.Logger, process: config.Stuck, timings: map[broker.Work]*timing{},
 		origin: time.Now(),
-		orders: orders{path: filepath.Join(config.Stuck.Dir, ordersFile), target: h.limits.Target, chain: &h.chain},
+		orders: orders{
+			path: filepath.Join(config.Stuck.Dir, ordersFile), target: h.limits.Target, chain: &h.chain,
+			logger: config.Logger,
+		},
 	}
 	h.queries = newQueries(h.config)
 	config.Broker.Watch(&h.handlers)
@@ -75,7 +78,7 @@ func (h *Host) watchHandlers() error {
 		return nil
 	}
 	h.handlers.recallCrash()
-	return h.handlers.orders.load()
+	return h.handlers.orders.load(config.Stuck.Signed)
 }
 
 // Started implements broker.Watcher.
@@ -124,6 +127,9 @@ func (h *handlers) Ended() {
 	}
 	if h.noted {
 		h.eraseNote()
+	}
+	if h.running && !h.optional() {
+		h.orders.returned(&h.run)
 	}
 	if h.running {
 		// One long run may have been a pause of the whole process.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,17 +27,30 @@ const ordersFile = "skip-orders"
 
 // orders are the admin's latest orders to skip calls (R23). This node puts them in the blocks that it proposes, and
 // runs no undecided block past them. They bind nobody until a block that holds them is decided.
+//
+// An order lapses once its handler may have returned in a decided block. Otherwise it could waive a later run of a
+// handler that was only slow, long after the admin was told that nothing was skipped.
 type orders struct {
 	path   string
 	target txn.Target
 	chain  *chain
+	logger *slog.Logger
 
-	// held is nil if there are none, and is replaced under adding.
-	held   atomic.Pointer[[]skip.Order]
-	adding sync.Mutex
+	// held is nil if there are none, and is replaced under changing.
+	held atomic.Pointer[[]skip.Order]
+	// executed is the last block that this node has run or accounted for.
+	executed atomic.Uint64
+
+	changing sync.Mutex
+	lapsed   []skip.Order
 }
 
-func (o *orders) load() error {
+// load takes the height of the last block that the node has signed, if its engine can take blocks from other nodes.
+func (o *orders) load(signed func() uint64) error {
+	o.executed.Store(math.MaxUint64)
+	if signed != nil {
+		o.executed.Store(signed())
+	}
 	encoded, err := os.ReadFile(o.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -44,13 +59,56 @@ func (o *orders) load() error {
 	return err
 }
 
+// ran notes a block that this node has run.
+func (o *orders) ran(height uint64) {
+	o.passOver(height - 1)
+	o.executed.CompareAndSwap(height-1, height)
+}
+
+// passOver notes that the node has the blocks up to a height. In any that it has not run, a handler may have returned.
+func (o *orders) passOver(height uint64) {
+	if before := o.executed.Load(); height > before {
+		o.lapse(func(order skip.Order) bool { return order.Height <= height })
+		o.executed.CompareAndSwap(before, height)
+	}
+}
+
+// returned notes a run that has ended in a block which is decided.
+func (o *orders) returned(run *broker.Run) {
+	o.lapse(func(order skip.Order) bool { return order.Height <= run.Height && order.Call == run.Call() })
+}
+
+func (o *orders) lapse(over func(skip.Order) bool) {
+	if held := o.held.Load(); held == nil || !slices.ContainsFunc(*held, over) {
+		return
+	}
+	o.changing.Lock()
+	defer o.changing.Unlock()
+	var kept []skip.Order
+	for _, order := range *o.held.Load() {
+		if over(order) {
+			o.lapsed = append(o.lapsed[max(0, len(o.lapsed)+1-limit.BlockOrders):], order)
+			o.logger.Warn("the admin's order to skip a call has lapsed, since the ledger has got past its block",
+				"handler", order.String(), "height", order.Height)
+		} else {
+			kept = append(kept, order)
+		}
+	}
+	o.held.Store(&kept)
+	if err := o.write(kept); err != nil {
+		o.logger.Error("cannot erase an order that has lapsed: delete its file before this node starts again",
+			"path", o.path, "error", err)
+	}
+}
+
 // inForce lists the orders that a block at this height would obey, of those that are wanted.
 func (o *orders) inForce(height uint64, wanted func(skip.Order) bool) (found []skip.Order) {
-	held, latest := o.held.Load(), o.chain.latest.Load()
-	if held == nil || latest == nil {
+	latest := o.chain.latest.Load()
+	if o.held.Load() == nil || latest == nil {
 		return nil
 	}
-	for _, order := range *held {
+	o.passOver(latest.block.GetHeight())
+	for _, order := range *o.held.Load() {
 		if order.Reaches(height) && wanted(order) && order.SignedBy(o.target, latest.roles.registry.Admin) {
 			found = append(found, order)
 		}
@@ -62,19 +120,40 @@ func (o *orders) against(run broker.Run) bool {
 	return len(o.inForce(run.Height, func(order skip.Order) bool { return order.Call == run.Call() })) > 0
 }
 
-// add returns once the order is on the disk. It takes the place of one for the same call, or else of the oldest.
-func (o *orders) add(order skip.Order) error {
-	o.adding.Lock()
-	defer o.adding.Unlock()
-	kept := o.inForce(order.Height, func(old skip.Order) bool { return old.Call != order.Call })
+// add returns once the order is on the disk, or with a refusal. The order takes the place of one for the same call, or
+// else of the oldest.
+func (o *orders) add(order skip.Order, signed uint64) error {
+	o.passOver(o.chain.latest.Load().block.GetHeight())
+	o.changing.Lock()
+	defer o.changing.Unlock()
+	var kept []skip.Order
+	if held := o.held.Load(); held != nil {
+		kept = slices.Clone(*held)
+	}
+	switch {
+	case slices.Contains(kept, order) && order.Reaches(signed+1):
+		return nil
+	case order.Height <= signed:
+		return connect.Errorf(connect.CodeFailedPrecondition, "block %d is already signed", order.Height)
+	case slices.Contains(o.lapsed, order):
+		return connect.NewError(connect.CodeFailedPrecondition, "the handler has returned")
+	case !order.Reaches(signed + 1):
+		return connect.Errorf(connect.CodeOutOfRange, "block %d is far off: the last is %d", order.Height, signed)
+	}
+	kept = slices.DeleteFunc(kept, func(old skip.Order) bool { return old.Call == order.Call || !old.Reaches(signed+1) })
 	kept = append(kept[max(0, len(kept)+1-limit.BlockOrders):], order)
-	dir := filepath.Dir(o.path)
-	err := renameio.WriteFile(o.path, skip.Encode(kept...), 0o600, renameio.WithTempDir(dir))
-	if err := errors.Join(err, identity.SyncDir(dir)); err != nil {
-		return err
+	if err := o.write(kept); err != nil {
+		return connect.Errorf(connect.CodeInternal, "record the order: %v", err)
 	}
 	o.held.Store(&kept)
+	o.logger.Warn("recorded the admin's order to skip a call", "handler", order.String(), "height", order.Height)
 	return nil
+}
+
+func (o *orders) write(kept []skip.Order) error {
+	dir := filepath.Dir(o.path)
+	err := renameio.WriteFile(o.path, skip.Encode(kept...), 0o600, renameio.WithTempDir(dir))
+	return errors.Join(err, identity.SyncDir(dir))
 }
 
 // Orders gives the Env.Orders of the block at this height.
@@ -110,23 +189,12 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 		!given[0].SignedBy(orders.target, latest.roles.registry.Admin) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "that is not one order under the admin's signature")
 	}
-	order, signed := given[0], latest.block.GetHeight()
+	signed := latest.block.GetHeight()
 	if s.config.Stuck.Signed != nil {
 		signed = s.config.Stuck.Signed()
 	}
-	held := orders.held.Load()
-	switch {
-	case held != nil && slices.Contains(*held, order):
-	case order.Height <= signed:
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "block %d is already signed", order.Height)
-	case !order.Reaches(signed + 1):
-		return nil, connect.Errorf(connect.CodeOutOfRange, "block %d is far off: the last is %d", order.Height, signed)
-	default:
-		if err := orders.add(order); err != nil {
-			return nil, connect.Errorf(connect.CodeInternal, "record the order: %v", err)
-		}
-		s.config.Logger.Warn("recorded the admin's order to skip a call", "handler", order.String(),
-			"height", order.Height)
+	if err := orders.add(given[0], signed); err != nil {
+		return nil, err
 	}
 	return &memberv1.SkipResponse{}, nil
 }

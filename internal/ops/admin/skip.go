@@ -6,55 +6,193 @@ import (
 	"fmt"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// offerAgain is the pause before nodes that did not answer are asked again.
-const offerAgain = 200 * time.Millisecond
+const (
+	// offerAgain is the pause before the nodes are asked again.
+	offerAgain = 200 * time.Millisecond
+	// unfinalSlack is more blocks than a simulated ledger cuts beyond those that its finality explains.
+	unfinalSlack = 16
+)
 
-// Skip signs an order to skip a call, and gives it to each node (R23). It returns how many have it on their disks,
-// once too few lack it to keep the ledger from making a block.
-func (a *Admin) Skip(ctx context.Context, order skip.Order) (recorded int, err error) {
+// ErrSkipOpen means that the ledger has not been seen to skip a handler, and may yet do so.
+var ErrSkipOpen = errors.New("not skipped yet")
+
+// Skip signs an order to skip a call, gives it to each node, and waits to see what the ledger does (R23). It returns
+// the final block that skipped the handler, and how many nodes recorded the order. Any error but ErrSkipOpen means
+// that the handler is not skipped, and that the order will have no effect.
+func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, recorded int, err error) {
 	signed := order.Sign(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
-	request, nodes := &memberv1.SkipRequest{Order: skip.Encode(signed)}, a.Ledger.Nodes
-	// Spares need not be running.
-	validators := min(len(nodes), len(a.Ledger.Validators))
-	has := map[int]bool{}
+	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
+	// A simulated ledger that restarts loses its blocks that are not final, and may meet the call in one of those.
+	unfinal := uint64(a.Ledger.Finality()/a.Ledger.Interval()) + unfinalSlack
+	watch := skipWatch{Admin: a, order: order, next: order.Height - min(order.Height, unfinal)}
 	for {
-		answers, failures := directory.AskEach(ctx, nodes, a.Key(),
-			func(ctx context.Context, link *directory.Link) (*memberv1.SkipResponse, error) {
-				return link.Skip(ctx, request)
-			})
-		for i, answer := range answers {
-			if answer != nil {
-				has[i] = true
-			}
-		}
-		if len(has) >= quorum.Threshold(validators) {
-			return len(has), nil
-		}
-		if 3*refusals(failures) > validators || !wake.Sleep(ctx, offerAgain) {
-			return len(has), fmt.Errorf("%d of the %d nodes of %s have the order: %w", len(has), len(nodes),
-				a.Ledger.Name, failures)
+		// The ledger is read second, so it shows any skip for which a node has let go of the order.
+		a.offer(ctx, &offer)
+		err := watch.look(ctx)
+		switch {
+		case watch.skippedIn > 0:
+			return watch.skippedIn, offer.recorded, nil
+		case watch.passedIn > 0:
+			return 0, offer.recorded, fmt.Errorf("not skipped: the call got past that handler in block %d of %s, "+
+				"and the result stands", watch.passedIn, a.Ledger.Name)
+		case offer.dead && (err == nil || ledger.Refusal(err) && offer.recorded == 0):
+			return 0, offer.recorded, fmt.Errorf("not skipped, and no node of %s that answers holds the order: %w",
+				a.Ledger.Name, offer.failures)
+		case !wake.Sleep(ctx, offerAgain):
+			return 0, offer.recorded, errors.Join(fmt.Errorf("%w: the order was recorded by %d of %d nodes, and %s "+
+				"may obey it until block %d", ErrSkipOpen, offer.recorded, len(a.Ledger.Nodes), a.Ledger.Name,
+				order.Height+skip.Reach-1), offer.failures)
 		}
 	}
 }
 
-// refusals counts those of some joined errors that asking again would not change.
-func refusals(failures error) (count int) {
-	var joined interface{ Unwrap() []error }
-	if errors.As(failures, &joined) {
-		for _, failure := range joined.Unwrap() {
-			if ledger.Refusal(failure) {
-				count++
+// orderOffer is what the nodes have said to an order.
+type orderOffer struct {
+	request *memberv1.SkipRequest
+	// holds has each node that has recorded the order, and says whether it has yet to refuse it.
+	holds    map[int]bool
+	recorded int
+	// dead says that a sound node refuses the order, and that none is known to hold it.
+	dead     bool
+	failures error
+}
+
+func (a *Admin) offer(ctx context.Context, o *orderOffer) {
+	type answer struct{ refusal error }
+	answers, failures := directory.AskEach(ctx, a.Ledger.Nodes, a.Key(),
+		func(ctx context.Context, link *directory.Link) (*answer, error) {
+			_, err := link.Skip(ctx, o.request)
+			if err != nil && !ledger.Refusal(err) {
+				return nil, err
+			}
+			return &answer{err}, nil
+		})
+	holders, refusals := 0, 0
+	for i, answer := range answers {
+		switch {
+		case answer == nil:
+		case answer.refusal == nil:
+			o.holds[i] = true
+		default:
+			refusals, failures = refusals+1, errors.Join(failures,
+				fmt.Errorf("%s: %w", a.Ledger.Nodes[i].Name, answer.refusal))
+			if o.holds[i] {
+				o.holds[i] = false
+			}
+		}
+		if o.holds[i] {
+			holders++
+		}
+	}
+	// Spares need not be running.
+	validators := min(len(a.Ledger.Nodes), len(a.Ledger.Validators))
+	o.recorded, o.dead, o.failures = len(o.holds), holders == 0 && 3*refusals > validators, failures
+}
+
+// skipWatch finds out from final blocks what became of the handler that an order names.
+type skipWatch struct {
+	*Admin
+	order skip.Order
+	// next is the first block that has not been read.
+	next uint64
+	// skippedIn is the block that skipped the handler, and passedIn one that took the call past it without that.
+	skippedIn, passedIn uint64
+}
+
+// look reads up to the latest block that any node has.
+func (w *skipWatch) look(ctx context.Context) error {
+	highest := w.Highest(ctx)
+	if highest == 0 {
+		return errors.New("no node tells its height")
+	}
+	// A callback's fate is in its call's status, and reading the latest block keeps that from being any older.
+	from, to, sections := highest, highest, []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}
+	if w.order.Handler == "Send" || w.order.Handler == "Execute" {
+		from, to = max(1, w.next), min(highest, w.order.Height+skip.Reach)
+	}
+	if w.order.Handler == "Execute" {
+		sections = append(sections, ledgerv1.Section_SECTION_VERDICTS)
+	}
+	if from <= to {
+		err := w.Follow(ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}, w.read)
+		if w.skippedIn > 0 || w.passedIn > 0 || err != nil {
+			return err
+		}
+	}
+	if w.order.Handler == "Execute" {
+		return nil
+	}
+	return w.lookUp(ctx)
+}
+
+func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
+	block, pair := response.GetBlock(), w.order.Pair
+	w.next = block.GetHeight() + 1
+	skips := false
+	for notice, err := range event.Notices(block.GetNotices()) {
+		if err != nil {
+			return err
+		}
+		if notice.Kind == event.Waived && notice.Peer == "" {
+			skips = true
+			// Only the notice's sentence names a refused call.
+			if w.order.Handler == "Send" && notice.Text == w.order.String() {
+				w.skippedIn = block.GetHeight()
+				return errFound
 			}
 		}
 	}
-	return count
+	place := event.Place{
+		Peer: pair.From.Ledger, Index: w.order.Index,
+		Pair: route.Pair{From: pair.From.Service, To: pair.To.Service, Lane: pair.Lane},
+	}
+	for verdict, err := range event.Verdicts(block.GetVerdicts()) {
+		switch {
+		case err != nil:
+			return err
+		case verdict.Place != place:
+			continue
+		case skips && verdict.Reason == contract.Failed:
+			w.skippedIn = block.GetHeight()
+		default:
+			w.passedIn = block.GetHeight()
+		}
+		return errFound
+	}
+	return nil
+}
+
+// lookUp asks for the status of a call that this ledger makes.
+func (w *skipWatch) lookUp(ctx context.Context) error {
+	pair := w.order.Pair
+	ref := &ledgerv1.CallRef{Service: pair.From.Service, Key: w.order.Key}
+	if w.order.Handler != "Send" {
+		named := &ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)}
+		ref = &ledgerv1.CallRef{Pair: named, Index: w.order.Index}
+	}
+	found, err := w.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}})
+	for _, call := range found.GetCalls() {
+		switch {
+		case w.order.Handler == "Send":
+			w.passedIn = call.GetSavedHeight()
+		case call.GetWaived():
+			w.skippedIn = call.GetSettledHeight()
+		default:
+			w.passedIn = call.GetSettledHeight()
+		}
+	}
+	return err
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,28 +27,37 @@ func (a *app) skipCommand() *cobra.Command {
 
 HANDLER is Send, Execute, Callback or Rollback. CALL is the key for Send, and otherwise the index.
 A skipped Send refuses its call, and a skipped Execute rolls it back as failed. A skipped Callback
-or Rollback is waived: what it would have done, such as a refund, is yours to do.`,
+or Rollback is waived: what it would have done, such as a refund, is yours to do.
+
+The command succeeds only once a final block has skipped the handler. Run it again to ask again.`,
 		Args: Arguments(5, 5),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
-	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the nodes to record the order")
+	inHex := cmd.Flags().Bool("hex", false, "CALL is a key in hexadecimal, for one that no command line can hold")
+	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the ledger to skip the handler")
 	// It takes no lock, since the change that holds it may be waiting for this very ledger.
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
-		order, err := parseOrder(network, args, *lane)
+		order, err := parseOrder(network, args, *lane, *inHex)
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
 		return a.withAdmin(network, network.Ledger(order.Ledger()), func(client *admin.Admin) error {
-			recorded, err := client.Skip(ctx, order)
-			if err != nil {
-				return hint.Next(err, "see what it is stuck in now with `ferry doctor%s`", a.pathFlags())
+			height, recorded, err := client.Skip(ctx, order)
+			if errors.Is(err, admin.ErrSkipOpen) {
+				return hint.Next(err, "do none of the handler's work yet: see what the ledger is stuck in now with "+
+					"`ferry doctor%s`, and run this command again", a.pathFlags())
+			} else if err != nil {
+				return hint.Next(err, "leave the handler's work to it, and see whether the ledger is stuck now with "+
+					"`ferry doctor%s`", a.pathFlags())
 			}
-			result := map[string]any{"ledger": order.Ledger(), "skip": order.String(), "nodes": recorded}
+			result := map[string]any{
+				"ledger": order.Ledger(), "skip": order.String(), "height": height, "nodes": recorded,
+			}
 			return Print(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "%s\tskip %v\trecorded by %d of %d nodes\n", order.Ledger(), order.Call, recorded,
-					len(client.Ledger.Nodes))
+				fmt.Fprintf(w, "%s\tskipped %q in block %d\torder recorded by %d of %d nodes\n", order.Ledger(),
+					order.Call, height, recorded, len(client.Ledger.Nodes))
 				fmt.Fprintf(w, "next: see with `ferry doctor%s` that it makes blocks again\n", a.pathFlags())
 			})
 		})
@@ -54,7 +65,7 @@ or Rollback is waived: what it would have done, such as a refund, is yours to do
 	return cmd
 }
 
-func parseOrder(network *netfile.Network, args []string, lane uint8) (order skip.Order, err error) {
+func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool) (order skip.Order, err error) {
 	if order.Height, err = strconv.ParseUint(args[0], 10, 64); err != nil {
 		return order, usageError{fmt.Errorf("%q is not a height", args[0])}
 	}
@@ -69,10 +80,21 @@ func parseOrder(network *netfile.Network, args []string, lane uint8) (order skip
 		}
 		*end = contract.Address{Ledger: l.Name, Service: service}
 	}
-	if order.Handler == "Send" {
+	switch {
+	case order.Handler == "Send" && inHex:
+		key, err := hex.DecodeString(args[4])
+		if err != nil {
+			return order, usageError{fmt.Errorf("%q is not hexadecimal", args[4])}
+		}
+		order.Key = string(key)
+	case order.Handler == "Send":
 		order.Key = args[4]
-	} else if order.Index, err = strconv.ParseUint(args[4], 10, 64); err != nil {
-		return order, usageError{fmt.Errorf("%q is not an index", args[4])}
+	case inHex:
+		return order, usageError{errors.New("--hex is for the key of a Send")}
+	default:
+		if order.Index, err = strconv.ParseUint(args[4], 10, 64); err != nil {
+			return order, usageError{fmt.Errorf("%q is not an index", args[4])}
+		}
 	}
 	return order, nil
 }

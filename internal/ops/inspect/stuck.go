@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -36,6 +37,10 @@ func skipCommand(encoded []byte) string {
 	call := strconv.FormatUint(order.Index, 10)
 	if order.Handler == "Send" {
 		call = order.Key
+	}
+	// No argument can hold a NUL, and a backtick would seem to end the command in doctor's report.
+	if strings.ContainsAny(call, "\x00`") {
+		words, call = append(words, "--hex"), hex.EncodeToString([]byte(call))
 	}
 	if strings.HasPrefix(call, "-") {
 		words = append(words, "--")
