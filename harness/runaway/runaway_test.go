@@ -44,6 +44,10 @@ func pay(_ contract.Context, outcome contract.Outcome) error {
 	if string(outcome.Result) == "hang-after" && os.Getenv(corrected) == "" {
 		time.Sleep(time.Hour)
 	}
+	for gate, waits := strings.CutPrefix(string(outcome.Result), "await "); waits; time.Sleep(10 * time.Millisecond) {
+		_, err := os.Stat(gate)
+		waits = err != nil
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -181,4 +182,51 @@ func TestUnderLoadEveryOtherCallIsExecutedInOrder(t *testing.T) {
 		}
 		o.Expect("call port/echo customs/desk behave", 0, fmt.Sprint("index ", len(traffic)+len(culprits)+1))
 	})
+}
+
+// R23. The handler returns before the order comes, and its block is far from final.
+func TestASkipThatComesAfterItsHandlerFails(t *testing.T) {
+	o := testnet.Running(t, "--block-ms", "200", "--finality-ms", "4000", "--service", "customs/desk=unruly")
+	t.Cleanup(o.LogOnFailure)
+	gate := filepath.Join(o.TempDir(), "gate")
+	o.OK("call", "customs/desk", "port/echo", "await "+gate, "--key", "paid", "--detach")
+	o.Eventually("doctor", "Callback customs/desk port/echo 1`")
+	report, _, _ := o.Try("doctor")
+	o.Must(os.WriteFile(gate, nil, 0o600))
+	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, "the handler has returned")
+
+	o.Expect(printedOrder.FindStringSubmatch(report)[1], 1, "not skipped", "the result stands")
+	o.Eventually("trace paid", "stage settled")
+	if trace := o.OK("trace", "paid"); strings.Contains(trace, "waived") {
+		o.Errorf("the callback did not run:\n%s", trace)
+	}
+}
+
+// R23
+func TestASkipOfAnotherCallIsNotReportedAsDone(t *testing.T) {
+	o := running(t, "sim")
+	send(o, "hang")
+	o.Eventually("doctor", "Execute port/echo customs/desk 2`")
+	report, _, _ := o.Try("doctor")
+	command := printedOrder.FindStringSubmatch(report)[1]
+	o.Expect(strings.Replace(command, "desk 2", "desk 20 --wait 1s", 1), 1, "not skipped yet")
+	for range 2 {
+		o.Expect(command, 0, "skipped", "in block")
+	}
+	o.Eventually("trace culprit", "failed", "skipped")
+}
+
+// R23
+func TestTheAdminSkipsASendWhoseKeyHasANUL(t *testing.T) {
+	o := running(t, "sim")
+	a, refused := openApp(o), make(chan error)
+	go func() {
+		_, err := a.client.Send(a.ctx,
+			client.Call{From: "clerk", To: "customs/echo", Key: "k\x007", Payload: []byte("hang-first")})
+		refused <- err
+	}()
+	obey(o, "Send port/clerk customs/echo 6b0037")
+	if err := <-refused; err == nil || !strings.Contains(err.Error(), "skipped") {
+		o.Fatalf("the call ended with %v", err)
+	}
 }

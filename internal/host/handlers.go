@@ -32,12 +32,10 @@ type handlers struct {
 
 	mu      sync.Mutex
 	timings map[broker.Work]*timing
-	// run began so long after origin, which spares it a reading of the wall clock. looks counts the looks that
-	// have found it running.
+	// looks counts the looks that have found run running.
 	run     broker.Run
 	running bool
-	origin  time.Time
-	started time.Duration
+	watch   stopwatch
 	looks   int
 	// timed is the timing of the last work that was timed, which is usually that of the next.
 	timed *timing
@@ -66,7 +64,7 @@ func (h *Host) watchHandlers() error {
 	}
 	h.handlers = handlers{
 		share: config.Interval / 2, logger: config.Logger, process: config.Stuck, timings: map[broker.Work]*timing{},
-		origin: time.Now(),
+		watch: stopwatch{origin: time.Now()},
 		orders: orders{
 			path: filepath.Join(config.Stuck.Dir, ordersFile), target: h.limits.Target, chain: &h.chain,
 			logger: config.Logger,
@@ -92,11 +90,12 @@ func (h *handlers) start(run *broker.Run) (parked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.parked = h.vet(run)
-	h.run, h.running, h.started, h.looks = *run, true, time.Since(h.origin), 0
+	h.run, h.running, h.looks = *run, true, 0
+	h.watch.start()
 	if h.parked {
 		h.looks = stuckAfterLooks - 1
 	}
-	if h.started < h.waryUntil {
+	if h.watch.started < h.waryUntil {
 		h.note()
 	}
 	if h.watchdog == nil {
@@ -120,23 +119,30 @@ func (h *handlers) Panicked(cause any) {
 func (h *handlers) Ended() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	took := time.Since(h.origin) - h.started
+	lasted, computed := h.watch.stop()
 	if h.looks >= stuckAfterLooks {
-		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", took)
+		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", lasted)
 		h.process.Tell("")
 	}
 	if h.noted {
 		h.eraseNote()
 	}
-	if h.running && !h.optional() {
+	if !h.optional() {
 		h.orders.returned(&h.run)
 	}
-	if h.running {
-		// One long run may have been a pause of the whole process.
-		h.charge(min(took, h.share))
+	took := h.timingOfRun().waits.own(min(lasted, h.share), min(computed, h.share))
+	if h.seenLong() {
+		took = max(took, h.seen())
 	}
+	h.charge(min(took, h.share))
 	h.running, h.looks = false, 0
 }
+
+// seen is how long the watchdog has seen the run in hand compute or wait.
+func (h *handlers) seen() time.Duration { return time.Duration(h.looks)*lookEvery - h.watch.kept }
+
+// seenLong reports whether the run in hand has gone on while neither the process nor its thread was paused.
+func (h *handlers) seenLong() bool { return h.seen() >= warnAfterLooks*lookEvery }
 
 // look is the watchdog, which sleeps while no handler runs.
 func (h *handlers) look() {
@@ -147,6 +153,7 @@ func (h *handlers) look() {
 		return
 	}
 	h.looks++
+	h.watch.look()
 	switch h.looks {
 	case warnAfterLooks:
 		h.note()

@@ -26,9 +26,10 @@ type timing struct {
 	work   broker.Work
 	height uint64
 	recent runs
-	// long has those of that block that took slowRun or more.
-	long runs
-	// proof is the time that those count for toward a limit on Send.
+	waits  waits
+	// latest has those of that block, and long those of them that took slowRun or more.
+	latest, long runs
+	// proof is the time that the long ones count for toward a limit on Send.
 	proof time.Duration
 	// doubted keeps the work from counting as slow.
 	doubted bool
@@ -67,7 +68,11 @@ func (h *handlers) timingOfRun() *timing {
 	h.timed = t
 	if t.height != h.run.Height {
 		t.doubted = work.Send && !t.slow()
-		t.height, t.long, t.proof = h.run.Height, (runs{}), 0
+		// A Send with only a few calls in each block proves itself over several, if nearly all its runs are long.
+		if allLong := 2*t.long.count > t.latest.count && t.latest.each() >= h.provingPart(work); !allLong {
+			t.proof = 0
+		}
+		t.height, t.latest, t.long = h.run.Height, (runs{}), (runs{})
 		if t.recent.count > rememberedRuns {
 			t.recent = runs{rememberedRuns, t.recent.took * rememberedRuns / time.Duration(t.recent.count)}
 		}
@@ -75,11 +80,20 @@ func (h *handlers) timingOfRun() *timing {
 	return t
 }
 
+// provingPart is the most that one run gives of the proof for a limit on Send.
+func (h *handlers) provingPart(work broker.Work) time.Duration {
+	return h.shareOf(work) / 2 / provingRuns
+}
+
 func (h *handlers) charge(took time.Duration) {
 	t := h.timingOfRun()
-	t.recent = t.recent.and(took)
+	t.recent, t.latest = t.recent.and(took), t.latest.and(took)
+	// A service that has turned slow must not hide behind its past, least of all on a node that saw no overrun.
+	if t.latest.took > h.shareOf(t.work)/2 && t.latest.each() > overrunShares*t.recent.each() {
+		t.recent = t.latest
+	}
 	if took >= slowRun {
-		part := h.shareOf(t.work) / 2 / provingRuns
+		part := h.provingPart(t.work)
 		t.long, t.proof = t.long.and(took), t.proof+min(took, part)
 		t.doubted = t.doubted && t.proof < provingRuns*part
 	}
@@ -100,7 +114,19 @@ func (h *handlers) slowTime(work broker.Work) *time.Duration {
 
 // Allow gives the Env.Allow of the block at this height, for an engine whose one node makes each block once.
 func (h *Host) Allow(height uint64) func(broker.Work) broker.Allowance {
-	return func(work broker.Work) broker.Allowance { return h.handlers.allow(height, work) }
+	latest := h.chain.latest.Load()
+	return func(work broker.Work) broker.Allowance {
+		allowance := h.handlers.allow(height, work)
+		if allowance != broker.Unlimited && latest != nil && neverSlow(latest.roles.registry.Service(work.Service)) {
+			return broker.Unlimited
+		}
+		return allowance
+	}
+}
+
+// neverSlow reports whether a service runs no contract but Ferry's own, whatever time its runs were given.
+func neverSlow(service *registry.Service) bool {
+	return service != nil && (service.Contract == registry.Echo || service.Contract == registry.Worker)
 }
 
 func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
@@ -140,7 +166,7 @@ func (h *handlers) limits(services []registry.Service, height uint64, orders ...
 		service := services[i%len(services)]
 		work := broker.Work{Service: service.Name, Send: i >= len(services)}
 		switch t := h.timings[work]; {
-		case service.Contract == registry.Echo || service.Contract == registry.Worker || h.share == 0:
+		case neverSlow(&service) || h.share == 0:
 		case t == nil && !work.Send:
 			most[i] = trialRuns
 		case t != nil && t.slow():
@@ -174,7 +200,7 @@ func (h *handlers) overrun(
 		if t == nil || t.height != height {
 			return runs{}
 		} else if t == inHand {
-			return t.long.and(time.Duration(h.looks) * lookEvery)
+			return t.long.and(h.seen())
 		}
 		return t.long
 	}
@@ -196,7 +222,7 @@ func (h *handlers) overrun(
 			continue
 		}
 		// A Send needs its proof here too, or a run that is still going while the rest of the process is not paused.
-		if t.doubted && (t != inHand || h.looks < warnAfterLooks) {
+		if t.doubted && (t != inHand || !h.seenLong()) {
 			continue
 		}
 		each := max(t.recent.each(), long.took/time.Duration(t.recent.count+1))

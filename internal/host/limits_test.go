@@ -131,3 +131,25 @@ func TestPausesOverrunNoQuickSend(t *testing.T) {
 	h.ran(2, "two", "Send", provingRuns, 100*time.Millisecond)
 	h.blames(2, nil, "two")
 }
+
+// R9. On CometBFT a node may give up a trial for another block before it has found the overrun itself.
+func TestOneBlockOfSlowRunsOutweighsAQuickPast(t *testing.T) {
+	h := newTimed(t)
+	h.ran(1, "one", "Execute", 5000, time.Microsecond)
+	h.ran(2, "one", "Execute", 6, 50*time.Millisecond)
+	h.expect(2, "one has turned slow", 0, 10, trialRuns)
+}
+
+// R9
+func TestASlowSendWithOneCallInEachBlockIsLimited(t *testing.T) {
+	h, send := newTimed(t), broker.Work{Service: "one", Send: true}
+	for height := range uint64(provingRuns) {
+		if got := h.allow(height, send); got != broker.Unlimited {
+			t.Fatalf("after %d runs the allowance is %v", height, got)
+		}
+		h.ran(height+1, "one", "Send", 1, 125*time.Millisecond)
+		h.ran(height+1, "two", "Send", 100, time.Microsecond)
+		h.ran(height+1, "two", "Send", 1, 125*time.Millisecond)
+	}
+	h.expect(provingRuns, "one is always slow, and two is paused in each block", 0, trialRuns, trialRuns, 0, 2)
+}

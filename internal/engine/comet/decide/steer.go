@@ -19,6 +19,9 @@ type machine struct {
 	wants int64
 	cut   Hash
 	doubt *Doubt
+	// overruns counts the trials that have overrun at the height overranAt.
+	overruns  int32
+	overranAt int64
 }
 
 // Entered says that the machine has come to a round.
@@ -73,9 +76,9 @@ func (n *Node) steer() {
 	}
 	m, view := n.machine, n.outlook()
 	n.do(view)
-	// A later round's block usually has limits, so what is slow in it is more likely this machine.
-	rounds := time.Duration(1 + n.round())
-	n.judgeTrial(view.Patience * 3 / 4 * rounds * rounds)
+	// A block that follows an overrun usually has limits, so what is slow in it is more likely this machine.
+	tries := time.Duration(1 + min(n.round(), n.overruns()))
+	n.judgeTrial(view.Patience * 3 / 4 * tries * tries)
 	n.settleDoubt()
 	n.propose()
 	if m.height != b.Height {

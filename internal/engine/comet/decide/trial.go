@@ -36,7 +36,18 @@ func (n *Node) Doubts(d Doubt) { n.machine.doubt = &d }
 // Overran answers a Judge.
 func (n *Node) Overran() {
 	n.facts.Trial.Failed, n.ballot.skipped[n.proposer(n.round())] = true, true
+	if m := n.machine; m != nil {
+		m.overruns, m.overranAt = n.overruns()+1, n.ballot.Height
+	}
 	n.wakeBy(n.facts.Now)
+}
+
+// overruns counts the ballot's trials that have overrun.
+func (n *Node) overruns() int32 {
+	if n.machine.overranAt != n.ballot.Height {
+		return 0
+	}
+	return n.machine.overruns
 }
 
 // judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer. After each validator has

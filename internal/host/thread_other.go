@@ -1,0 +1,16 @@
+//go:build !linux
+
+package host
+
+import "time"
+
+// thread counts as always on a core, so a run takes as long as it lasts.
+type thread struct{}
+
+var processStart = time.Now()
+
+func thisThread() thread { return thread{} }
+
+func (thread) cpuTime() time.Duration { return time.Since(processStart) }
+
+func (thread) runnable() bool { return false }
