@@ -1,7 +1,7 @@
 # A busy machine made quick handlers slow, and let slow ones through
 
 The audit saw validators refuse quick blocks in round after round on a starved machine. Tests failed now and then as well. Beside 16 busy loops on four cores,
-`TestWorkAheadKeepsEachHalfOfTheBlock` failed in 2 runs of 300, and `TestASlowSendHandlerIsSpreadOverBlocks` in 1 of 4.
+`TestWorkAheadKeepsEachHalfOfTheBlock` failed in 2 runs of 300, and `TestASlowSendHandlerIsSpreadOverBlocks` in 1 of 4 (and in none of 5 beside 32).
 
 There were three causes. The first was found from that test's result, and the others by reading.
 

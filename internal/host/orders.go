@@ -140,7 +140,9 @@ func (o *orders) add(order skip.Order, signed uint64) error {
 	case !order.Reaches(signed + 1):
 		return connect.Errorf(connect.CodeOutOfRange, "block %d is far off: the last is %d", order.Height, signed)
 	}
-	kept = slices.DeleteFunc(kept, func(old skip.Order) bool { return old.Call == order.Call || !old.Reaches(signed+1) })
+	kept = slices.DeleteFunc(kept, func(old skip.Order) bool {
+		return old.Call == order.Call || !old.Reaches(signed+1)
+	})
 	kept = append(kept[max(0, len(kept)+1-limit.BlockOrders):], order)
 	if err := o.write(kept); err != nil {
 		return connect.Errorf(connect.CodeInternal, "record the order: %v", err)
