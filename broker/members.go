@@ -36,10 +36,11 @@ func (s *service) admits(p *pair) bool {
 	return !p.routes.peer.Suspended && s.Allows(p.routes.peer.Name, p.name.From)
 }
 
-// Drained reports whether this ledger has no open call to a peer, and will save none.
+// Drained reports whether this ledger has no open call to a peer that is leaving, and will save none. Only the
+// peer's record shows that: a suspension can end.
 func (v *View) Drained(peer string) bool {
-	r := v.routesWith(peer)
-	return r == nil || v.settings.closed[peer] != "" && r.outbound.calls == 0
+	r, record := v.routesWith(peer), v.settings.Member(peer)
+	return r == nil || record != nil && record.Standing != member.Active && r.outbound.calls == 0
 }
 
 // maxPairsRead bounds the work of one answer from OpenPairs.

@@ -93,7 +93,9 @@ func TestSuspensionStopsNewCallsBothWays(t *testing.T) {
 	pairs, next := f.a.View().OpenPairs("b", 0)
 	f.equal([]uint64{uint64(len(pairs)), pairs[0].GetOutbound(), next}, []uint64{1, 1, 0})
 	f.roundTrip()
-	f.equal(f.a.View().Drained("b"), true)
+	pairs, _ = f.a.View().OpenPairs("b", 0)
+	f.equal(len(pairs), 0)
+	f.equal(f.a.View().Drained("b"), false) // since a suspension can end
 	f.suspend(f.a, false)
 
 	f.suspend(f.b, true)
@@ -123,6 +125,35 @@ func TestRetiringMemberDrainsAndKeepsItsCounters(t *testing.T) {
 
 	f.equal(f.a.Step(recordOf("b", "b", 3, member.Active).Encode()).Errors[0], nil)
 	f.equal(f.a.Do(f.calls(0, "back")...)[0].Index, uint64(3))
+}
+
+// R21.
+func TestASuspendedMemberCanStillSayThatItLeaves(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 1, member.Active, "b.one")})
+	f.suspend(f.a, true)
+	takes := func(record *member.Record) bool { return f.a.Step(record.Encode()).Errors[0] == nil }
+	f.equal(takes(recordOf("b", "b", 2, member.Active)), false)
+	f.equal(takes(recordOf("b", "b", 2, member.Retiring, "b.one", "b.two")), false)
+	f.equal(f.a.View().Drained("b"), false)
+	f.equal(takes(recordOf("b", "b", 2, member.Retiring, "b.one")), true)
+	f.equal(f.a.View().Drained("b"), true)
+	f.equal(takes(recordOf("b", "b", 3, member.Retiring)), false)
+	f.equal(takes(recordOf("b", "b", 3, member.Retired)), true)
+	f.suspend(f.a, false)
+	f.codes(f.a.Do(f.calls(0, "new")...), event.PeerClosed)
+}
+
+// R20.
+func TestARelayStaysShutOutThroughADropAndAnApproval(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 1, member.Active, "b.one", "b.two", "b.three")})
+	f.admin(f.a, registry.Change{RemoveRelay: "b.one"})
+	f.admin(f.a, registry.Change{DropRecord: "b"})
+	f.admin(f.a, registry.Change{RemoveRelay: "b.two"})
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 2, member.Active, "b.one", "b.two", "b.three", "b.new")})
+	f.relays("b.three", "b.new")
+	f.equal(len(f.a.View().Registry().Dropped), 0)
 }
 
 // R20, R21.

@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -139,11 +141,17 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	return status
 }
 
-// Held returns up to limit pairs whose head cannot move, of one local service or of all, and the
-// number of all held pairs.
+// Held returns up to limit pairs whose head cannot move, of one local service or of all, and the number of all held
+// pairs. If those of all services are too many, it takes the routes in turn, and of each the longest held.
 func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, total uint64) {
-	for _, r := range v.readAgenda().holding {
+	holding := v.readAgenda().holding
+	for _, r := range holding {
 		total += r.held.len()
+	}
+	if service == "" && total > uint64(limit) {
+		return v.longestHeld(holding, limit), total
+	}
+	for _, r := range holding {
 		for position := r.held.head; position < r.held.tail && len(pairs) < limit; position++ {
 			// Other services' pairs are told by their ids, so passing one over costs one read and no memory.
 			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
@@ -153,6 +161,32 @@ func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, tot
 		}
 	}
 	return pairs, total
+}
+
+// longestHeld reads every held pair. Most are a busy worker's, and wait only for the next vote.
+func (v *View) longestHeld(holding []*peerRoutes, limit int) (pairs []*ferryv1.PairStatus) {
+	type ranked struct {
+		*pair
+		turn int
+	}
+	var all []ranked
+	for _, r := range holding {
+		first := len(all)
+		for position := r.held.head; position < r.held.tail; position++ {
+			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
+			all = append(all, ranked{pair: v.pair(r, source, name)})
+		}
+		ofRoute := all[first:]
+		slices.SortStableFunc(ofRoute, func(a, b ranked) int { return cmp.Compare(a.heldSinceMs, b.heldSinceMs) })
+		for i := range ofRoute {
+			ofRoute[i].turn = i
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.turn, b.turn) })
+	for _, p := range all[:limit] {
+		pairs = append(pairs, v.pairStatus(p.pair))
+	}
+	return pairs
 }
 
 // Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.

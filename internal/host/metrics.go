@@ -124,7 +124,7 @@ func (c collector) collectState(p reading, emit emitter) {
 	}
 }
 
-// collectHeld looks at a bounded number of pairs.
+// collectHeld counts failing handlers among the longest held pairs only.
 func collectHeld(p reading, emit emitter) {
 	pairs, total := p.Held("", defaultListItems)
 	now := p.block.GetTimeUnixMs()
@@ -138,7 +138,7 @@ func collectHeld(p reading, emit emitter) {
 		}
 	}
 	emit("held_pairs", "Pairs whose head cannot move.", float64(total), nil)
-	emit("oldest_held_seconds", "The longest that one of the first 1,000 held pairs has been held.",
+	emit("oldest_held_seconds", "The longest that a pair has been held.",
 		float64(now-oldest)/1e3, nil)
 	emit("failing_handlers", "Those of the first 1,000 held pairs whose callback or rollback handler fails.",
 		float64(failing), nil)

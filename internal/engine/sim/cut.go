@@ -91,7 +91,7 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
 	return broker.Env{
 		Height: height, Time: blockTime, Interval: c.Schedule.Interval,
-		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.adopt, Proposal: c.host.Proposal(),
+		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.succeed, Proposal: c.host.Proposal(),
 		Allow: c.host.Allow(height), Orders: c.host.Orders(height),
 	}
 }

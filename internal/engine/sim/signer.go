@@ -44,6 +44,19 @@ func (s *signer) adopt(root route.TrustRoot) error {
 	return err
 }
 
+// succeed is adopt for a rotation, which must name only keys that this process holds.
+func (s *signer) succeed(root route.TrustRoot) error {
+	keys, err := s.quorumOf(root)
+	if validators := len(quorum.Validators(root.Data)); err == nil && len(keys) < validators {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.keys, string(root.Data)) // so that the next try finds the keys that were added meanwhile
+		return fmt.Errorf("the ledger holds the keys of %d of the %d validators; add the rest to its key directory",
+			len(keys), validators)
+	}
+	return err
+}
+
 func (s *signer) quorumOf(root route.TrustRoot) ([]ed25519.PrivateKey, error) {
 	if root.Kind != quorum.Kind {
 		return nil, fmt.Errorf("a simulated ledger's trust root is of kind %s, not %.64q", quorum.Kind, root.Kind)

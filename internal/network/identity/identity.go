@@ -54,14 +54,17 @@ func Public(key ed25519.PrivateKey) PublicKey {
 
 const pemKey = "PRIVATE KEY"
 
-// WriteKey stores key as PKCS #8 PEM, in the manner of WriteSecret.
-func WriteKey(path string, key ed25519.PrivateKey) error {
+// EncodeKey gives key as PKCS #8 PEM.
+func EncodeKey(key ed25519.PrivateKey) []byte {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		return fmt.Errorf("encode key for %s: %w", path, err)
+		panic(err) // it fails only for another type of key
 	}
-	return WriteSecret(path, pem.EncodeToMemory(&pem.Block{Type: pemKey, Bytes: der}))
+	return pem.EncodeToMemory(&pem.Block{Type: pemKey, Bytes: der})
 }
+
+// WriteKey stores a key in the manner of WriteSecret.
+func WriteKey(path string, key ed25519.PrivateKey) error { return WriteSecret(path, EncodeKey(key)) }
 
 // CreateKey makes a key and stores it at path, which must not exist.
 func CreateKey(path string) (PublicKey, error) {

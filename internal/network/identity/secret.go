@@ -6,24 +6,76 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 )
 
-// WriteSecret creates a file, and any missing directories, for their owner alone. It never
-// overwrites: a lost key cannot be made again.
-func WriteSecret(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+const (
+	unfinishedPattern = ".unfinished-*"
+	// abandonedAfter is far longer than any process takes to finish a secret.
+	abandonedAfter = time.Hour
+	// PendingSuffix ends the name of a secret that is to replace another, once a ledger has registered it.
+	PendingSuffix = ".next"
+)
+
+// WriteSecret creates a file, whole or not at all, and any missing directories, for their owner alone. It never
+// overwrites: a lost key cannot be made again. What root creates belongs to the owner of its directory.
+func WriteSecret(path string, data []byte) error { return writeSecret(path, data, filepath.Dir(path)) }
+
+func writeSecret(path string, data []byte, ownedLike string) error {
+	dir := filepath.Dir(path)
+	if err := MakeDirs(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	removeAbandoned(dir)
+	file, err := os.CreateTemp(dir, unfinishedPattern)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close(), SyncDir(filepath.Dir(path)))
+	if err = errors.Join(err, Inherit(file, ownedLike), file.Sync(), file.Close()); err == nil {
+		err = os.Link(file.Name(), path)
+	}
+	return errors.Join(err, os.Remove(file.Name()), SyncDir(dir))
+}
+
+// removeAbandoned deletes the copies of secrets that crashes have left. One that stays is never read.
+func removeAbandoned(dir string) {
+	names, _ := fs.Glob(os.DirFS(dir), unfinishedPattern)
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(dir, name))
+		}
+	}
+}
+
+// Propose stores a secret that is to take the place of the one at path, if any, and gets that one's owner. One that
+// an earlier run has proposed stays, since a ledger may be about to register it. It returns the file's path.
+func Propose(path string, secret []byte) (pending string, err error) {
+	pending = path + PendingSuffix
+	// An earlier release left an empty file on a full disk.
+	if info, err := os.Stat(pending); err == nil && info.Size() > 0 {
+		return pending, nil
+	}
+	if err := os.RemoveAll(pending); err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Dir(path)
+	}
+	return pending, writeSecret(pending, secret, path)
+}
+
+// Confirm puts the proposed secret in its place, durably.
+func Confirm(path string) error {
+	if err := os.Rename(path+PendingSuffix, path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
 }
 
 // SyncDir keeps a new file's name through a loss of power. Windows cannot sync a directory.

@@ -46,6 +46,11 @@ func parse(path string, text []byte) (*Network, error) {
 	if err := network.check(file.Errorf); err != nil {
 		return nil, err
 	}
+	for i, l := range network.Ledgers {
+		if err := l.CheckSeats(); err != nil && network.Member(l.Name) == nil {
+			return nil, file.Errorf(fmt.Sprintf("ledgers[%d].nodes", i), "%v", err)
+		}
+	}
 	return network, nil
 }
 
@@ -89,7 +94,7 @@ func writePublic(path string, content []byte) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := identity.MakeDirs(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
 	if err := replace(path, content); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -32,7 +33,7 @@ func (l Layout) NewValidator(ledger *Ledger, node int) (identity.PublicKey, erro
 // FirstValidator makes a validator key for a CometBFT node that the ledger is yet to list, unless it has one.
 func (l Layout) FirstValidator(ledger *Ledger, node string) error {
 	alone := &Ledger{Name: ledger.Name, Engine: Comet, Nodes: []Node{{Name: node}}}
-	if held, _ := os.ReadDir(l.SigningKeys(alone, 0)); len(held) > 0 {
+	if held, _ := fs.Glob(os.DirFS(l.SigningKeys(alone, 0)), "*.key"); len(held) > 0 {
 		return nil
 	}
 	_, err := l.NewValidator(alone, 0)

@@ -3,14 +3,15 @@
 package netfile
 
 import (
-	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"tidewater.example/ferry/internal/network/identity"
 )
 
-// replace gives the new file the mode of the old, and its owner and group as far as this user may.
+// replace gives the new file the mode of the old, and its owner and group as far as this user may. If there
+// is no old, those are the directory's.
 func replace(path string, content []byte) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
 		renameio.WithStaticPermissions(0o644), renameio.WithExistingPermissions())
@@ -18,10 +19,12 @@ func replace(path string, content []byte) error {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // A temporary file that stays is never read.
-	if old, err := os.Stat(path); err == nil {
-		owner := old.Sys().(*syscall.Stat_t)
-		_ = file.Chown(-1, int(owner.Gid))
-		_ = file.Chown(int(owner.Uid), -1)
+	ownedLike := path
+	if !Has(path) {
+		ownedLike = filepath.Dir(path)
+	}
+	if err := identity.Inherit(file.File, ownedLike); err != nil {
+		return err
 	}
 	if _, err := file.Write(content); err != nil {
 		return err

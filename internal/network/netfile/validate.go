@@ -169,9 +169,8 @@ func (c *checker) processes(at string, l *Ledger) {
 		c.addf(at+"nodes", "has %d entries: a simulated ledger is one node", len(l.Nodes))
 	case traits.Attached && len(l.Nodes) == 0:
 		c.addf(at+"nodes", "is empty: an attached ledger needs an adapter")
-	case traits.Consensus && len(l.Nodes) < len(l.Validators):
-		c.addf(at+"nodes", "has %d entries: a CometBFT ledger needs a node for each of its %d validators", len(l.Nodes),
-			len(l.Validators))
+	case traits.Consensus && len(l.Nodes) == 0:
+		c.addf(at+"nodes", "is empty: a CometBFT ledger needs a node for each validator")
 	}
 	for i, node := range l.Nodes {
 		at := fmt.Sprintf("%snodes[%d].", at, i)
@@ -192,6 +191,16 @@ func (c *checker) processes(at string, l *Ledger) {
 		c.key(at+"key", gateway.Key)
 		c.within(at+"joined", int64(gateway.Joined), 0, maxEdition)
 	}
+}
+
+// CheckSeats refuses a CometBFT ledger with too few nodes for the validators that the file knows of. It is not for a
+// member's ledger in a running network, whose records may have taken away the nodes of former validators.
+func (l *Ledger) CheckSeats() error {
+	if validators := len(l.LatestValidators()); l.Traits().Consensus && len(l.Nodes) < validators {
+		return fmt.Errorf("has %d nodes: a CometBFT ledger needs one for each of its %d validators", len(l.Nodes),
+			validators)
+	}
+	return nil
 }
 
 func (c *checker) services(at string, l *Ledger) {

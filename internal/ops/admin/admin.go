@@ -5,6 +5,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,7 +24,9 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Admin is a link to one ledger under its admin key.
@@ -83,13 +86,11 @@ func (a *Admin) Current(ctx context.Context) (*registry.Registry, error) {
 
 // Latest is Current for a caller that acts on the answer: it shows every change that was final before the call.
 //
-// Nodes that agree may be a faulty one and a slow one. So this first has the ledger refuse an empty change, and the
-// client then takes no answer from before that block.
+// Nodes that agree may be a faulty one and a slow one, and a run that was cut short may have left a change on its way.
+// So this first has the ledger refuse an empty change, and the client then takes no answer from before that block.
 func (a *Admin) Latest(ctx context.Context) (*registry.Registry, error) {
-	if len(a.config.Nodes) > 1 {
-		if _, err := a.Admin(ctx, registry.Change{}); !refusedAs(err, event.Rejected) {
-			return nil, err
-		}
+	if _, err := a.Admin(ctx, registry.Change{}); !refusedAs(err, event.Rejected) {
+		return nil, err
 	}
 	return a.Current(ctx)
 }
@@ -153,7 +154,15 @@ func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
 // known to have been, so that a mistyped name never passes for a revocation.
 func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		if _, err := r.With(change); known && errors.Is(err, registry.ErrNotRegistered) {
+		_, err := r.With(change)
+		listed := !errors.Is(err, registry.ErrNotRegistered)
+		if !known {
+			what := a.Ledger.Name + " " + string(change.Encode())
+			if known, err = netfile.Removing(a.layout.File, what, listed); err != nil {
+				return registry.Change{}, err
+			}
+		}
+		if known && !listed {
 			return registry.Change{}, nil
 		}
 		return change, nil
@@ -183,19 +192,34 @@ func (a *Admin) EditPeer(ctx context.Context, name string, edit func(*registry.P
 	})
 }
 
-// AddPeer registers a ledger of the network file as a peer. One that is registered is left as it is.
-func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger) (uint64, error) {
+// AddPeer registers a ledger of the network file as a peer. One that is registered is left as it is. Its trust root
+// is the file's, unless the caller has just verified one.
+func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger, verified *route.TrustRoot) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
 		if r.Peer(peer.Name) != nil {
 			return registry.Change{}, nil
 		}
-		return registry.Change{SetPeer: new(a.network.Peer(a.Ledger, peer))}, nil
+		entry := a.network.Peer(a.Ledger, peer)
+		entry.Root = *cmp.Or(verified, &entry.Root)
+		return registry.Change{SetPeer: &entry}, nil
 	})
 }
 
-// AddRelay registers a relay of the roster.
+// AddRelay registers a relay of the roster. A member's must be in its record as the ledger has that, since this
+// machine's may be older, with a key that has been replaced.
 func (a *Admin) AddRelay(ctx context.Context, relay netfile.Relay) (uint64, error) {
-	return a.Set(ctx, registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}})
+	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		for _, record := range r.Members {
+			if member.Owns(record.Name, relay.Name) &&
+				!slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key}) {
+				return registry.Change{}, hint.Next(
+					fmt.Errorf("the record of %s on %s has no relay %s with that key", record.Name, a.Ledger.Name,
+						relay.Name),
+					"get the latest records with `ferry member approve` of %s, and run this again", record.Name)
+			}
+		}
+		return registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}}, nil
+	})
 }
 
 // RemoveRelay takes a relay's right to read and deliver away, if it has it.

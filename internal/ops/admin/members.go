@@ -10,6 +10,7 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -19,10 +20,26 @@ import (
 // lookupsAtOnce keeps an answer small.
 const lookupsAtOnce = 1000
 
-// Approve enters a member's record, and so approves its key (R20). A later one under that key is left as it is.
+// Approve enters a member's record, and so approves its key (R20). A later one under that key is left as it is, and
+// one under another key is refused.
 func (a *Admin) Approve(ctx context.Context, record *member.Record) (uint64, error) {
+	return a.approve(ctx, record, false)
+}
+
+// ApproveNewKey is Approve for a record whose key takes the place of the one that was approved.
+func (a *Admin) ApproveNewKey(ctx context.Context, record *member.Record) (uint64, error) {
+	return a.approve(ctx, record, true)
+}
+
+func (a *Admin) approve(ctx context.Context, record *member.Record, newKey bool) (uint64, error) {
 	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		if held := r.Member(record.Name); held != nil && errors.Is(record.Follows(held), member.ErrOld) {
+		switch held := r.Member(record.Name); {
+		case held == nil:
+		case held.Key != record.Key && !newKey:
+			return registry.Change{}, hint.Next(
+				fmt.Errorf("%s has approved another record key for %s", a.Ledger.Name, record.Name),
+				"only if that very member has told you of a new key, run `ferry member approve --replace-key`")
+		case errors.Is(record.Follows(held), member.ErrOld):
 			return registry.Change{}, nil
 		}
 		return registry.Change{SetMember: record}, nil

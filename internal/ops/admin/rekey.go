@@ -2,9 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"os"
 
 	"connectrpc.com/connect/v2"
 
@@ -18,8 +15,8 @@ import (
 // final. So wherever this is cut short, one of the two works, and running it again finishes the job.
 func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint64, err error) {
 	path := a.layout.AdminKey(a.Ledger.Name)
-	nextPath := path + ".next"
-	if _, err := identity.CreateKey(nextPath); err != nil && !errors.Is(err, fs.ErrExist) {
+	nextPath, err := identity.Propose(path, identity.EncodeKey(identity.NewKey()))
+	if err != nil {
 		return next, 0, err
 	}
 	key, err := identity.LoadKey(nextPath)
@@ -43,5 +40,5 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 	if err != nil {
 		return next, 0, err
 	}
-	return next, height, os.Rename(nextPath, path)
+	return next, height, identity.Confirm(path)
 }

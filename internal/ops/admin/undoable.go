@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -18,6 +19,9 @@ import (
 // Only a ledger that runs can correct a change. The checks here take whatever the admin typed to be wrong, unless a
 // running node or a key file bears it out, and refuse a change after which the ledger would then stop.
 
+// shrinkRules is the first version of the rules whose programs read a record with fewer nodes than first validators.
+const shrinkRules = 4
+
 // checkRecord is for a record of the ledger's own nodes. An error that more nodes' answers would end is Unavailable.
 func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, record *member.Record) error {
 	name := a.Ledger.Name
@@ -26,6 +30,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	published := current.Member(name) != nil && current.Member(name).Number > 0
 	if published && slices.EqualFunc(present, next, netfile.Node.Same) {
 		return nil
+	}
+	if a.Ledger.Traits().Consensus && len(next) < len(a.Ledger.Validators) && current.InForce().Rules < shrinkRules {
+		return hint.Next(fmt.Errorf("the nodes of %s might not follow a record with fewer of them than it had "+
+			"validators at first", name), "nothing was sent: run `ferry admin upgrade %s` first", name)
 	}
 	// Over a third of the nodes must answer for the admin to believe them.
 	needed, signers := quorum.Faulty(len(next))+1, 0
@@ -57,10 +65,14 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	for _, node := range seats.elsewhere {
 		delete(seats.held, node)
 	}
-	if len(seats.held) < needed || seats.signers(seats.Validators) < signers {
+	answered := len(seats.held)
+	if signers > 0 {
+		seats.keepLinked(a.idleAt(ctx, slices.Collect(maps.Keys(seats.held))))
+	}
+	if answered < needed || seats.signers(seats.Validators) < signers {
 		return hint.Next(connect.Errorf(connect.CodeUnavailable,
 			"a mistake in this change would stop ledger %s for good, since too few of its other nodes run", name),
-			"nothing was sent: start or replace the nodes that do not run at the addresses listed: %s",
+			"nothing was sent: start, correct or replace the nodes that do not run at the addresses listed: %s",
 			hint.Some(seats.silent()))
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -108,9 +109,20 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	return plan, height, err
 }
 
-// CancelUpgrade calls off the planned upgrade. The height is zero if none was planned.
+// CancelUpgrade calls off the planned upgrade. The height is zero if an earlier run has, and no other upgrade has
+// taken effect since.
 func (a *Admin) CancelUpgrade(ctx context.Context) (uint64, error) {
 	before, err := a.Latest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	inForce := before.InForce()
+	known, err := netfile.Removing(a.layout.File, fmt.Sprintf("upgrade of %s from %v", a.Ledger.Name, inForce),
+		before.Upgrade != nil)
+	if err == nil && !known {
+		err = fmt.Errorf("no upgrade is planned, and those that have taken effect stay: %s runs %v", a.Ledger.Name,
+			inForce)
+	}
 	if err != nil || before.Upgrade == nil {
 		return 0, err
 	}

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
@@ -88,16 +87,21 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// longRead allows for a full route's calls, or old blocks from an archive.
+const longRead = 10 * time.Minute
+
 // readCommand completes a command that reads the ledger in its first argument.
 func (a *app) readCommand(
-	cmd *cobra.Command, run func(ctx context.Context, client *admin.Admin, args []string) error,
+	cmd *cobra.Command, usualWait time.Duration,
+	run func(ctx context.Context, client *admin.Admin, args []string) error,
 ) *cobra.Command {
+	wait := cmd.Flags().Duration("wait", usualWait, "how long to wait for the whole answer")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		l, err := findLedger(network, args[0])
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), inspect.ReadTimeout)
+		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
 		return a.withAdmin(network, l, func(client *admin.Admin) error { return run(ctx, client, args) })
 	})

@@ -22,8 +22,8 @@ Give that one only to the peer.`,
 	out := cmd.Flags().String("out", "", "write the evidence to this `file` (default standard output)")
 	disclose := cmd.Flags().Bool("disclose", false,
 		"include the delivery's calls and results in the clear, and the reason")
-	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, args []string) error {
-		evidence, _, err := client.LastFreeze(ctx, args[1])
+	return a.readCommand(cmd, longRead, func(ctx context.Context, client *admin.Admin, args []string) error {
+		evidence, err := client.LastFreeze(ctx, args[1])
 		if err == nil && !*disclose {
 			err = evidence.Redact()
 		}

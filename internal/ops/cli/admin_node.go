@@ -147,10 +147,11 @@ func (a *app) nodeRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if l.Node(args[1]) == nil {
-			return noNode(l, args[1])
+		listed := l.Node(args[1]) != nil
+		if err := s.removing("node "+l.Name+" "+args[1], listed, noNode(l, args[1])); err != nil {
+			return err
 		}
-		if l.Traits().Consensus {
+		if listed && l.Traits().Consensus {
 			seated, err := s.hasSeat(ctx, l.Name, args[1])
 			if err != nil {
 				return err

@@ -41,7 +41,7 @@ func (a *app) peerAddCommand() *cobra.Command {
 			return s.noAdminKey()
 		}
 		return s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
-			return client.AddPeer(ctx, peer)
+			return client.AddPeer(ctx, peer, nil)
 		})
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const newKeyHelp = "its public `key`, if it runs elsewhere (default a key made here)"
@@ -133,12 +132,11 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 		owner, foreign := s.publisher(args[0])
 		if owner != "" {
 			return s.publish(ctx, owner, "remove relay "+args[0], func(next *draftRecord) error {
-				if !next.RemoveRelay(args[0]) {
-					return hint.Next(fmt.Errorf("the record of %s lists no relay %q", owner, args[0]),
-						"`ferry validate` lists the relays")
-				}
+				listed := next.RemoveRelay(args[0])
 				next.FormerRelays = nil
-				return nil
+				return s.removing("relay "+args[0], listed, hint.Next(
+					fmt.Errorf("the record of %s lists no relay %q", owner, args[0]),
+					"`ferry validate` lists the relays"))
 			})
 		}
 		// The roster goes first, so that other relays have taken its routes when it loses them.
@@ -152,9 +150,12 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 		})
 		known := s.network.Relay(args[0]) != nil || wasListed(s.network.FormerRelays, args[0]) ||
 			slices.ContainsFunc(s.result.Changes, func(c applied) bool { return c.Height > 0 })
-		if err == nil && !known {
+		if err != nil {
+			return err
+		}
+		if err = s.removing("relay "+args[0], known, hint.Next(fmt.Errorf("there is no relay %q", args[0]),
+			"`ferry admin show LEDGER` lists the relays")); err != nil {
 			s.result.Changes = nil
-			return hint.Next(fmt.Errorf("there is no relay %q", args[0]), "`ferry admin show LEDGER` lists the relays")
 		}
 		return err
 	})
@@ -162,93 +163,4 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 
 func wasListed(formers []netfile.Former, name string) bool {
 	return slices.ContainsFunc(formers, func(f netfile.Former) bool { return f.Name == name })
-}
-
-func (a *app) gatewayAddCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "add LEDGER NAME HOST:PORT",
-		Short: "Add a gateway: by your record if its name starts with yours and a dot", Args: Arguments(3, 3),
-	}
-	key := keyFlag(cmd, newKeyHelp)
-	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		l, err := findLedger(s.network, args[0])
-		if err != nil {
-			return err
-		}
-		gateway := netfile.Gateway{Name: args[1], Address: args[2], Joined: s.draft.NextEdition()}
-		if known := l.Gateway(gateway.Name); known != nil {
-			gateway = *known
-			if gateway.Address != args[2] || !key.IsZero() && *key != gateway.Key {
-				return hint.Next(fmt.Errorf("gateway %s is in the network file with another address or key",
-					gateway.Name), "choose another name, or remove that gateway first")
-			}
-		} else if err := s.addGateway(ctx, l.Name, &gateway, *key); err != nil {
-			return err
-		}
-		s.result.Next = fmt.Sprintf("run `ferry gateway%s %s`, and give apps the new network file", a.pathFlags(),
-			gateway.Name)
-		return s.on(l.Name, "add gateway "+gateway.Name, func(client *admin.Admin) (uint64, error) {
-			return client.Set(ctx,
-				registry.Change{SetGateway: &registry.Node{Name: gateway.Name, Key: registry.Key(gateway.Key)}})
-		})
-	})
-}
-
-func (s *session) addGateway(
-	ctx context.Context, ledger string, gateway *netfile.Gateway, key identity.PublicKey,
-) (err error) {
-	owner, err := s.publisher(gateway.Name)
-	if err != nil {
-		return err
-	} else if owner != "" && owner != ledger {
-		return usageError{fmt.Errorf("a name that starts with %q is for that member's processes", owner+".")}
-	}
-	if gateway.Key, err = s.processKey(gateway.Name, key); err != nil {
-		return err
-	}
-	if owner != "" {
-		err = s.publish(ctx, owner, "publish gateway "+gateway.Name, func(next *draftRecord) error {
-			next.Ledgers[0].Gateways = append(next.Ledgers[0].Gateways, *gateway)
-			return nil
-		})
-	} else {
-		l := s.draft.Ledger(ledger)
-		l.Gateways = append(l.Gateways, *gateway)
-		err = s.save()
-	}
-	if err != nil || !key.IsZero() {
-		return err
-	}
-	s.result.Details["certificate"] = s.layout().Certificate(gateway.Name)
-	return s.layout().WriteCertificate(*gateway)
-}
-
-func (a *app) gatewayRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "remove LEDGER NAME", Short: "End a gateway's access, and take it out of the network file",
-		Args: Arguments(2, 2),
-	}
-	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if err := netfile.CheckName(args[1]); err != nil {
-			return usageError{err}
-		}
-		if err := s.on(args[0], "remove gateway "+args[1], func(client *admin.Admin) (uint64, error) {
-			known := client.Ledger.Gateway(args[1]) != nil || wasListed(client.Ledger.FormerGateways, args[1])
-			return client.Remove(ctx, registry.Change{RemoveGateway: args[1]}, known)
-		}); err != nil {
-			return err
-		}
-		if s.network.Owner(args[1]) == args[0] {
-			return s.publish(ctx, args[0], "withdraw gateway "+args[1], func(next *draftRecord) error {
-				next.Ledgers[0].Gateways = slices.DeleteFunc(next.Ledgers[0].Gateways, func(g netfile.Gateway) bool {
-					return g.Name == args[1]
-				})
-				return nil
-			})
-		}
-		if !s.draft.RemoveGateway(s.draft.Ledger(args[0]), args[1]) {
-			return nil
-		}
-		return s.save()
-	})
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -20,15 +22,24 @@ If this is cut short, run it again. The network file keeps the first key, which 
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		return s.on(args[0], "replace the admin key", func(client *admin.Admin) (uint64, error) {
-			key, height, err := client.Rekey(ctx)
-			if err != nil {
-				return 0, hint.Next(err, "keep every file in %s, and run this again", a.layout().LedgerKeys(args[0]))
+		// A key that has waited in its file may have leaked along with the one in use.
+		if netfile.Has(a.layout().AdminKey(args[0]) + identity.PendingSuffix) {
+			if err := s.rekey(ctx, args[0], "finish the replacement that was cut short"); err != nil {
+				return err
 			}
-			s.result.Details["admin"], s.result.Details["key_file"] = key, a.layout().AdminKey(args[0])
-			s.result.Next = "back up the new key; if the old one leaked, check what is registered with `ferry " +
-				"admin show`"
-			return height, nil
-		})
+		}
+		return s.rekey(ctx, args[0], "replace the admin key")
+	})
+}
+
+func (s *session) rekey(ctx context.Context, ledger, change string) error {
+	return s.on(ledger, change, func(client *admin.Admin) (uint64, error) {
+		key, height, err := client.Rekey(ctx)
+		if err != nil {
+			return 0, hint.Next(err, "keep every file in %s, and run this again", s.layout().LedgerKeys(ledger))
+		}
+		s.result.Details["admin"], s.result.Details["key_file"] = key, s.layout().AdminKey(ledger)
+		s.result.Next = "back up the new key; if the old one leaked, check what is registered with `ferry admin show`"
+		return height, nil
 	})
 }

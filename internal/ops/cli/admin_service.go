@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -101,9 +98,10 @@ func (a *app) callerRemoveCommand() *cobra.Command {
 			return usageError{err}
 		}
 		return s.editService(ctx, args[0], "remove caller "+args[1]+" of", func(service *registry.Service) error {
-			if !slices.Contains(service.Callers, args[1]) {
-				return fmt.Errorf("%s has no entry %s: its callers are %s", args[0], args[1],
-					hint.Some(service.Callers))
+			if err := s.removing("caller "+args[0]+" "+args[1], slices.Contains(service.Callers, args[1]),
+				fmt.Errorf("%s has no entry %s: its callers are %s", args[0], args[1], hint.Some(service.Callers)),
+			); err != nil {
+				return err
 			}
 			service.Callers = slices.DeleteFunc(service.Callers, func(caller string) bool { return caller == args[1] })
 			if ledger, name, _ := strings.Cut(args[1], "/"); service.Allows(ledger, name) {
@@ -122,73 +120,5 @@ func (s *session) editService(ctx context.Context, address, verb string, edit fu
 	}
 	return s.on(l.Name, verb+" "+name, func(client *admin.Admin) (uint64, error) {
 		return client.EditService(ctx, name, edit)
-	})
-}
-
-func (a *app) tokenCreateCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "create LEDGER NAME --services SERVICE,...",
-		Short: "Make a token, or change the services of one",
-		Long: "Make a token, or change the services of one. The secret goes to a file that only you can read; the " +
-			"ledger learns only its hash.",
-		Args: Arguments(2, 2),
-	}
-	services := cmd.Flags().StringSlice("services", nil, "the services that its holder may act as, or * for all")
-	var hash identity.TokenHash
-	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself",
-		func(text string) error { return hash.UnmarshalText([]byte(text)) })
-	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if err := netfile.CheckName(args[1]); err != nil {
-			return usageError{err}
-		}
-		if len(*services) == 0 {
-			return usageError{errors.New("give the token's --services")}
-		}
-		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.Apply(ctx, func(r *registry.Registry) (change registry.Change, err error) {
-				for _, name := range *services {
-					if name != "*" && r.Service(name) == nil {
-						return change, fmt.Errorf("ledger %s has no service %q", args[0], name)
-					}
-				}
-				if hash == (identity.TokenHash{}) {
-					hash, err = s.tokenAt(s.layout().Token(args[0], args[1]), r.Token(args[1]))
-				}
-				return registry.Change{SetToken: &registry.Token{
-					Name: args[1], Hash: registry.Key(hash), Services: *services,
-				}}, err
-			})
-		})
-	})
-}
-
-// tokenAt keeps the secret of a token that is registered. For any other it replaces the file at path, whose secret
-// may be one that was revoked.
-func (s *session) tokenAt(path string, registered *registry.Token) (identity.TokenHash, error) {
-	if registered != nil {
-		hash := identity.TokenHash(registered.Hash)
-		if token, err := identity.LoadToken(path); err == nil && identity.HashToken(token) == hash {
-			s.result.Details["token_file"] = path
-		}
-		return hash, nil
-	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return identity.TokenHash{}, err
-	}
-	token := identity.NewToken()
-	s.result.Details["token_file"] = path
-	return identity.HashToken(token), identity.WriteSecret(path, []byte(token+"\n"))
-}
-
-func (a *app) tokenRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove LEDGER NAME", Short: "Revoke a token", Args: Arguments(2, 2)}
-	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if err := netfile.CheckName(args[1]); err != nil {
-			return usageError{err}
-		}
-		return s.on(args[0], "remove token "+args[1], func(client *admin.Admin) (uint64, error) {
-			known := netfile.Has(s.layout().Token(args[0], args[1]))
-			return client.Remove(ctx, registry.Change{RemoveToken: args[1]}, known)
-		})
 	})
 }

@@ -20,7 +20,7 @@ func (a *app) showCommand() *cobra.Command {
 		Use: "show LEDGER", Short: "Print a ledger's registry, and the versions that each node has",
 		Args: Arguments(1, 1),
 	}
-	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, _ []string) error {
+	return a.readCommand(cmd, inspect.ReadTimeout, func(ctx context.Context, client *admin.Admin, _ []string) error {
 		current, err := client.Current(ctx)
 		if err != nil {
 			return err

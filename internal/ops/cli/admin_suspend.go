@@ -29,6 +29,11 @@ func (a *app) peerResumeCommand() *cobra.Command {
 func (a *app) suspension(suspended bool, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = Arguments(2, 2)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		if peer := s.network.Ledger(args[1]); peer != nil && !suspended {
+			if err := s.enterDepartures(ctx, args[0], *peer); err != nil {
+				return err
+			}
+		}
 		return s.on(args[0], cmd.Name()+" "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.EditPeer(ctx, args[1], func(peer *registry.Peer) error {
 				peer.Suspended = suspended
@@ -57,7 +62,7 @@ func (a *app) peerCallsCommand() *cobra.Command {
 The peer may have executed any of them. Only it can say, so no command gives them an outcome.`,
 		Args: Arguments(2, 2),
 	}
-	return a.readCommand(cmd, func(ctx context.Context, client *admin.Admin, args []string) error {
+	return a.readCommand(cmd, longRead, func(ctx context.Context, client *admin.Admin, args []string) error {
 		current, err := client.Current(ctx)
 		if err != nil {
 			return err

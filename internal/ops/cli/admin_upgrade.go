@@ -59,6 +59,9 @@ func (a *app) upgradeCommand() *cobra.Command {
 			if plan.Height != 0 {
 				s.result.Details["from_height"] = plan.Height
 			}
+			if len(request.Without) > 0 {
+				s.result.Next = "install the new build on " + hint.Some(request.Without) + " before their next start"
+			}
 			return height, adviseUpgrade(err, args[0])
 		})
 	})

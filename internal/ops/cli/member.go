@@ -129,6 +129,16 @@ func addMember(network *netfile.Network, file string, edition int) (*netfile.Net
 	if err != nil {
 		return nil, hint.Next(err, "give the file that the member's `ferry member init` wrote")
 	}
+	for i := range member.Ledgers {
+		if err := member.Ledgers[i].CheckSeats(); err != nil {
+			return nil, hint.Next(fmt.Errorf("%s: ledger %s %w", file, member.Ledgers[i].Name, err),
+				"have that member correct its file")
+		}
+	}
+	// A relay that was taken off the roster stays off when the file is added again.
+	member.Relays = slices.DeleteFunc(member.Relays, func(relay netfile.Relay) bool {
+		return slices.ContainsFunc(network.FormerRelays, func(f netfile.Former) bool { return f.Key == relay.Key })
+	})
 	network.Name = cmp.Or(network.Name, member.Name)
 	if err := network.Add(member, edition); err != nil {
 		return nil, hint.Next(fmt.Errorf("%s: %w", file, err), "check with that member which file is right")
@@ -165,16 +175,17 @@ Each present member runs this on its own copy of the network file. It is safe to
 		for _, l := range member.Ledgers {
 			peer := s.network.Ledger(l.Name)
 			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name,
-				func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer) }))
+				func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer, nil) }))
 		}
 		for _, relay := range member.Relays {
+			if s.network.Owner(relay.Name) != "" {
+				continue // Its member's record registers it, and may have replaced it since the file was written.
+			}
 			failures = append(failures, s.onEach(ledgers, "add relay "+relay.Name,
 				func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
 		}
 		for _, m := range member.Members {
-			failures = append(failures, s.onEach(ledgers, "approve "+m.Name, func(client *admin.Admin) (uint64, error) {
-				return client.Approve(ctx, s.network.Record(m.Name))
-			}))
+			failures = append(failures, s.approve(ctx, ledgers, s.network.Record(m.Name), (*admin.Admin).Approve))
 		}
 		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes",
 			a.pathFlags())

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 func (a *app) memberApproveCommand() *cobra.Command {
@@ -53,20 +55,55 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		s.result.Details["member"] = record.Name
 		if peer := s.network.Ledger(record.Name); peer != nil {
 			if err := s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
-				return client.AddPeer(ctx, peer)
+				return client.AddPeer(ctx, peer, &roll.Entries[at].Root)
 			}); err != nil {
 				return err
 			}
 			s.result.Next = s.afterRotations(ctx, roll, roll.Entries[at])
+			if err := s.noteApprovedRoot(roll.Entries[at]); err != nil {
+				return err
+			}
+		}
+		enter := (*admin.Admin).Approve
+		if *replace {
+			enter = (*admin.Admin).ApproveNewKey
 		}
 		// This machine's copy comes last, since the processes that share it take their own ledger's word over it.
-		if err := s.onEach(ledgers, "approve "+record.Name, func(client *admin.Admin) (uint64, error) {
-			return client.Approve(ctx, record)
-		}); err != nil {
+		if err := s.approve(ctx, ledgers, record, enter); err != nil {
 			return err
 		}
 		return netfile.Keep(a.layout().File, record)
 	})
+}
+
+// approve enters a record on some ledgers, and reports each relay to which that gives access.
+func (s *session) approve(ctx context.Context, ledgers []*netfile.Ledger, record *member.Record,
+	enter func(*admin.Admin, context.Context, *member.Record) (uint64, error),
+) error {
+	brought := make([][]applied, len(ledgers))
+	err := s.onEach(ledgers, "approve "+record.Name, func(client *admin.Admin) (uint64, error) {
+		before, err := client.Current(ctx)
+		if err != nil {
+			return 0, err
+		}
+		height, err := enter(client, ctx, record)
+		if height == 0 || err != nil {
+			return 0, err
+		}
+		after, err := client.Current(ctx)
+		if err != nil {
+			return 0, err
+		}
+		for _, relay := range after.Relays {
+			if member.Owns(record.Name, relay.Name) && !slices.Contains(before.Relays, relay) {
+				at := slices.Index(ledgers, client.Ledger)
+				brought[at] = append(brought[at], applied{client.Ledger.Name, "add relay " + relay.Name, height})
+			}
+		}
+		return height, nil
+	})
+	s.result.Changes = append(s.result.Changes, slices.Concat(brought...)...)
+	return err
 }
 
 // readRoll trusts nothing about the node: its caller compares a fingerprint.
@@ -94,6 +131,20 @@ func (s *session) admit(entry directory.Entry) error {
 	return errors.Join(s.draft.Add(part, s.draft.NextEdition()), s.save())
 }
 
+// noteApprovedRoot corrects the validators that an earlier run left in the file, if this one has registered others.
+func (s *session) noteApprovedRoot(entry directory.Entry) error {
+	l := s.draft.Ledger(entry.Record.Name)
+	registered := slices.ContainsFunc(s.result.Changes, func(c applied) bool { return c.Height > 0 })
+	if !registered || l.Traits().Attached || s.network.TrustRoot(l, l.LatestValidators()).Equal(entry.Root) {
+		return nil
+	}
+	part, err := entry.Part()
+	if err != nil {
+		return err
+	}
+	return s.noteRotation(l.Name, part.Ledgers[0].Validators)
+}
+
 // afterRotations says what is left to do if either side of a new route rotated its validators between the
 // newcomer's joining and its approval. Such a rotation is not on the route.
 func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, newcomer directory.Entry) string {
@@ -114,8 +165,12 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 		_ = s.asAdmin(change.Ledger, func(client *admin.Admin) error { // This is only advice.
 			own, err := client.Current(ctx)
 			if err == nil && !own.Root.Equal(theirs.Entries[at].Root) {
-				steps = append(steps, fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s --validators %[3]s`",
-					name, change.Ledger, joinKeys(admin.ValidatorsOf(own))))
+				root := "--root " + base64.StdEncoding.EncodeToString(own.Root.Data)
+				if !client.Ledger.Traits().Attached {
+					root = "--validators " + joinKeys(admin.ValidatorsOf(own))
+				}
+				steps = append(steps,
+					fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s %[3]s`", name, change.Ledger, root))
 			}
 			return err
 		})

@@ -34,8 +34,12 @@ Its calls and relays go on, and your machines keep the addresses that they have 
 			if err != nil {
 				return 0, err
 			}
-			if current.InForce().Rules < change.Rules() {
-				return 0, hint.Next(fmt.Errorf("dropping a record needs rules %d", change.Rules()),
+			needed, what := change.Rules(), "a record"
+			if current.ShutOut(name) {
+				needed, what = registry.ShutOutRules, "the record of a relay that is to stay shut out"
+			}
+			if current.InForce().Rules < needed {
+				return 0, hint.Next(fmt.Errorf("dropping %s needs rules %d", what, needed),
 					"run `ferry admin upgrade%s %s` first", s.pathFlags(), client.Ledger.Name)
 			}
 			return client.Remove(ctx, change, s.network.Member(name) != nil)

@@ -36,6 +36,9 @@ Your name stays yours, with its counters.`,
 				"see `ferry member publish --help`")
 		}
 		if *undo {
+			if err := s.enterDepartures(ctx, name, s.network.Ledgers...); err != nil {
+				return err
+			}
 			return s.publish(ctx, name, "take new calls", func(next *draftRecord) error {
 				next.Standing = member.Active
 				return nil
@@ -72,8 +75,8 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{s.network.Record(name).Encode()}, Retiring: name}
 	if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request,
 		(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or may still save some: %s", name,
-			hint.Some(peers))
+		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, as "+
+			"one that has suspended it may not: %s", name, hint.Some(peers))
 	}
 	if s.network.Ledger(name) == nil {
 		return nil

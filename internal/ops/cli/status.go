@@ -92,6 +92,9 @@ func ledgerState(l *inspect.Ledger) string {
 	if seen := l.Validators; seen != nil && seen.Signing < seen.Total {
 		state += "; " + seen.Margin()
 	}
+	if len(l.Retiring) > 0 {
+		state += "; retiring: " + hint.Some(l.Retiring)
+	}
 	for _, trouble := range l.Troubles {
 		state += fmt.Sprintf("; %s: %s", trouble.Kind, trouble.Subject)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
@@ -45,6 +46,11 @@ func (a *app) upCommand() *cobra.Command {
 			processes, err := a.share(network, host)
 			if err != nil {
 				return err
+			}
+			for _, p := range network.Processes() {
+				if a.isReplaced(p) {
+					fmt.Fprintf(cmd.ErrOrStderr(), "Leaving out %s, whose key is not the one here.\n", p.Name)
+				}
 			}
 			ctx := cmd.Context()
 			consoleURL, closeConsole, err := a.startConsole(ctx, network, consolePort)
@@ -114,7 +120,7 @@ func (a *app) newcomers(ctx context.Context, host string, running []netfile.Proc
 func (a *app) share(network *netfile.Network, host string) (mine []netfile.Process, err error) {
 	var hosts []string
 	for _, p := range network.Processes() {
-		if _, err := os.Stat(a.layout().ProcessKey(p.Name)); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(a.layout().ProcessKey(p.Name)); errors.Is(err, os.ErrNotExist) || a.isReplaced(p) {
 			continue
 		}
 		if p.Host != "" && !slices.Contains(hosts, p.Host) {
@@ -133,6 +139,12 @@ func (a *app) share(network *netfile.Network, host string) (mine []netfile.Proce
 			"name the keys directory with --keys")
 	}
 	return mine, nil
+}
+
+// isReplaced reports whether the network lists a process under another key than the one on this machine.
+func (a *app) isReplaced(p netfile.Process) bool {
+	key, err := identity.LoadKey(a.layout().ProcessKey(p.Name))
+	return err == nil && identity.Public(key) != p.Key
 }
 
 func (a *app) printStarted(

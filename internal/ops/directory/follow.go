@@ -20,6 +20,8 @@ const (
 	// pollEvery is how often a process looks at its files and asks its own ledger.
 	// Linux gives a user 128 inotify instances, fewer than one machine may have processes.
 	pollEvery = 2 * time.Second
+	// Spreading is how long a ledger's processes may take to hear of its record.
+	Spreading = 2*pollEvery + time.Second
 	// A relay turns to another ledger once in so many polls, or in quietPolls while it knows of no record.
 	gossipPolls = 3
 	quietPolls  = 15
@@ -177,6 +179,34 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 			return
 		}
 	}
+	if moved := f.moved(ctx, choices[0], turn); moved != nil && f.askNodes(ctx, moved, turn) {
+		f.answered = moved
+	}
+}
+
+// moved asks one node of another ledger, in turn, whether the process's own nodes have new addresses. They keep the
+// keys that it knows, so a false answer leads to nobody.
+func (f *follower) moved(ctx context.Context, own []netfile.Node, turn int) []netfile.Node {
+	others := slices.DeleteFunc(slices.Clone(f.trusted.Ledgers), func(l netfile.Ledger) bool {
+		return l.Retired || l.Node(own[0].Name) != nil
+	})
+	if len(others) == 0 || len(f.trusted.Members) == 0 {
+		return nil
+	}
+	nodes := others[turn%len(others)].Nodes
+	answers, _ := Exchange(ctx, []netfile.Node{nodes[turn/len(others)%len(nodes)]}, f.Key,
+		&memberv1.ExchangeRequest{Held: Held(f.trusted)}) // The next turn asks another.
+	heard := f.home(f.trusted.With(answers.Later(f.trusted)...))
+	moved := slices.Clone(own)
+	for i, node := range moved {
+		if at := slices.IndexFunc(heard, func(n netfile.Node) bool { return n.Key == node.Key }); at >= 0 {
+			moved[i].Address = heard[at].Address
+		}
+	}
+	if slices.EqualFunc(own, moved, netfile.Node.Same) {
+		return nil
+	}
+	return moved
 }
 
 // askNodes asks one node in turn whether anything is new, and all of them only if so. It reports whether they answered.

@@ -172,6 +172,9 @@ func (v *visit) ledger(l *Ledger) {
 			})
 		}
 	}
+	for _, name := range l.Retiring {
+		v.add(retiring(l, name))
+	}
 	v.validators(l)
 	v.Findings = append(v.Findings, l.Troubles...)
 }

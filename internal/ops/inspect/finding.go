@@ -19,6 +19,7 @@ const (
 	HaltedLedger      Kind = "halted ledger"
 	FrozenRoute       Kind = "frozen route"
 	SuspendedRoute    Kind = "suspended route"
+	RetiringMember    Kind = "retiring member"
 	UnregisteredPeer  Kind = "unregistered peer"
 	NeglectedRoute    Kind = "neglected route"
 	FailingHandler    Kind = "failing handler"
@@ -43,8 +44,8 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
-	SuspendedRoute, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute, FullRoute,
-	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
+	SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute,
+	FullRoute, LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
 }
 
 // Finding is one problem, with what to do about it.
@@ -135,6 +136,14 @@ func suspended(r *Route) Finding {
 		fmt.Sprintf("%s has suspended %s, so it refuses every new call to it and rolls back every call from it",
 			r.From, r.To),
 		fmt.Sprintf("to take calls again, run `ferry admin peer resume %s %s`", r.From, r.To))
+}
+
+func retiring(l *Ledger, name string) Finding {
+	f := ledgerFinding(RetiringMember, l,
+		fmt.Sprintf("%s has begun to leave, so %s refuses every new call to or from it", name, l.Name),
+		fmt.Sprintf("its admin finishes with `ferry member retire %s`, or stays with --undo", name))
+	f.Subject = name
+	return f
 }
 
 func unregistered(r *Route) Finding {

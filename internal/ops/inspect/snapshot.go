@@ -12,6 +12,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // heldLimit bounds the held pairs that one ledger lists.
@@ -50,6 +52,8 @@ type Ledger struct {
 	Unsettled uint64 `json:"unsettled"`
 	Undecided uint64 `json:"undecided"`
 	HeldPairs uint64 `json:"held_pairs"`
+	// Retiring names the members, this one among them, whose records close its routes though they have not left.
+	Retiring []string `json:"retiring,omitempty"`
 	// StuckHandler names the run of a handler that has not returned on StuckNodes, and Skip is the command to skip it.
 	StuckHandler string   `json:"stuck_handler,omitempty"`
 	StuckNodes   []string `json:"stuck_nodes,omitempty"`
@@ -223,6 +227,13 @@ func (in *Inspector) read(ctx context.Context, r *reading) {
 	if client := in.admins[r.Name]; client != nil {
 		requests.Go(func() (err error) { r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{}); return err })
 		requests.Go(func() (err error) { r.survey, err = client.Survey(ctx, &ledgerv1.SurveyRequest{}); return err })
+		requests.Go(func() error {
+			current, err := client.Current(ctx)
+			if err == nil {
+				r.Retiring = retiringIn(current)
+			}
+			return err
+		})
 		requests.Go(func() (err error) {
 			r.held, err = client.Held(ctx, &ledgerv1.HeldRequest{Limit: heldLimit})
 			return err
@@ -246,6 +257,15 @@ func (in *Inspector) read(ctx context.Context, r *reading) {
 	} else if !r.Own && len(r.Down) == len(answers) {
 		r.Unreachable = answers[0].Cause
 	}
+}
+
+func retiringIn(current *registry.Registry) (names []string) {
+	for _, record := range current.Members {
+		if record.Standing == member.Retiring {
+			names = append(names, record.Name)
+		}
+	}
+	return names
 }
 
 func (s *Snapshot) merge(readings []*reading) {

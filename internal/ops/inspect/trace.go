@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // lookupBatch is how many services are asked about in one request.
@@ -78,6 +79,10 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 	current, err := in.admins[ledger].Current(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if service != "" && current.Service(service) == nil {
+		return nil, hint.Next(fmt.Errorf("ledger %s has no service %.80q", ledger, service),
+			"`ferry admin show %s` lists its services", ledger)
 	}
 	var refs []*ledgerv1.CallRef
 	for _, s := range current.Services {

@@ -13,8 +13,10 @@ import (
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // errReplaced ends a run whose process has another place in the network now.
@@ -140,6 +142,10 @@ func (p *process) runOnce(ctx context.Context, run runner) (replaced bool, err e
 	watcher.Go(func() {
 		for network := p.Network; network != nil; network = p.Latest.after(running, network) {
 			if !p.staysIn(network) {
+				if _, listed := p.in(network); !listed && p.Role == netfile.RoleLedger && len(p.Ledger.Nodes) == 1 {
+					// Only this node can tell the ledger's gateways of its next key.
+					wake.Sleep(running, directory.Spreading)
+				}
 				stop(errReplaced)
 			}
 		}

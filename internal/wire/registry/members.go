@@ -8,8 +8,13 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-// dropRules is the first version of the rules under which an admin can drop a record.
-const dropRules = 3
+// Each of these is the first version of the rules that does what it says.
+const (
+	dropRules = 3 // lets an admin drop a record
+	// ShutOutRules keeps a relay shut out through the drop of its member's record, and the next approval.
+	ShutOutRules = 4
+	leavingRules = 4 // takes a suspended member's word that it is leaving
+)
 
 // Member returns the record of an approved member, or nil.
 func (r *Registry) Member(name string) *member.Record {
@@ -17,6 +22,13 @@ func (r *Registry) Member(name string) *member.Record {
 		return r.Members[at]
 	}
 	return nil
+}
+
+// ShutOut reports whether a member's record lists a relay that the admin has removed.
+func (r *Registry) ShutOut(name string) bool {
+	record := r.Member(name)
+	return record != nil &&
+		slices.ContainsFunc(record.Relays, func(relay member.Relay) bool { return find(r.Relays, relay.Name) < 0 })
 }
 
 // Suspended reports whether the admin has suspended a peer.
@@ -37,10 +49,16 @@ func (r *Registry) Takes(ledger string, record *member.Record) error {
 		return err
 	case record.Name == ledger:
 		return errors.New("a ledger takes its own record only from its admin")
-	case r.Suspended(record.Name):
+	case r.Suspended(record.Name) && (r.Versions.Rules < leavingRules || !onlyLeaves(held, record)):
 		return fmt.Errorf("%s has suspended %s", ledger, record.Name)
 	}
 	return nil
+}
+
+// onlyLeaves reports whether a record takes its member further on its way out, and brings no relay.
+func onlyLeaves(held, record *member.Record) bool {
+	isNew := func(relay member.Relay) bool { return !slices.Contains(held.Relays, relay) }
+	return record.Standing > held.Standing && !slices.ContainsFunc(record.Relays, isNew)
 }
 
 // setMember also registers the relays that the record brings, and removes those that it drops. One that the
@@ -56,6 +74,15 @@ func (r *Registry) setMember(record *member.Record) error {
 	}
 	r.Members = slices.Clone(r.Members)
 	if held == nil {
+		dropped := r.Dropped
+		r.Dropped = nil
+		for _, relay := range dropped {
+			if member.Owns(record.Name, relay.Name) {
+				before = append(before, member.Relay{Name: relay.Name, Key: relay.Key})
+			} else {
+				r.Dropped = append(r.Dropped, relay)
+			}
+		}
 		r.Members = append(r.Members, record)
 	} else {
 		r.Members[slices.Index(r.Members, held)] = record
@@ -83,6 +110,11 @@ func (r *Registry) dropRecord(name string) error {
 		return fmt.Errorf("%s is %v, and only its record stops new calls to it: suspend it first", name, held.Standing)
 	}
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(m *member.Record) bool { return m == held })
+	if r.Versions.Rules >= ShutOutRules {
+		for _, relay := range held.Relays {
+			r.Dropped = append(slices.Clip(r.Dropped), Node{relay.Name, relay.Key})
+		}
+	}
 	return nil
 }
 

@@ -49,6 +49,8 @@ type Registry struct {
 	Tokens    []Token         `json:"tokens,omitempty"`
 	// Members holds the latest record of each member that the admin has approved, the ledger's own among them.
 	Members []*member.Record `json:"members,omitempty"`
+	// Dropped has the relays of the records that were dropped, so that a later approval brings only new ones.
+	Dropped []Node `json:"dropped,omitempty"`
 	// KeyWindowS is DefaultKeyWindowS if zero.
 	KeyWindowS int64 `json:"key_window_s,omitempty"`
 	// Versions are those that the genesis or an upgrade has named. InForce adds the rest.
