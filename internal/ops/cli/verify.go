@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
@@ -64,10 +62,12 @@ func (a *app) verifyCommand() *cobra.Command {
 			"stores that")
 	cmd.Flags().StringSlice("validators", nil,
 		"trust these `keys` as the ledger's validators, instead of the latest in the network file")
+	cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
 	cmd.Flags().Bool(trustRetired, false,
 		"also trust validators who have retired or may have unbonded, although their keys could sign anything")
-	cmd.Flags().StringSlice("frozen-by-validators", nil,
+	cmd.Flags().StringSlice(frozenBy+"validators", nil,
 		"for evidence, the same `keys` for the ledger that froze its peer")
+	cmd.Flags().BytesBase64(frozenBy+"root", nil, "in their place, the `data` of that ledger's trust root")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		// An empty value, as from a script's unset variable, must not pass for a check that was made.
 		withPayload := cmd.Flags().Changed("payload")
@@ -87,7 +87,7 @@ func (a *app) verifyCommand() *cobra.Command {
 			return hint.Next(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger),
 				"name the right file with --network")
 		}
-		sets, err := validatorSets(cmd, "validators", source)
+		known, err := validatorsOf(cmd, "", network, source)
 		if err != nil {
 			return err
 		}
@@ -95,24 +95,24 @@ func (a *app) verifyCommand() *cobra.Command {
 			if withPayload {
 				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
 			}
-			return a.verifyEvidence(cmd, network, source, sets, encoded)
+			return a.verifyEvidence(cmd, known, encoded)
 		}
-		if cmd.Flags().Changed("frozen-by-validators") {
-			return usageError{errors.New("--frozen-by-validators is for a freeze's evidence, and this is the " +
-				"proof of a call")}
+		for _, flag := range []string{frozenBy + "validators", frozenBy + "root"} {
+			if cmd.Flags().Changed(flag) {
+				return usageError{fmt.Errorf("--%s is for a freeze's evidence, and this is the proof of a call", flag)}
+			}
 		}
 		if untrusted.Format == proof.VerdictFormat {
-			return a.verifyVerdict(cmd, network, sets, &untrusted)
+			return a.verifyVerdict(cmd, known, &untrusted)
 		}
 		var proven *proof.Proven
-		check := func(trusted proof.Trust) (err error) {
-			proven, err = proof.Verify(a.verifiers(), trusted, &untrusted)
-			return err
-		}
-		confirm := func(ctx context.Context, ledger proof.Ledger) error {
-			return proof.Confirm(ctx, ledger, proven.Height, untrusted.Outcomes)
-		}
-		if err := a.believe(cmd, network, source, sets, check, confirm); err != nil {
+		if err := a.believe(cmd, known, untrusted.Outcomes,
+			func(verifiers *route.Verifiers, trusted proof.Trust) (_ *proof.Block, err error) {
+				if proven, err = proof.Verify(verifiers, trusted, &untrusted); err != nil {
+					return nil, err
+				}
+				return &proven.Block, nil
+			}); err != nil {
 			return err
 		}
 		if withPayload {
@@ -135,39 +135,6 @@ func (a *app) verifyCommand() *cobra.Command {
 		return Print(cmd, result, result.write)
 	})
 	return cmd
-}
-
-func notProven(err error) error {
-	return hint.Next(fmt.Errorf("NOT proven: %w", err),
-		"do not act on it; check that the network file is this network's, and export the proof again")
-}
-
-// validatorSets returns the one set that a flag names, or else all of the ledger's in the network file, oldest first.
-func validatorSets(cmd *cobra.Command, flag string, ledger *netfile.Ledger) ([][]identity.PublicKey, error) {
-	if ledger.Traits().Attached {
-		if cmd.Flags().Changed(flag) {
-			return nil, usageError{fmt.Errorf("--%s is not for %s, whose trust root is in the network file", flag,
-				ledger.Name)}
-		}
-		return [][]identity.PublicKey{nil}, nil // Its trust root takes the place of any set.
-	}
-	if cmd.Flags().Changed(flag) {
-		texts, _ := cmd.Flags().GetStringSlice(flag) // the flag is of that type
-		validators, err := parseKeys(texts)
-		if err != nil {
-			return nil, fmt.Errorf("--%s: %w", flag, err)
-		}
-		return [][]identity.PublicKey{validators}, nil
-	}
-	if len(ledger.Validators) == 0 {
-		return nil, hint.Next(fmt.Errorf("the network file lacks the validators of %s, which joined later",
-			ledger.Name), "give --%s, or use your admin's copy of the file", flag)
-	}
-	sets := [][]identity.PublicKey{ledger.Validators}
-	for _, rotation := range ledger.Rotations {
-		sets = append(sets, rotation.Validators)
-	}
-	return sets, nil
 }
 
 func (v verified) write(w io.Writer) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -14,9 +13,13 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/proof"
 	"tidewater.example/ferry/internal/wire/route"
 )
+
+// frozenBy begins the flags that are about the ledger which froze its peer.
+const frozenBy = "frozen-by-"
 
 // verifiedEvidence is the result of `verify` for a freeze's evidence.
 type verifiedEvidence struct {
@@ -47,34 +50,36 @@ func linkedAt(c route.Cursor) linked { return linked{c.Segment, hex.EncodeToStri
 func (l linked) String() string { return fmt.Sprintf("segment %d, link %.64s", l.Segment, l.Link) }
 
 // verifyEvidence tries each set of validators, since evidence does not say which was in office.
-func (a *app) verifyEvidence(
-	cmd *cobra.Command, network *netfile.Network, source *netfile.Ledger, sets [][]identity.PublicKey, encoded []byte,
-) error {
+func (a *app) verifyEvidence(cmd *cobra.Command, known *validators, encoded []byte) error {
 	var untrusted proof.Evidence
 	if err := json.Unmarshal(encoded, &untrusted); err != nil {
 		return hint.Next(fmt.Errorf("the file is not evidence: %w", err), "make it with `ferry admin evidence`")
 	}
 	var failure error
-	for set, validators := range slices.Backward(sets) {
-		trusted := trustIn(network, source, validators)
-		sealed, err := proof.VerifySeal(a.verifiers(), trusted, &untrusted)
+	for _, root := range slices.Backward(known.roots) {
+		sealed, err := proof.VerifySeal(a.verifiers(), known.trusting(root), &untrusted)
 		failure = err
 		if err != nil {
 			continue
 		}
 		// The ledger cannot be asked, since the block may be one that it denies.
-		if !a.mayTrust(cmd, trusted, set == len(sets)-1) {
-			return hint.Next(retiredError(source.Name), retiredAdvice)
+		if err := a.doubt(cmd, known, root); err != nil {
+			return err
 		}
 		seal, block := &sealed.Seal, sealed.Block
-		freeze, height, err := a.verifyFreeze(cmd, network, seal, &untrusted)
+		freeze, err := a.verifyFreeze(cmd, known.network, seal, &untrusted)
 		if err != nil {
 			return err
 		}
 		result := verifiedEvidence{
-			From: seal.Source, To: seal.Destination, Validators: validators, Height: block.Height,
+			From: seal.Source, To: seal.Destination, Height: block.Height,
 			Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
-			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: height, Taken: linkedAt(freeze.Taken),
+			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: freeze.Height, Taken: linkedAt(freeze.Taken),
+		}
+		if !known.ledger.Traits().Attached {
+			for _, key := range quorum.Validators(root.Data) {
+				result.Validators = append(result.Validators, identity.PublicKey(key))
+			}
 		}
 		if sealed.Start != nil {
 			result.Start = new(linkedAt(*sealed.Start))
@@ -83,39 +88,32 @@ func (a *app) verifyEvidence(
 		return Print(cmd, result, result.write)
 	}
 	return hint.Next(fmt.Errorf("NOT proven: %w", failure),
-		"if %s has had validators that this network file lacks, give them with --validators", source.Name)
+		"if %s has had validators that this network file lacks, give them with --%s", known.ledger.Name, known.flag)
 }
 
 func (a *app) verifyFreeze(
 	cmd *cobra.Command, network *netfile.Network, seal *route.Seal, untrusted *proof.Evidence,
-) (route.Freeze, uint64, error) {
+) (*proof.ProvenFreeze, error) {
 	by := seal.Destination
 	destination := network.Ledger(by)
 	if destination == nil {
-		return route.Freeze{}, 0, hint.Next(fmt.Errorf("NOT proven: the network file has no ledger %.64q", by),
+		return nil, hint.Next(fmt.Errorf("NOT proven: the network file has no ledger %.64q", by),
 			"name the right file with --network")
 	}
-	sets, err := validatorSets(cmd, "frozen-by-validators", destination)
+	known, err := validatorsOf(cmd, frozenBy, network, destination)
 	if err != nil {
-		return route.Freeze{}, 0, err
+		return nil, err
 	}
-	latest, trusted := trustIn(network, destination, sets[len(sets)-1]), trustIn(network, destination, sets[0])
-	check := func(trusted proof.Trust) error {
-		_, _, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
-		return err
-	}
-	freeze, height, err := proof.VerifyFreeze(a.verifiers(), trusted, seal, untrusted)
-	if err != nil {
-		err = fmt.Errorf("NOT proven: the validators of %s attested the delivery, as they do every honest one, but %w",
-			untrusted.Ledger, err)
-		older := tooOld(a.firstOf(network, by), trusted, "frozen-by-validators", check)
-		return route.Freeze{}, 0,
-			cmp.Or(older, hint.Next(err, "do not act on it; ask the admin of %s to export the evidence again", by))
-	}
-	if !a.mayTrust(cmd, latest, check(latest) == nil) {
-		return route.Freeze{}, 0, hint.Next(retiredError(by), retiredAdvice)
-	}
-	return freeze, height, nil
+	var proven *proof.ProvenFreeze
+	err = a.believe(cmd, known, untrusted.Freeze,
+		func(verifiers *route.Verifiers, trusted proof.Trust) (_ *proof.Block, err error) {
+			if proven, err = proof.VerifyFreeze(verifiers, trusted, seal, untrusted); err != nil {
+				return nil, fmt.Errorf("the validators of %s attested the delivery, as they do every honest one, but %w",
+					seal.Source, err)
+			}
+			return &proven.Block, nil
+		})
+	return proven, err
 }
 
 // lastPrintableMs ends the year 9999, as JSON's times do. A ledger that lies may attest any time.

@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/proof"
 )
 
 // tooOld explains a proof that has failed against the trusted root, but holds from the first validators in its
@@ -13,10 +12,9 @@ import (
 //
 // Such a proof is not accepted: nothing leads back from later validators to earlier ones, and a record names its
 // first set on the word of the record key alone (R20).
-func tooOld(first *netfile.Network, trusted proof.Trust, flag string, check func(proof.Trust) error) error {
-	l := first.Ledger(trusted.Ledger)
-	trusted.Root = first.TrustRoot(l, l.Validators)
-	if check(trusted) != nil {
+func (a *app) tooOld(known *validators, check checker) error {
+	l := a.firstOf(known.network, known.ledger.Name).Ledger(known.ledger.Name)
+	if _, err := check(a.verifiers(), known.trusting(l.GenesisRoot())); err != nil {
 		return nil //nolint:nilerr // The caller has the failure to report.
 	}
 	older := fmt.Errorf("NOT proven: it is older than the validators of %s that are trusted here, and holds "+
@@ -25,7 +23,7 @@ func tooOld(first *netfile.Network, trusted proof.Trust, flag string, check func
 		return hint.Next(older, "check it with the network file of a member that joined before that rotation")
 	}
 	return hint.Next(older, "if an earlier member's network file has the same keys, and you trust them, give --%s %s",
-		flag, joinKeys(l.Validators))
+		known.flag, joinKeys(l.Validators))
 }
 
 // firstOf returns a network in which a ledger has its first validators, as far as this machine knows them.

@@ -9,11 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
@@ -23,26 +22,36 @@ const (
 	confirmWait = 30 * time.Second
 )
 
-// believe checks a proof from one of a ledger's sets of validators. Those who have left can sign a false proof that
-// looks like any true one of their time, so confirm then asks the ledger itself. See journal/caveats.md.
-func (a *app) believe(
-	cmd *cobra.Command, network *netfile.Network, l *netfile.Ledger, sets [][]identity.PublicKey,
-	check func(proof.Trust) error, confirm func(context.Context, proof.Ledger) error,
-) error {
-	latest, first := trustIn(network, l, sets[len(sets)-1]), trustIn(network, l, sets[0])
-	byLatest := check(latest) == nil
-	if err := check(first); err != nil {
-		return cmp.Or(tooOld(a.firstOf(network, l.Name), first, "validators", check), notProven(err))
+// A checker verifies a file from a trusted root, and returns the block of the statement that it proves.
+type checker func(*route.Verifiers, proof.Trust) (*proof.Block, error)
+
+// believe checks the proof of a statement. Validators who have left can sign a false proof that looks like any true one
+// of their time. So unless its signers are in office, the ledger itself must confirm the block, and give its time.
+// See journal/who-is-in-office.md.
+func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, check checker) error {
+	first := known.trusting(known.roots[0])
+	block, err := check(a.verifiers(), first)
+	var doubt error
+	if err == nil {
+		doubt = a.doubt(cmd, known, block.Root)
+	} else {
+		var errRestarted error
+		if block, errRestarted = check(a.verifiers().AcrossRestarts(), first); errRestarted != nil {
+			return cmp.Or(a.tooOld(known, check), notProven(err))
+		}
+		if !trustsRetired(cmd) {
+			doubt = hint.Next(fmt.Errorf("NOT proven: it was signed across a restart of %s", first.Ledger), retiredAdvice)
+		}
 	}
-	if a.mayTrust(cmd, latest, byLatest) {
+	if doubt == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), confirmWait)
 	defer cancel()
-	client, err := admin.Dial(network, a.layout(), l)
+	client, err := admin.Dial(known.network, a.layout(), known.ledger)
 	if err == nil {
 		defer client.Close()
-		err = confirm(ctx, client)
+		block.Time, err = proof.Confirm(ctx, client, block.Height, statement)
 	}
 	switch {
 	case err == nil:
@@ -50,21 +59,16 @@ func (a *app) believe(
 	case errors.Is(err, proof.ErrDisowned):
 		return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it: it is forged, or of a lost history")
 	}
-	return hint.Next(fmt.Errorf("%w, and the ledger has not confirmed it: %w", retiredError(l.Name), err),
-		"run this with its admin key while it is up, or %s", retiredAdvice)
+	return hint.Next(fmt.Errorf("%w, and the ledger has not confirmed it: %w", doubt, err),
+		"run this with its admin key while it is up, or %s", hint.Of(doubt))
 }
 
-// mayTrust reports whether a trust root's signatures are enough by themselves.
-func (a *app) mayTrust(cmd *cobra.Command, trusted proof.Trust, latest bool) bool {
-	inOffice := latest && a.verifiers().CheckExpiry(trusted.Root, time.Now().UnixMilli()) == nil
-	anySet, _ := cmd.Flags().GetBool(trustRetired) // the flag is of that type
-	return inOffice || anySet
+func trustsRetired(cmd *cobra.Command) bool {
+	given, _ := cmd.Flags().GetBool(trustRetired) // the flag is of that type
+	return given
 }
 
-func retiredError(ledger string) error {
-	return fmt.Errorf("NOT proven: it rests on validators of %s who have retired or may have unbonded", ledger)
-}
-
-func trustIn(network *netfile.Network, l *netfile.Ledger, validators []identity.PublicKey) proof.Trust {
-	return proof.Trust{Network: network.Name, Ledger: l.Name, Root: network.TrustRoot(l, validators)}
+func notProven(err error) error {
+	return hint.Next(fmt.Errorf("NOT proven: %w", err),
+		"do not act on it; check that the network file is this network's, and export the proof again")
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,10 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // verifiedVerdict is the result of `verify` for a destination's proof.
@@ -25,22 +23,19 @@ type verifiedVerdict struct {
 	Result  inspect.Data `json:"result,omitempty"`
 }
 
-func (a *app) verifyVerdict(
-	cmd *cobra.Command, network *netfile.Network, sets [][]identity.PublicKey, untrusted *proof.Proof,
-) error {
+func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *proof.Proof) error {
 	if cmd.Flags().Changed("payload") {
 		return usageError{errors.New("--payload is for the source's proof of an outcome, and this is the " +
 			"destination's proof of a verdict")}
 	}
 	var proven *proof.ProvenVerdict
-	check := func(trusted proof.Trust) (err error) {
-		proven, err = proof.VerifyVerdict(a.verifiers(), trusted, untrusted)
-		return err
-	}
-	confirm := func(ctx context.Context, ledger proof.Ledger) error {
-		return proof.Confirm(ctx, ledger, proven.Height, untrusted.Verdicts)
-	}
-	if err := a.believe(cmd, network, network.Ledger(untrusted.Ledger), sets, check, confirm); err != nil {
+	if err := a.believe(cmd, known, untrusted.Verdicts,
+		func(verifiers *route.Verifiers, trusted proof.Trust) (_ *proof.Block, err error) {
+			if proven, err = proof.VerifyVerdict(verifiers, trusted, untrusted); err != nil {
+				return nil, err
+			}
+			return &proven.Block, nil
+		}); err != nil {
 		return err
 	}
 	result := verifiedVerdict{

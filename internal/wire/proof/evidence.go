@@ -119,21 +119,27 @@ func (e *Evidence) sealProof() (proof route.Proof, start *route.Cursor, err erro
 	return delivery.Proof, &delivery.Start, delivery.CheckChain()
 }
 
-// VerifyFreeze returns the freeze and its height only if the proof leads from the destination's
-// trusted root to a block that froze the seal's source for that very seal.
+// ProvenFreeze is a freeze that the destination's validators finalized.
+type ProvenFreeze struct {
+	route.Freeze
+	Block
+}
+
+// VerifyFreeze returns the freeze only if the proof leads from the destination's trusted root to a block that
+// froze the seal's source for that very seal.
 func VerifyFreeze(
 	verifiers *route.Verifiers, trusted Trust, seal *route.Seal, untrusted *Evidence,
-) (route.Freeze, uint64, error) {
+) (*ProvenFreeze, error) {
 	if len(untrusted.Freeze) == 0 {
-		return route.Freeze{}, 0, ErrNoFreeze
+		return nil, ErrNoFreeze
 	}
-	claim, err := trusted.Follow(verifiers, untrusted.Rotations, route.FreezeTopic, untrusted.Freeze)
+	value, block, err := checkClaim(verifiers, trusted, untrusted.Rotations, route.FreezeTopic, untrusted.Freeze)
 	if err != nil {
-		return route.Freeze{}, 0, fmt.Errorf("the freeze's block: %w", err)
+		return nil, fmt.Errorf("the freeze's block: %w", err)
 	}
-	freeze, err := route.DecodeFreeze(claim.Value)
+	freeze, err := route.DecodeFreeze(value)
 	if err != nil || freeze.Peer != seal.Source || freeze.Seal != sha256.Sum256(seal.Statement()) {
-		return route.Freeze{}, 0, ErrNoFreeze
+		return nil, ErrNoFreeze
 	}
-	return freeze, claim.Height, nil
+	return &ProvenFreeze{freeze, block}, nil
 }

@@ -7,6 +7,7 @@ package proof
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type Proven struct {
 type Block struct {
 	Height uint64
 	Time   time.Time
+	// Root is the one that attested it.
+	Root route.TrustRoot
 }
 
 // Sent reports whether the call had this payload.
@@ -93,9 +96,14 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 		if len(untrusted.Parent) < route.SaltBytes || !bytes.Equal(hash[:], proven.Outcome.Parent) {
 			return nil, errors.New("the call did not have this parent")
 		}
+		parent := codec.NewReader(untrusted.Parent[route.SaltBytes:])
+		parent.Bool() // Whether it was incoming.
+		if err := checkNames(event.ReadPlace(&parent)); err != nil {
+			return nil, err
+		}
 		proven.Parent = event.ParentOf(trusted.Ledger, untrusted.Parent[route.SaltBytes:])
 	}
-	if err := record.Done(); err != nil {
+	if err := cmp.Or(record.Done(), checkNames(proven.Place)); err != nil {
 		return nil, err
 	}
 	return proven, nil
@@ -105,15 +113,37 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 func (p *Proof) checkRecord(
 	verifiers *route.Verifiers, trusted Trust, topic route.Topic, statement []byte,
 ) (Block, error) {
-	claim, err := trusted.Follow(verifiers, p.Rotations, topic, statement)
+	value, block, err := checkClaim(verifiers, trusted, p.Rotations, topic, statement)
 	if err != nil {
 		return Block{}, fmt.Errorf("its block: %w", err)
 	}
 	path := codec.NewReader(p.Path)
 	root := merkle.ReadPath(&path).Root(slices.Concat(p.Salt, p.Record))
-	if path.Done() != nil || !bytes.Equal(root[:], claim.Value) {
-		return Block{}, fmt.Errorf("block %d does not have this record", claim.Height)
+	if path.Done() != nil || !bytes.Equal(root[:], value) {
+		return Block{}, fmt.Errorf("block %d does not have this record", block.Height)
+	}
+	return block, nil
+}
+
+// checkClaim returns the value of a claim on the topic, if the rotations lead to the root that attests it.
+func checkClaim(
+	verifiers *route.Verifiers, trusted Trust, rotations [][]byte, topic route.Topic, statement []byte,
+) (value []byte, _ Block, _ error) {
+	claim, err := trusted.Follow(verifiers, rotations, topic, statement)
+	if err != nil {
+		return nil, Block{}, err
 	}
 	attested, err := verifiers.Attested(trusted.Root, route.ReadProof(new(codec.NewReader(statement))).Attestation)
-	return Block{claim.Height, time.UnixMilli(attested.TimeMs).UTC()}, err
+	return claim.Value, Block{claim.Height, time.UnixMilli(attested.TimeMs).UTC(), trusted.Root}, err
+}
+
+// checkNames refuses names that no broker records. A ledger's validators can sign any bytes, and a reader who is shown
+// them could take the call for another ledger's.
+func checkNames(place event.Place) error {
+	for _, name := range []string{place.Peer, place.Pair.From, place.Pair.To} {
+		if !route.ValidName(name) {
+			return fmt.Errorf("its record has %.80q, which cannot be a name", name)
+		}
+	}
+	return nil
 }

@@ -122,13 +122,12 @@ func TestEvidenceProvesOnlyTheDeliveryThatFrozeItsSource(t *testing.T) {
 	trust := func(l *brokertest.Ledger) proof.Trust {
 		return proof.Trust{Network: brokertest.Network, Ledger: l.Name, Root: l.View().Registry().Root}
 	}
-	verify := func() (route.Freeze, error) {
+	verify := func() (*proof.ProvenFreeze, error) {
 		delivery, err := proof.VerifySeal(brokertest.Verifiers(), trust(bank), &evidence)
 		if err != nil {
 			t.Fatal(err)
 		}
-		freeze, _, err := proof.VerifyFreeze(brokertest.Verifiers(), trust(port), &delivery.Seal, &evidence)
-		return freeze, err
+		return proof.VerifyFreeze(brokertest.Verifiers(), trust(port), &delivery.Seal, &evidence)
 	}
 	head, _, _ := bank.View().Outgoing("port")
 	if freeze, err := verify(); err != nil || freeze.Taken != head {

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func VerifyVerdict(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) 
 	}
 	record := codec.NewReader(untrusted.Record)
 	verdict := event.ReadVerdict(&record)
-	if err := record.Done(); err != nil {
+	if err := cmp.Or(record.Done(), checkNames(verdict.Place)); err != nil {
 		return nil, err
 	}
 	return &ProvenVerdict{verdict, block}, nil

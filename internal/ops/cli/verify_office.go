@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// validators are those of one ledger, as `verify` has been told of them.
+type validators struct {
+	network *netfile.Network
+	ledger  *netfile.Ledger
+	// roots are the network file's, oldest first, or else the one that the user has named with flag.
+	roots []route.TrustRoot
+	flag  string
+	named bool
+}
+
+// validatorsOf reads the flags "validators" and "root", with a prefix.
+func validatorsOf(cmd *cobra.Command, prefix string, network *netfile.Network, l *netfile.Ledger) (*validators, error) {
+	flags, keysFlag, rootFlag := cmd.Flags(), prefix+"validators", prefix+"root"
+	known := &validators{network: network, ledger: l, flag: keysFlag}
+	if l.Traits().Attached {
+		known.flag = rootFlag
+	}
+	if known.named = flags.Changed(keysFlag) || flags.Changed(rootFlag); known.named {
+		keys, _ := flags.GetStringSlice(keysFlag) // the flags are of these types
+		data, _ := flags.GetBytesBase64(rootFlag)
+		root, err := trustRootOf(network, l, keys, data)
+		known.roots = append(known.roots, root)
+		return known, err
+	}
+	if len(l.Validators) == 0 && !l.Traits().Attached {
+		return nil, hint.Next(fmt.Errorf("the network file lacks the validators of %s, which joined later", l.Name),
+			"give --%s, or use your admin's copy of the file", keysFlag)
+	}
+	known.roots = append(known.roots, l.GenesisRoot())
+	for _, rotation := range l.Rotations {
+		known.roots = append(known.roots, network.TrustRoot(l, rotation.Validators))
+	}
+	return known, nil
+}
+
+func (v *validators) trusting(root route.TrustRoot) proof.Trust {
+	return proof.Trust{Network: v.network.Name, Ledger: v.ledger.Name, Root: root}
+}
+
+// standing is whether a set of validators is in office.
+type standing int
+
+const (
+	unheardOf standing = iota
+	inOffice
+	retired
+)
+
+// doubt returns nil if the signatures of a root are enough by themselves.
+func (a *app) doubt(cmd *cobra.Command, known *validators, signer route.TrustRoot) error {
+	if trustsRetired(cmd) {
+		return nil
+	}
+	switch name := known.ledger.Name; a.standingOf(cmd.Context(), known, signer) {
+	case inOffice:
+		return nil
+	case retired:
+		return hint.Next(fmt.Errorf("NOT proven: it rests on validators of %s who have retired or may have unbonded",
+			name), retiredAdvice)
+	default:
+		return hint.Next(fmt.Errorf("NOT proven: nothing here shows that the validators of %s who signed it are still "+
+			"in office", name), "ask its member for the present ones and give them as --%s, or %s", known.flag, retiredAdvice)
+	}
+}
+
+func (a *app) standingOf(ctx context.Context, known *validators, signer route.TrustRoot) standing {
+	verifiers, nowMs := a.verifiers(), time.Now().UnixMilli()
+	latest := known.roots[len(known.roots)-1]
+	_, staked := verifiers.ExpiresMs(latest)
+	switch {
+	case verifiers.CheckExpiry(latest, nowMs) != nil || verifiers.CheckExpiry(signer, nowMs) != nil:
+		return retired
+	case staked || known.named && signer.Equal(latest):
+		return inOffice // Until a root expires, its validators' stake answers for what they sign (R22).
+	case !signer.Equal(latest) && slices.ContainsFunc(known.roots, signer.Equal):
+		return retired
+	}
+	if said := askStanding(ctx, known.ledger, known.ledger.Name, signer); said != unheardOf {
+		return said
+	}
+	own := admin.Held(known.network, a.layout())
+	// The admin's file hears of each rotation, unless the ledger makes its own.
+	if slices.Contains(own, known.ledger) && !known.ledger.Traits().Attached && signer.Equal(latest) {
+		return inOffice
+	}
+	for _, peer := range without(own, known.ledger.Name) {
+		if said := askStanding(ctx, peer, known.ledger.Name, signer); said != unheardOf {
+			return said
+		}
+	}
+	return unheardOf
+}
+
+// askStanding compares a root with the one that a ledger's nodes have in use for it or for a peer.
+func askStanding(ctx context.Context, asked *netfile.Ledger, about string, signer route.TrustRoot) standing {
+	// Nodes that do not answer agree on nothing.
+	answers, _ := directory.Exchange(ctx, asked.Nodes, nil, &memberv1.ExchangeRequest{Roots: true})
+	same := func(answer *memberv1.ExchangeResponse) bool {
+		return bytes.Equal(answer.GetRoots()[about], signer.Encode())
+	}
+	another := func(answer *memberv1.ExchangeResponse) bool { return answer.GetRoots()[about] != nil && !same(answer) }
+	switch {
+	case answers.Agree(another):
+		return retired
+	case answers.Agree(same):
+		return inOffice
+	}
+	return unheardOf
+}
