@@ -143,9 +143,21 @@ func readCommit(r *codec.Reader, set *types.ValidatorSet) *types.Commit {
 
 // Check returns the head that an encoded Anchor proves, if the root attests its header.
 func (r Root) Check(untrustedAnchor []byte) (Head, error) {
+	return Verifier{}.check(r, untrustedAnchor)
+}
+
+// CheckAcrossRestarts is Check for a header of any chain ID. No peer takes such an anchor, but a proof may have it.
+func (r Root) CheckAcrossRestarts(untrustedAnchor []byte) (Head, error) {
+	return Verifier{acrossRestarts: true}.check(r, untrustedAnchor)
+}
+
+func (v Verifier) check(r Root, untrustedAnchor []byte) (Head, error) {
 	anchor, set, err := decodeAnchor(untrustedAnchor)
 	if err != nil {
 		return Head{}, fmt.Errorf("attestation: %w", err)
+	}
+	if v.acrossRestarts {
+		r.ChainID = anchor.Signed.ChainID
 	}
 	if err := errors.Join(r.checkHeader(anchor.Signed, set), anchor.checkPath()); err != nil {
 		return Head{}, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)

@@ -31,7 +31,7 @@ func Attest(block route.Attested, path tlog.RecordProof, anchor []byte) []byte {
 }
 
 // Verify has no clock, so it is for the ledger that takes a delivery to see that the root has not expired.
-func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
+func (v Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
 	root, err := DecodeRoot(trustedRoot)
 	if err != nil {
 		return route.Attested{}, err
@@ -46,11 +46,11 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 	if err := r.Done(); err != nil {
 		return route.Attested{}, fmt.Errorf("attestation: %w", err)
 	}
-	if root.After > 0 && block.Height <= root.After {
+	if !v.acrossRestarts && root.After > 0 && block.Height <= root.After {
 		return route.Attested{},
 			fmt.Errorf("block %d is from before the trust root, which follows block %d", block.Height, root.After)
 	}
-	head, err := root.Check(anchor)
+	head, err := v.check(root, anchor)
 	if err != nil {
 		return route.Attested{}, err
 	}

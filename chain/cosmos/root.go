@@ -153,8 +153,12 @@ func totalPower(validators []Validator) *big.Int {
 	return big.NewInt(total)
 }
 
-// Verifier implements route.Verifier and route.Expirer.
-type Verifier struct{}
+// Verifier implements route.Verifier, route.Expirer and route.Restarter.
+type Verifier struct{ acrossRestarts bool }
+
+// AcrossRestarts takes a header of any chain ID, for any block in its log. No header of a chain proves the state
+// that it exports, so only the chain that starts from there can attest the last blocks.
+func (Verifier) AcrossRestarts() route.Verifier { return Verifier{acrossRestarts: true} }
 
 // CheckRoot refuses a root that is malformed, names no chain or expiry, or has a key that anyone could sign for.
 func (Verifier) CheckRoot(data []byte) error {

@@ -59,7 +59,7 @@ func (c *Chain) anchorFor(
 		return link.Anchor{}, err
 	}
 	if handover.Anchor != nil {
-		head, err := root.Check(handover.Anchor)
+		head, err := root.CheckAcrossRestarts(handover.Anchor)
 		return link.Anchor{Encoded: handover.Anchor, Blocks: head.Blocks}, err
 	}
 	anchor, err := c.handoverAnchor(ctx, handover, provable)
@@ -85,7 +85,7 @@ func (c *Chain) handoverAnchor(ctx context.Context, handover *modulev1.Handover,
 		if anchor, err = c.anchor(ctx, chainHeight); err != nil {
 			continue
 		}
-		if _, refused := root.Check(anchor.Encoded); refused == nil && anchor.Blocks > handover.Height {
+		if _, refused := root.CheckAcrossRestarts(anchor.Encoded); refused == nil && anchor.Blocks > handover.Height {
 			return anchor, nil
 		}
 		err = errLost

@@ -70,7 +70,7 @@ func (k *Keeper) admit(ctx sdk.Context, msg sdk.Msg) (err error) {
 	if !ours {
 		return nil
 	}
-	a := admission{keeper: k, ctx: ctx, state: k.state(ctx), queue: k.queue(ctx)}
+	a := admission{keeper: k, ctx: k.atLedgerTime(ctx), state: k.state(ctx), queue: k.queue(ctx)}
 	if a.params, err = a.state.params(); err != nil {
 		return err
 	}
@@ -180,6 +180,9 @@ func (a *admission) takeTurn(adapter string) error {
 	return nil
 }
 
+// restartRules is the first version of the rules under which a rotation's anchor may be of a later chain ID.
+const restartRules = 4
+
 // keepAnchor compares the anchor with the log, since the former validators could sign another.
 func (a *admission) keepAnchor(msg *modulev1.MsgKeepAnchor) error {
 	handover := a.state.handover(msg.Height)
@@ -196,6 +199,11 @@ func (a *admission) keepAnchor(msg *modulev1.MsgKeepAnchor) error {
 		return err
 	}
 	head, err := former.Check(msg.Anchor)
+	// After a restart under another ID, only the present chain has a header for the rotation.
+	if err != nil && former.ChainID != a.ctx.ChainID() && a.view.Registry().Versions.Rules >= restartRules {
+		former.ChainID = a.ctx.ChainID()
+		head, err = former.Check(msg.Anchor)
+	}
 	if err != nil {
 		return ErrInvalid.Wrap(err.Error())
 	}

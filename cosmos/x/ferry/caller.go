@@ -54,7 +54,8 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 		return "", ErrInvalid.Wrapf("%.80q is not a peer of %s", request.To.Ledger, params.Ledger)
 	}
 	call := &modulev1.Call{
-		Service: service, Key: newKey(ctx, s, q), ToLedger: request.To.Ledger, ToService: request.To.Service,
+		Service: service, Key: newKey(c.keeper.atLedgerTime(ctx), s, q),
+		ToLedger: request.To.Ledger, ToService: request.To.Service,
 		Lane: uint32(request.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: request.Payload,
 	}
 	op := opOf(call)

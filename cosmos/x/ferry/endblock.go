@@ -32,6 +32,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	if errors.Is(err, ErrNotJoined) {
 		return nil, nil
 	}
+	ctx = k.atLedgerTime(ctx)
 	store, height := newBrokerStore(s), s.head().Blocks
 	view := k.broker(params).View(store)
 	ledger := k.brokerOfBlocks(params, view.Registry())

@@ -62,6 +62,7 @@ type fixture struct {
 	admin      sdk.AccAddress
 	genesis    map[string]json.RawMessage
 	nonce      time.Duration
+	chainID    string
 	// db holds the chain's state, and now is the time of its blocks if it is set.
 	db  dbm.DB
 	now time.Time
@@ -71,7 +72,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return fixtureOf(t, ledgertest.NewWorld("peer")) }
 
 func fixtureOf(t *testing.T, world *ledgertest.World) *fixture {
-	f := &fixture{T: t, world: world}
+	f := &fixture{T: t, world: world, chainID: chainID}
 	f.admin = link.AddressOf(f.world.Genesis.Admin[:])
 	var keys []ed25519.PublicKey
 	for range 4 {
@@ -107,7 +108,7 @@ func (f *fixture) restart(
 ) {
 	var err error
 	f.App, err = app.New(app.Config{Authority: f.admin, Contracts: contracts}, log.NewNopLogger(), f.db,
-		append(options, baseapp.SetChainID(chainID))...)
+		append(options, baseapp.SetChainID(f.chainID))...)
 	must(f.T, err)
 	if execute != nil {
 		f.Ferry.Register("tester", ferry.Handlers{Execute: execute})
@@ -141,7 +142,7 @@ func (f *fixture) initChain() {
 	params := cmttypes.DefaultConsensusParams().ToProto()
 	params.Block.MaxGas = -1
 	_, err = f.InitChain(&abci.RequestInitChain{
-		ChainId: chainID, Time: time.Now(), AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params,
+		ChainId: f.chainID, Time: time.Now(), AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params,
 	})
 	must(f.T, err)
 	f.block()
@@ -161,7 +162,7 @@ func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte {
 	must(f.T, builder.SetSignatures(signing.SignatureV2{
 		PubKey: key.PubKey(), Data: &signing.SingleSignatureData{SignMode: mode},
 	}))
-	signer := authsigning.SignerData{ChainID: chainID, AccountNumber: adminAccount, PubKey: key.PubKey()}
+	signer := authsigning.SignerData{ChainID: f.chainID, AccountNumber: adminAccount, PubKey: key.PubKey()}
 	signature, err := clienttx.SignWithPrivKey(f.Context(), mode, signer, builder, key, f.TxConfig, 0)
 	must(f.T, err)
 	must(f.T, builder.SetSignatures(signature))

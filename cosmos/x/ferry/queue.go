@@ -18,6 +18,7 @@ const (
 	admittedPrefix = "m/" // hash of a message that the ante handler took
 	proposalKey    = "proposal"
 	endedKey       = "ended"
+	lastTimeKey    = "time" // of the ledger's last block
 	stepsKey       = "steps"
 	bytesKey       = "bytes"
 )
