@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -47,16 +46,6 @@ func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, e
 	return &ledgerv1.FindResponse{
 		Heights: slices.DeleteFunc(heights, func(height uint64) bool { return height > through }), Through: through,
 	}, nil
-}
-
-// Since returns the first block that is no earlier than a time, or else the first that is not indexed.
-func (h *History) Since(timeMs int64) (uint64, error) {
-	h.mu.Lock()
-	place, _ := slices.BinarySearch(h.open.timesMs, timeMs)
-	inOpen := firstOf(h.indexed) + uint64(place)
-	h.mu.Unlock()
-	height, err := h.index.firstSince(max(timeMs, 0))
-	return cmp.Or(height, inOpen), err
 }
 
 // openAnswers returns the open span's number and length, and those of its blocks that answer any question.

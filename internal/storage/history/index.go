@@ -7,7 +7,6 @@ import (
 	"iter"
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,15 +14,16 @@ import (
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/codec"
 )
 
 // Each key of the index is one of these, a name and a span's number.
 const (
 	// answerKind is named by a question, and holds the span's blocks that answer it.
 	answerKind = 'q'
-	// timesKind is named by the time of the span's last block, and holds the times of them all.
+	// timesKind is named by the latest time up to the span's end, and holds the times of its blocks.
 	timesKind = 't'
+	// refiledKind has one key, which says that timesKind is named so throughout.
+	refiledKind = 'r'
 	// indexedKind has no name and no value. It marks a span as indexed.
 	indexedKind = 'i'
 	// archivedKind has no name. It holds the manifest that this node has pinned, and reads the span by.
@@ -60,7 +60,14 @@ func openIndex(config Config, logger *slog.Logger) (index, error) {
 		options.CacheSize, options.MemTableSize = indexMemoryBytes, indexMemoryBytes
 		// Each flush is small and covers every key, so it must not have much to be merged with.
 		options.LBaseMaxBytes = indexMemoryBytes
-		return pebble.Open(dir, options)
+		db, err := pebble.Open(dir, options)
+		if err != nil {
+			return nil, err
+		}
+		if err := (index{db, trouble}).refileTimes(); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+		return db, nil
 	}
 	db, err := open()
 	if err != nil {
@@ -86,7 +93,7 @@ func (x index) add(span uint64, s *summary) error {
 	defer batch.Close()
 	err := errors.Join(x.trouble.err(),
 		batch.Set(key(indexedKind, nil, span), nil, nil),
-		batch.Set(key(timesKind, number(uint64(s.timesMs[SpanBlocks-1])), span), appendTimes(nil, s.timesMs), nil))
+		x.addTimes(batch, span, s.timesMs))
 	for question, blocks := range s.answers() {
 		err = errors.Join(err, batch.Set(key(answerKind, question.appendTo(nil), span), number(blocks), nil))
 	}
@@ -184,18 +191,6 @@ func (x index) count(kind byte) (spans uint64, err error) {
 		}
 	})
 	return spans, err
-}
-
-// firstSince returns the first indexed block that is no earlier than a time, or 0.
-func (x index) firstSince(timeMs int64) (height uint64, err error) {
-	err = x.between(key(timesKind, number(uint64(timeMs)), 0), []byte{timesKind + 1}, func(entries *pebble.Iterator) {
-		if entries.First() {
-			r := codec.NewReader(entries.Value())
-			place, _ := slices.BinarySearch(readTimes(&r), timeMs)
-			height = firstOf(spanIn(entries.Key())) + uint64(place)
-		}
-	})
-	return height, err
 }
 
 // answers returns the indexed blocks from a height on that answer a question, until it has enough.
