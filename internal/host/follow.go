@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -51,7 +52,7 @@ func (s service) Follow(
 			}
 			continue
 		}
-		block, err := s.record(ctx, latest, height)
+		block, err := s.recordFor(ctx, latest, height, wanted)
 		if err != nil {
 			return err
 		}
@@ -105,6 +106,17 @@ func sendAhead(link ledgerv1connect.LedgerServiceFollowServerStream, block *ledg
 		}
 	}
 	return nil
+}
+
+// recordFor is record, but may give a reader who wants only a rotation's proof no more than that. Every later
+// outcome's proof has it, and must not depend on the archive.
+func (h *Host) recordFor(ctx context.Context, p *Publication, height uint64, wanted sections) (*ledgerv1.Block, error) {
+	if wanted == (sections{ledgerv1.Section_SECTION_PROOF: true}) && slices.Contains(p.roles.registry.Rotations, height) {
+		if kept, err := h.history.Keep(height); err == nil {
+			return kept, nil
+		}
+	}
+	return h.record(ctx, p, height)
 }
 
 // record returns the record of a height that is no later than the publication's.
