@@ -7,6 +7,8 @@ if they were sorted. It no longer records such a time, but chains that have rest
 
 So the index now files each span under the latest time up to its end, and searches a span from its start. An existing index is refiled once, at
 its first opening, which reads one entry for each 64 blocks. Having the adapter correct the block's time was rejected: the span's summary in an
-archive would no longer match.
+archive would no longer match. A call that ended in that very block was in no period's listing, so the gateway counts the block at the time of the
+one before.
 
-`TestABlockWhoseTimeFellHidesNoOther` and `TestAnEarlierIndexOfFallenTimesIsMended` show it.
+`TestABlockWhoseTimeFellHidesNoOther`, `TestAnEarlierIndexOfFallenTimesIsMended` and
+`TestACallInABlockWhoseTimeFellIsListedInOnePeriod` show it.

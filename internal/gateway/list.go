@@ -36,6 +36,9 @@ type page struct {
 	peer, peerService string
 	start             *ferryv1.Cursor
 	deadline          time.Time
+	// lastHeight is the last block that was read, and lastMs the time at which it counts.
+	lastHeight uint64
+	lastMs     int64
 }
 
 // ListCalls implements the API.
@@ -58,8 +61,9 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		Incoming: req.Incoming, Services: []string{p.service}, Peer: p.peer,
 		RolledBack: req.Verdict == ferryv1.Verdict_VERDICT_ROLLED_BACK, SinceUnixMs: req.SinceUnixMs,
 	}
+	add := func(block *ledgerv1.Block) error { return p.add(ctx, block) }
 	for from := p.start.Height; from <= height && err == nil; {
-		from, err = g.oldBlocks(ctx, wanted, from, height, p.add)
+		from, err = g.oldBlocks(ctx, wanted, from, height, add)
 	}
 	if err != nil && !errors.Is(err, errPageEnds) {
 		return nil, err
@@ -93,8 +97,11 @@ func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
 }
 
 // add takes the wanted calls of a block, and returns errPageEnds once there is no room or time for more.
-func (p *page) add(block *ledgerv1.Block) error {
-	if p.req.UntilUnixMs != 0 && block.TimeUnixMs >= p.req.UntilUnixMs {
+func (p *page) add(ctx context.Context, block *ledgerv1.Block) error {
+	if err := p.enter(ctx, block); err != nil {
+		return err
+	}
+	if p.req.UntilUnixMs != 0 && p.lastMs >= p.req.UntilUnixMs {
 		return errPageEnds
 	}
 	endBefore := func(height uint64, position uint32) error {
@@ -107,12 +114,11 @@ func (p *page) add(block *ledgerv1.Block) error {
 			return fmt.Errorf("events of block %d: %w", block.Height, err)
 		}
 		position++
-		if block.Height == p.start.Height && position <= p.start.Position ||
-			block.TimeUnixMs < p.req.SinceUnixMs {
+		if block.Height == p.start.Height && position <= p.start.Position || p.lastMs < p.req.SinceUnixMs {
 			continue
 		}
 		if call := p.pick(&ended); call != nil {
-			call.Height, call.TimeUnixMs = block.Height, block.TimeUnixMs
+			call.Height, call.TimeUnixMs = block.Height, p.lastMs
 			p.res.Calls = append(p.res.Calls, call)
 			if len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) {
 				return endBefore(block.Height, position)
@@ -123,6 +129,20 @@ func (p *page) add(block *ledgerv1.Block) error {
 		return endBefore(block.Height+1, 0)
 	}
 	return nil
+}
+
+// enter counts a block at the time of the one before, if its own fell. A Cosmos chain that an earlier build restarted
+// from an export has such a block, whose calls would otherwise be in no period.
+func (p *page) enter(ctx context.Context, block *ledgerv1.Block) (err error) {
+	hidesCalls := block.TimeUnixMs < p.req.SinceUnixMs && len(block.Outcomes)+len(block.Verdicts) > 0
+	if before := block.Height - 1; hidesCalls && before > p.lastHeight {
+		err = p.followOld(ctx, &ledgerv1.FollowRequest{From: before, To: before}, func(earlier *ledgerv1.Block) error {
+			p.lastMs = max(p.lastMs, earlier.TimeUnixMs)
+			return nil
+		})
+	}
+	p.lastHeight, p.lastMs = block.Height, max(p.lastMs, block.TimeUnixMs)
+	return err
 }
 
 // endedIn yields the calls that ended in a block at the wanted end. A destination knows less of each.

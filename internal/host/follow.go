@@ -111,7 +111,8 @@ func sendAhead(link ledgerv1connect.LedgerServiceFollowServerStream, block *ledg
 // recordFor is record, but may give a reader who wants only a rotation's proof no more than that. Every later
 // outcome's proof has it, and must not depend on the archive.
 func (h *Host) recordFor(ctx context.Context, p *Publication, height uint64, wanted sections) (*ledgerv1.Block, error) {
-	if wanted == (sections{ledgerv1.Section_SECTION_PROOF: true}) && slices.Contains(p.roles.registry.Rotations, height) {
+	proofAlone := wanted == sections{ledgerv1.Section_SECTION_PROOF: true}
+	if proofAlone && slices.Contains(p.roles.registry.Rotations, height) {
 		if kept, err := h.history.Keep(height); err == nil {
 			return kept, nil
 		}

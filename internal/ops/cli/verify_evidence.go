@@ -74,7 +74,8 @@ func (a *app) verifyEvidence(cmd *cobra.Command, known *validators, encoded []by
 		result := verifiedEvidence{
 			From: seal.Source, To: seal.Destination, Height: block.Height,
 			Time: time.UnixMilli(min(max(block.TimeMs, 0), lastPrintableMs)).UTC(),
-			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack), FrozenHeight: freeze.Height, Taken: linkedAt(freeze.Taken),
+			Head: linkedAt(seal.Head), Ack: linkedAt(seal.Ack),
+			FrozenHeight: freeze.Height, Taken: linkedAt(freeze.Taken),
 		}
 		if !known.ledger.Traits().Attached {
 			for _, key := range quorum.Validators(root.Data) {
@@ -108,8 +109,8 @@ func (a *app) verifyFreeze(
 	err = a.believe(cmd, known, untrusted.Freeze,
 		func(verifiers *route.Verifiers, trusted proof.Trust) (_ *proof.Block, err error) {
 			if proven, err = proof.VerifyFreeze(verifiers, trusted, seal, untrusted); err != nil {
-				return nil, fmt.Errorf("the validators of %s attested the delivery, as they do every honest one, but %w",
-					seal.Source, err)
+				return nil, fmt.Errorf("the validators of %s attested the delivery, as they do every honest one, "+
+					"but %w", seal.Source, err)
 			}
 			return &proven.Block, nil
 		})

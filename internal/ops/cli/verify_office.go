@@ -79,7 +79,8 @@ func (a *app) doubt(cmd *cobra.Command, known *validators, signer route.TrustRoo
 			name), retiredAdvice)
 	default:
 		return hint.Next(fmt.Errorf("NOT proven: nothing here shows that the validators of %s who signed it are still "+
-			"in office", name), "ask its member for the present ones and give them as --%s, or %s", known.flag, retiredAdvice)
+			"in office", name),
+			"ask its member for the present ones and give them as --%s, or %s", known.flag, retiredAdvice)
 	}
 }
 

@@ -40,7 +40,8 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 			return cmp.Or(a.tooOld(known, check), notProven(err))
 		}
 		if !trustsRetired(cmd) {
-			doubt = hint.Next(fmt.Errorf("NOT proven: it was signed across a restart of %s", first.Ledger), retiredAdvice)
+			doubt = hint.Next(fmt.Errorf("NOT proven: it was signed across a restart of %s", first.Ledger),
+				retiredAdvice)
 		}
 	}
 	if doubt == nil {

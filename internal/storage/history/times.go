@@ -75,7 +75,8 @@ func (x index) refileTimes() error {
 	var spans []filed
 	err := x.timesFrom(0, func(entries *pebble.Iterator) {
 		for more := entries.First(); more; more = entries.Next() {
-			spans = append(spans, filed{spanIn(entries.Key()), timeIn(entries.Key()), slices.Max(timesIn(entries.Value()))})
+			under := entries.Key()
+			spans = append(spans, filed{spanIn(under), timeIn(under), slices.Max(timesIn(entries.Value()))})
 		}
 	})
 	slices.SortFunc(spans, func(a, b filed) int { return cmp.Compare(a.span, b.span) })
