@@ -51,7 +51,9 @@ type Config struct {
 	Peers []Peer
 	// Validators is the size of the largest validator set that this node knows of. If zero, every node is one.
 	Validators int
-	Verifiers  *route.Verifiers
+	// Seats, if set, says which peers are known to be validators.
+	Seats     func() Seats
+	Verifiers *route.Verifiers
 	// GenesisRoot attests the first block.
 	GenesisRoot route.TrustRoot
 	// RegistryOf reads the registry in the state after a block.
@@ -60,6 +62,8 @@ type Config struct {
 	Kept   func(height uint64) (*ledgerv1.Block, error)
 	Logger *slog.Logger
 
+	// enough, if set, takes the place of Witnesses.
+	enough int
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int
 }
@@ -88,7 +92,9 @@ func New(config Config) (*Node, error) {
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
 func (n *Node) Close() { n.pins.close() }
 
-func (n *Node) witnesses() int { return Witnesses(len(n.config.Peers), n.config.Validators) }
+func (n *Node) witnesses() int {
+	return cmp.Or(n.config.enough, Witnesses(len(n.config.Peers), n.config.Validators))
+}
 
 // Witnesses is how many peers must agree for one of them to be honest: over a third of the nodes. Spares may never
 // have run, so as many as make a quorum of the validators are enough too. That is twice what the known set calls

@@ -245,3 +245,25 @@ func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
 	nodes[0].catchUp(150)
 	nodes[0].check(150)
 }
+
+func TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers(t *testing.T) {
+	c := newChain()
+	nodes := newLedger(t, c, 7)
+	for _, away := range nodes[3:] {
+		away.stop()
+	}
+	seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
+	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
+	nodes[0].restart()
+	advance(150, nodes[1:3]...)
+	if nodes[0].attempt(150) == nil {
+		t.Fatal("the holders of retired keys were believed")
+	}
+	seats.Root, seats.Peers = c.root(1), seats.Peers[:1]
+	if nodes[0].attempt(150) == nil {
+		t.Fatal("a validator and a spare were believed")
+	}
+	seats.Peers = seats.Peers[:2]
+	nodes[0].catchUp(150)
+	nodes[0].check(150)
+}

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
@@ -165,4 +167,23 @@ func TestOneFaultyPeerChangesNoBlockOfTheFirstRelease(t *testing.T) {
 			nodes[0].check(42)
 		})
 	}
+}
+
+func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
+	c := newChain()
+	c.unchained = 41
+	nodes := newLedger(t, c, 4)
+	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+		return faulty{honest, func(r *ledgerv1.Block) { r.Logs = []byte("other") }, func(w []byte) []byte { return w }}
+	}
+	nodes[1].restart()
+	advance(40, nodes...)
+	advance(41, nodes[1])
+	var wrong error
+	if nodes[0].attempt(0) == nil {
+		if taken, _ := nodes[0].store.Block(41); string(taken.GetLogs()) == "other" {
+			wrong = errors.New("node 0 took the events that node 1 made up")
+		}
+	}
+	openbug.Shows(t, "A last block of the first release is taken on one node's word", wrong)
 }

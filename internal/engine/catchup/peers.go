@@ -54,6 +54,11 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	complained := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		err := attempt(s)
+		if err != nil && n.store.Err() == nil {
+			if few := s.amongValidators(ctx); few != nil {
+				err = attempt(few)
+			}
+		}
 		if err == nil || n.store.Err() != nil {
 			return n.store.Err()
 		}

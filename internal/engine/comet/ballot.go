@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,15 @@ func (n *node) newBallot(stamp time.Time) {
 		Height: b.height, Root: n.chain.epoch.Root, Turns: n.chain.epoch.Turns, LastStamp: stamp,
 		BeginsEpoch: b.beginsEpoch, Parts: b.rules >= partsRules && !crowded,
 	})
+}
+
+// fatal returns what the program lacks for the ballot, unless that is only versions which it has outgrown. The ledger
+// has then most likely gone on without them, and the node can copy what it cannot run.
+func (b *ballot) fatal() error {
+	if errors.Is(b.unrunnable, errOutgrown) && len(b.cfg.Nodes) > 1 {
+		return nil
+	}
+	return b.unrunnable
 }
 
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
@@ -166,6 +176,10 @@ func (n *node) commit() (done bool, err error) {
 	if !b.opened || d == nil {
 		return false, nil
 	}
+	if b.unrunnable != nil {
+		n.core.CannotRun()
+		return false, nil
+	}
 	c := b.gather(d.manifest, b.decidedBy, nil)
 	if c == nil {
 		return false, nil
@@ -180,6 +194,8 @@ func (n *node) commit() (done bool, err error) {
 	if err := n.disk.recent.decide(d); err != nil {
 		return false, err
 	}
+	n.watchdog.executing.Store(true)
+	defer n.watchdog.executing.Store(false)
 	block := b.close(d.id)
 	if block == nil {
 		if block, err = n.chain.executor.execute(n.disk.store.Begin(), b.last, c); err != nil {

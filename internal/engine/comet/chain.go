@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -69,8 +71,7 @@ func (c *chain) load() (err error) {
 	c.last, c.unattested, c.due, c.backlog = nil, nil, true, 0
 	if store.Height() == 0 {
 		c.epoch = bft.NewEpoch(c.cfg.settings(), root)
-		// A genesis that the broker refuses must not get as far as being decided.
-		return c.executor.broker.Genesis(kv.Memory{}, c.cfg.Genesis)
+		return nil
 	}
 	state := store.Final()
 	defer state.Release()
@@ -207,10 +208,33 @@ func (c *chain) publish() error {
 // next returns the rules in force after the last block. It fails if the next needs rules or a contract that this
 // program lacks.
 func (c *chain) next() (rules uint32, unrunnable error) {
+	broker := c.executor.broker
 	if c.last == nil {
-		return c.cfg.Genesis.InForce().Rules, nil
+		// A genesis that the broker refuses must not get as far as being decided.
+		needed := c.cfg.Genesis.InForce()
+		return needed.Rules, c.noteOutgrown(needed, broker.Genesis(kv.Memory{}, c.cfg.Genesis))
 	}
-	state, broker := c.disk.store.Tip(), c.executor.broker
+	state := c.disk.store.Tip()
 	defer state.Release()
-	return broker.View(state).Registry().InForce().Rules, broker.MayRun(state, c.last.GetHeight()+1)
+	needed := broker.View(state).Registry().InForce()
+	return needed.Rules, c.noteOutgrown(needed, broker.MayRun(state, c.last.GetHeight()+1))
+}
+
+// errOutgrown marks a block that needs only earlier versions of contracts than this program has.
+var errOutgrown = errors.New("it has only later versions")
+
+func (c *chain) noteOutgrown(needed registry.Versions, unrunnable error) error {
+	if unrunnable == nil {
+		return nil
+	}
+	build := c.executor.broker.Build()
+	lacking, newest := build.Lacks(needed), build.Newest()
+	outgrown := lacking.Rules == 0 && len(lacking.Contracts) > 0
+	for name, version := range lacking.Contracts {
+		outgrown = outgrown && version < newest.Contracts[name]
+	}
+	if !outgrown {
+		return unrunnable
+	}
+	return fmt.Errorf("%w (%w)", unrunnable, errOutgrown)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/kv"
 )
@@ -21,6 +22,7 @@ func (n *node) drive() (err error) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for err == nil {
+		n.watchdog.turned.Store(true)
 		if err := n.advance(); err != nil {
 			return err
 		}
@@ -92,6 +94,9 @@ func (n *node) advance() error {
 		}
 	}
 	n.seating.show()
+	if !n.whole && !n.takesWord() {
+		n.seats.Store(&catchup.Seats{Root: n.chain.epoch.Root, Peers: n.core.Seated()})
+	}
 	return nil
 }
 
@@ -123,7 +128,7 @@ func (n *node) open() error {
 		})
 	}
 	n.seating.seat()
-	return n.ballot.unrunnable
+	return n.ballot.fatal()
 }
 
 // resume goes on from whatever the store holds: at the start, and after copying from peers.

@@ -19,6 +19,9 @@ func (n *node) perform(effect any) error {
 	case decide.Admit:
 		n.forwarder.setOpen(e.On)
 	case decide.Serve:
+		if e.On && b.unrunnable != nil {
+			return b.unrunnable // The node is level, so the ledger still needs those versions.
+		}
 		n.serve(e)
 		if e.On {
 			return n.disk.watermark.BeginTrace()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -54,11 +55,15 @@ type node struct {
 
 	seating seating
 	// ballot is nil while the node copies its peers' state, and machine unless the node is signing.
-	ballot     *ballot
-	machine    *bft.Machine
-	peers      []*peer
-	earlyIsDue bool
-	courier    courier.Courier
+	ballot       *ballot
+	machine      *bft.Machine
+	peers        []*peer
+	earlyIsDue   bool
+	courier      courier.Courier
+	attestations [recentHeights + 1]keptAttestation
+	// seats is kept up for the workers that copy, while there are any.
+	seats    atomic.Pointer[catchup.Seats]
+	watchdog watchdog
 
 	// whole says that the history has no gap.
 	whole, tidied                         bool
@@ -75,6 +80,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	}}
 	n.seating.shared = &n.shared
 	n.clock.setSkew(cfg.skew)
+	n.seats.Store(new(catchup.Seats))
 	if err := n.keys.refresh(); err != nil {
 		return fmt.Errorf("read the validator keys: %w", err)
 	}
@@ -116,6 +122,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	group.Go(n.serveClients)
 	group.Go(n.servePeers)
 	group.Go(n.drive)
+	group.Go(n.guard)
 	return group.Wait()
 }
 
@@ -124,7 +131,7 @@ func (n *node) start() (err error) {
 	if err := n.resume(); err != nil || len(n.chain.unattested) > 0 {
 		return err
 	}
-	return n.ballot.unrunnable
+	return n.ballot.fatal()
 }
 
 func (n *node) openHost() (err error) {
@@ -139,6 +146,13 @@ func (n *node) openHost() (err error) {
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	cfg.Stuck.Signed = n.disk.store.Signed
+	tell := cfg.Stuck.Tell
+	cfg.Stuck.Tell = func(run string) {
+		n.watchdog.handlerStuck.Store(run != "")
+		if tell != nil {
+			tell(run)
+		}
+	}
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
@@ -165,6 +179,7 @@ func (n *node) openCatchup() (err error) {
 	config := catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store.Store, Key: cfg.Key, Verifiers: cfg.Verifiers,
 		GenesisRoot: cfg.Genesis.Root, Validators: cfg.MostValidators,
+		Seats:      func() catchup.Seats { return *n.seats.Load() },
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Logger: cfg.Logger,
 	}

@@ -2,7 +2,6 @@ package comet
 
 import (
 	"context"
-	"encoding/json"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +37,8 @@ const (
 	maxMessageBytes = 512 << 10
 	// maxEarlyBytes bounds one peer's messages for heights that this node has not reached.
 	maxEarlyBytes = 2 << 20
+	// maxQueued bounds one peer's messages in the driver's queue, and so how long it can keep the others' waiting.
+	maxQueued = 8
 )
 
 type message struct {
@@ -46,6 +47,9 @@ type message struct {
 	body    []byte
 	peer    int
 	arrived time.Time
+	// report is the body of a sound reportMessage, and proven are the keys that it proves.
+	report *decide.Report
+	proven [][]byte
 }
 
 // peer is another node, as the driver sees it.
@@ -88,6 +92,7 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 	distance := &prober{link: link, near: &p.near}
 	distance.probe()
 	defer p.near.Store(false)
+	reported, queued := reports{holder: n.cfg.others()[link.Peer].Key}, make(chan struct{}, maxQueued)
 	for {
 		raw, err := link.Receive()
 		if err != nil {
@@ -95,11 +100,22 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		}
 		r := codec.NewReader(raw)
 		m := message{kind: r.Byte(), height: r.Int(), body: r.Rest(), peer: link.Peer, arrived: time.Now()}
+		if m.kind == reportMessage {
+			m.report, m.proven = reported.read(m.body)
+		}
 		switch kept, enough := n.pile(m); {
 		case enough:
 			n.post(ctx, func() error { return nil })
 		case !kept && !distance.hear(m):
-			n.post(ctx, func() error { return n.receive(m) })
+			select {
+			case queued <- struct{}{}:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			n.post(ctx, func() error {
+				<-queued
+				return n.receive(m)
+			})
 		}
 	}
 }
@@ -130,10 +146,11 @@ func (n *node) receive(m message) error {
 	p := n.peers[m.peer]
 	switch m.kind {
 	case reportMessage:
-		var heard decide.Report
-		invalid := json.Unmarshal(m.body, &heard)
-		if invalid == nil {
-			n.core.Hear(m.peer, heard)
+		if heard := m.report; heard != nil {
+			if !n.takesWord() {
+				heard.Keys = m.proven
+			}
+			n.core.Hear(m.peer, *heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 		}
 	case collectMessage:

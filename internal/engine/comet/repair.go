@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -67,11 +68,8 @@ func (n *node) answer(p *peer, height int64, listed []byte) {
 	}
 	if waiting := n.chain.waiting(height); waiting != nil && waiting.own != nil {
 		p.send(signatureMessage, height, waiting.own)
-	} else if height >= 1 && height <= n.chain.attested() {
-		// A node that is still copying its history lacks the block, and another peer answers.
-		if record, err := n.disk.store.Block(uint64(height)); err == nil {
-			p.send(attestationMessage, height, record.GetAttestation())
-		}
+	} else if attestation := n.attestationOf(height); attestation != nil {
+		p.send(attestationMessage, height, attestation)
 	}
 	if b := n.ballot; height == b.height {
 		for _, m := range unlisted(listed, b.proposals, n.core.Votes().All()) {
@@ -81,4 +79,27 @@ func (n *node) answer(p *peer, height int64, listed []byte) {
 			p.send(voteMessage, vote.Height, vote.Body)
 		}
 	}
+}
+
+// attestationOf returns nil but for the last few blocks, each of which it reads once. A peer that lacks an earlier
+// attestation lacks the blocks after it too, and copies them all.
+func (n *node) attestationOf(height int64) []byte {
+	if last := n.chain.attested(); height < max(1, last-recentHeights) || height > last {
+		return nil
+	}
+	kept := &n.attestations[height%int64(len(n.attestations))]
+	if kept.height != height {
+		// A node that is still copying its history lacks the block, and another peer answers.
+		record, err := n.disk.store.Block(uint64(height))
+		if err != nil {
+			return nil
+		}
+		kept.height, kept.attestation = height, bytes.Clone(record.GetAttestation())
+	}
+	return kept.attestation
+}
+
+type keptAttestation struct {
+	height      int64
+	attestation []byte
 }

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -104,16 +103,13 @@ func (b *ballot) signers(set []ed25519.PublicKey) int {
 		}
 	}
 	seat(func(key ed25519.PublicKey) bool { return b.keys.find(key) != nil })
-	// Under earlier rules a peer's program may give no proofs.
-	takesWord := b.rules < registry.PossessionRules
-	for i, other := range b.cfg.others() {
+	for i := range b.cfg.others() {
 		p, connected := b.core.Heard(i)
 		if !connected {
 			continue
 		}
 		seat(func(key ed25519.PublicKey) bool {
-			claims := slices.ContainsFunc(p.Keys, func(held []byte) bool { return address(held) == bft.AddressOf(key) })
-			return claims && (takesWord || identity.Possesses(other.Key, identity.PublicKey(key), p.Proofs))
+			return slices.ContainsFunc(p.Keys, func(held []byte) bool { return address(held) == bft.AddressOf(key) })
 		})
 	}
 	return len(seated)

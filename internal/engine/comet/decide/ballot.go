@@ -74,8 +74,11 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		n.nextSlot = n.cfg.plan(n.nextSlot, next.LastStamp, ledgerNow)
 		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
 	}
-	n.ballot = b
+	n.ballot, n.cannotRun = b, false
 }
+
+// CannotRun says that the ballot is decided, and that its block must be copied, since this program cannot run it.
+func (n *Node) CannotRun() { n.cannotRun = true }
 
 // Seat gives the last attested block, the node's validator keys, and the one with which it signs the ballot, if any.
 // If that block is from rules 1, every peer must report before the node goes on.

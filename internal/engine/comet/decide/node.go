@@ -49,6 +49,8 @@ type Node struct {
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
 	ballot  *ballot
 	machine *machine
+	// cannotRun says that the last ballot was decided, and that this program cannot run its block.
+	cannotRun bool
 
 	signing, admitting, answering bool
 	startedAt, provenAt           time.Time
@@ -84,7 +86,7 @@ func (n *Node) Next(facts Facts) []any {
 	n.lookAround()
 	if n.ballot != nil {
 		n.follow()
-	} else if n.canFollow() {
+	} else if n.canFollow() && !n.cannotRun {
 		n.do(StopCopying{})
 	}
 	n.rememberProof()
@@ -122,7 +124,7 @@ func (n *Node) follow() {
 		b.opened = f.Now
 	}
 	n.reviewProof()
-	mustCopy := n.tooFarBehind()
+	mustCopy := n.tooFarBehind() || n.cannotRun
 	n.setAnswering(!mustCopy && f.Loaded && n.mayAnswer() && !n.isOvertaken())
 
 	// The last block has its moment to be published, unless the store is about to be copied over or must name new

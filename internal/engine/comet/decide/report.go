@@ -123,6 +123,16 @@ func (n *Node) Health() (validators, signing int, idle []string) {
 	return len(n.turns), n.signers, append([]string{n.cfg.Name}, idle...)
 }
 
+// Seated names one connected peer for each other validator that has one.
+func (n *Node) Seated() []string {
+	taken := map[int]bool{noTurn: true}
+	return n.names(func(p *peer) bool {
+		first := p.connected && !taken[p.turn]
+		taken[p.turn] = taken[p.turn] || first
+		return first
+	})
+}
+
 func (n *Node) names(test func(*peer) bool) (names []string) {
 	for i, p := range n.peers {
 		if test(p) {

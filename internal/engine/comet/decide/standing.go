@@ -273,7 +273,8 @@ func (s *standing) isPast(p *peer) bool {
 
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
 // its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
-// validators, or of the nodes, whose keys may all have changed since this node's last block.
+// validators, or of the nodes, whose keys may all have changed since this node's last block. As many spares may
+// lie as validators.
 func (s *standing) tooFarBehind() bool {
 	nodes, past, offered := 1, 0, false
 	for _, p := range s.peers {
@@ -290,7 +291,8 @@ func (s *standing) tooFarBehind() bool {
 		return false
 	}
 	size := len(s.turns)
-	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, nodes))
+	mayLie := quorum.Faulty(size) + min(quorum.Faulty(size), max(0, nodes-size))
+	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, nodes)) && past > mayLie
 	idle := !offered && (!s.cleared || s.lagging)
 	return trulyLeft || idle
 }

@@ -1,0 +1,43 @@
+package comet
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"slices"
+
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// reports reads those of one link, on its goroutine, so that a peer's signatures cost the driver nothing.
+type reports struct {
+	holder identity.PublicKey
+	// proofs are the last that were checked, and proven the addresses of the keys that they show the holder to have.
+	proofs, proven [][]byte
+}
+
+// read returns a report with the addresses of the keys that it proves, or nil if it is malformed.
+func (r *reports) read(body []byte) (_ *decide.Report, proven [][]byte) {
+	heard := new(decide.Report)
+	if json.Unmarshal(body, heard) != nil {
+		return nil, nil
+	}
+	if !slices.EqualFunc(heard.Proofs, r.proofs, slices.Equal) {
+		r.proofs, r.proven = heard.Proofs, nil
+		for _, proof := range heard.Proofs {
+			if len(proof) < ed25519.PublicKeySize {
+				continue
+			}
+			key := proof[:ed25519.PublicKeySize]
+			if identity.Possesses(r.holder, identity.PublicKey(key), [][]byte{proof}) {
+				r.proven = append(r.proven, []byte(bft.AddressOf(key)))
+			}
+		}
+	}
+	return heard, r.proven
+}
+
+// takesWord is true under the rules in which a peer's program may give no proofs of its keys.
+func (s *shared) takesWord() bool { return s.disk.store.rules < registry.PossessionRules }
