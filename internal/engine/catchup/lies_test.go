@@ -179,11 +179,10 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 	nodes[1].restart()
 	advance(40, nodes...)
 	advance(41, nodes[1])
+	nodes[0].catchUp(0)
 	var wrong error
-	if nodes[0].attempt(0) == nil {
-		if taken, _ := nodes[0].store.Block(41); string(taken.GetLogs()) == "other" {
-			wrong = errors.New("node 0 took the events that node 1 made up")
-		}
+	if taken, _ := nodes[0].store.Block(41); string(taken.GetLogs()) == "other" {
+		wrong = errors.New("node 0 took the events that node 1 made up")
 	}
 	openbug.Shows(t, "A last block of the first release is taken on one node's word", wrong)
 }
