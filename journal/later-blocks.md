@@ -36,7 +36,7 @@ With fewer at work it could take no call either. Nodes answer while they are sea
 
 The trace is the watermark's height, kept in the machine's memory (`/dev/shm`). Without it, a ledger of a two-ledger network could not restart after a crash
 while its peer was down, though it saves calls and answers reads then. An inode's number or change time would not do, since a file system's rollback keeps them.
-A trace past the watermark is no reason to refuse outright, since the blocks that it counts may be of a false history.
+A trace past the watermark is no reason to refuse outright, since the blocks that it counts may be of a false history. One that has not moved for a week is removed.
 
 A quorum's word also waits 1.5 s after a start, unless every validator has reported. Silent sources are asked for as long as the node runs.
 

@@ -3,7 +3,12 @@ package watermark
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/store/disktest"
 )
 
 func check(t *testing.T, errs ...error) {
@@ -41,4 +46,24 @@ func TestATraceTellsARestartFromAWatermarkThatWentBack(t *testing.T) {
 	f = start(own, Untraced)
 	check(t, f.BeginTrace(), f.Close(), os.Remove(trace))
 	check(t, start(own, Untraced).Close())
+}
+
+func TestAMarkThatWasNeverWrittenIsNotTraced(t *testing.T) {
+	var failure error
+	disk, trace := disktest.Before(vfs.NewMem(), func(string) error { return failure }), filepath.Join(t.TempDir(), "t")
+	f, err := Open(disk, "watermark", true)
+	check(t, err)
+	_, err = f.Trace(trace)
+	check(t, err, f.BeginTrace(), f.Advance(markAt(1)))
+	if failure = syscall.EIO; f.Advance(markAt(2)) == nil {
+		t.Fatal("the write did not fail")
+	}
+	failure = nil
+	check(t, f.Close())
+	f, err = Open(disk, "watermark", false)
+	check(t, err)
+	if got, err := f.Trace(trace); got != Unbroken {
+		t.Errorf("got %v, %v", got, err)
+	}
+	check(t, f.Close())
 }

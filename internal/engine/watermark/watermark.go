@@ -154,11 +154,12 @@ func (f *File) write(mark Mark, sync bool) error {
 		return fmt.Errorf("refusing to sign block %d: these keys have signed another block at height %d", mark.Height,
 			f.mark.Height)
 	}
-	if err := f.trace.raise(mark.Height); err != nil {
-		return err
-	}
 	slot := 1 - f.slot
 	_, err := f.file.WriteAt(mark.encode(), int64(slot*slotBytes))
+	// The trace follows the mark, or a crash between the two would pass for a disk that went back.
+	if err == nil {
+		err = f.trace.raise(mark.Height)
+	}
 	if err == nil && sync {
 		err = f.file.SyncData()
 	}

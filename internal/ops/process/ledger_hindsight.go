@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -81,16 +79,6 @@ func sourcesOf(p *process, past history.Config, siblings []ledger.Node) []hindsi
 		sources = append(sources, siblingSource(p.Ledger.Name, node, p.PrivateKey))
 	}
 	return sources
-}
-
-// traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
-func traceOf(p *process) string {
-	dir := fmt.Sprint("/dev/shm/ferry-", os.Geteuid())
-	_ = os.Mkdir(dir, 0o700) // It is usually there already.
-	if owner := ownerOf(os.Lstat(dir)); owner == nil || int(owner.Uid) != os.Geteuid() {
-		return ""
-	}
-	return filepath.Join(dir, fmt.Sprint(p.Key, "-", p.Ledger.GenesisUnixMS))
 }
 
 // askNode follows a peer's node to its present address and key, since the wait for it may be long.
