@@ -40,7 +40,7 @@ func (f *File) Trace(path string) (Continuity, error) {
 	if f.trace.height < f.mark.Height || f.trace.height == 0 {
 		// These keys have signed elsewhere since.
 		f.trace.height = 0
-		return Untraced, os.Remove(path)
+		return Untraced, os.RemoveAll(path)
 	}
 	if f.trace.height > f.mark.Height {
 		return WentBack, f.BeginTrace()

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// traceLife bounds what nodes that are gone leave behind. One that has made no block for so long only has to ask a peer.
+// traceLife bounds what nodes that are gone leave behind. A node that is idle for so long only has to ask a peer.
 const traceLife = 7 * 24 * time.Hour
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
