@@ -11,3 +11,4 @@ sound node out of reach. The same four could already feed a node false decisions
 
 It needs rules 3, for the proofs. A node that also missed a rotation still waits for a third node: two liars with no keys at all could otherwise
 invent a set. `TestThreeValidatorsOfFourGoOnWithoutTheirSpares` and `TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers` show it.
+`TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares` shows what remains, as an expected failure.

@@ -186,3 +186,19 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 	}
 	openbug.Shows(t, "A last block of the first release is taken on one node's word", wrong)
 }
+
+// The two peers are sound, and nothing that node 0 has tells them from two liars who hold its validators' keys.
+func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
+	c := newChain()
+	nodes := newLedger(t, c, 7)
+	for _, away := range nodes[3:] {
+		away.stop()
+	}
+	seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
+	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
+	nodes[0].restart()
+	advance(rotationHeight-1, nodes[:3]...)
+	advance(rotationHeight+1, nodes[1:3]...)
+	openbug.Shows(t, "A validator that missed a rotation needs over a third of all nodes",
+		nodes[0].attempt(rotationHeight+1))
+}
