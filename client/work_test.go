@@ -28,7 +28,8 @@ func TestNoHandlerRunsAfterOneHasFailedW2(t *testing.T) {
 				return w.commit(&ferryv1.VerdictsResponse{Decisions: []*ferryv1.Decision{{Index: 1}}})
 			},
 			"Vote": func() error {
-				return w.answer(&ferryv1.OffersResponse{Runs: []*ferryv1.Run{{Offers: []*ferryv1.Offer{{Index: 2}}}}})
+				_, _, err := w.vote(&ferryv1.Run{Offers: []*ferryv1.Offer{{Index: 2}}})
+				return err
 			},
 		}
 		for _, step := range []string{failing, "Vote", "Commit"} {

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // Worker serves the calls to a service whose contract is "worker". Vote, Commit and the votes' Release
@@ -29,6 +27,7 @@ type Worker struct {
 	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
+	// Pairs take turns, and a run is cut to what Vote has lately answered in a few seconds.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
@@ -63,13 +62,9 @@ func Unapplied(decisions []*ferryv1.Decision, next, stored *ferryv1.Cursor) ([]*
 	return decisions, next
 }
 
-const (
-	// maxVoteRequests bounds the requests that wait for finality. Each holds thousands of votes.
-	maxVoteRequests = 64
-	// maxIdleBlocks is how far the stored cursor may fall behind while no call is decided. It bounds
-	// what a restart reads again, without a commit for every empty block.
-	maxIdleBlocks = 256
-)
+// maxIdleBlocks is how far the stored cursor may fall behind while no call is decided. It bounds
+// what a restart reads again, without a commit for every empty block.
+const maxIdleBlocks = 256
 
 // Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Of several
 // copies, the votes of one count at a time. The others commit every decision too, and stand by.
@@ -80,6 +75,7 @@ func (c *Client) Work(ctx context.Context, worker Worker) error {
 	w := c.newWork(ctx, worker)
 	w.group.Go(func() error { return c.retry(w.ctx, w.followVerdicts) })
 	w.group.Go(func() error { return c.retry(w.ctx, w.followOffers) })
+	w.group.Go(w.sendVotes)
 	defer w.reserved.releaseAll()
 	return w.group.Wait()
 }
@@ -87,7 +83,7 @@ func (c *Client) Work(ctx context.Context, worker Worker) error {
 func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 	group, ctx := errgroup.WithContext(ctx)
 	return &work{
-		Worker: worker, client: c, ctx: ctx, group: group, voting: semaphore.NewWeighted(maxVoteRequests),
+		Worker: worker, client: c, ctx: ctx, group: group, ballots: make(chan *ferryv1.Ballot, maxUnsentBallots),
 		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]decision{}, reserved: reservations{},
 	}
 }
@@ -97,9 +93,9 @@ type work struct {
 	Worker
 	client *Client
 	// ctx outlives each stream, so that a failover interrupts neither a handler nor a vote.
-	ctx    context.Context
-	group  *errgroup.Group
-	voting *semaphore.Weighted
+	ctx     context.Context
+	group   *errgroup.Group
+	ballots chan *ferryv1.Ballot
 
 	// mu is held while a handler runs.
 	mu     sync.Mutex
@@ -159,49 +155,55 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		seen++
 	}
 	w.mu.Unlock()
-	return follow(ctx, a, &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}, service.Offers, w.answer)
+	// No offer outlives its stream. The next stream's runs give back what its votes reserved.
+	offers := newWaiting()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		req := &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}
+		return follow(ctx, a, req, service.Offers, func(res *ferryv1.OffersResponse) error {
+			offers.add(ctx, res.Runs)
+			return nil
+		})
+	})
+	var failure error
+	group.Go(func() error {
+		failure = w.answer(ctx, offers)
+		return failure
+	})
+	if err := group.Wait(); failure == nil {
+		return err
+	}
+	return halt{failure}
 }
 
-// answer votes on the runs, and sends the votes in requests of bounded size.
-func (w *work) answer(res *ferryv1.OffersResponse) error {
-	runs := res.Runs
-	req, size := &ferryv1.VoteRequest{}, 0
-	for _, run := range runs {
-		votes, err := w.vote(run)
-		if err != nil {
-			return err
-		}
-		var ballot *ferryv1.Ballot
-		for i, v := range votes {
-			if size >= maxRequestBytes {
-				if err := w.send(req); err != nil {
-					return err
-				}
-				req, size, ballot = &ferryv1.VoteRequest{}, 0, nil
+// answer votes on a stream's offers until ctx ends or a handler fails.
+func (w *work) answer(ctx context.Context, offers *waiting) error {
+	for ctx.Err() == nil {
+		run, height := offers.next(time.Now())
+		if run != nil {
+			votes, spent, err := w.vote(run)
+			if err != nil {
+				return err
 			}
-			if ballot == nil {
-				ballot = &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}
-				req.Ballots = append(req.Ballots, ballot)
-				size += proto.Size(ballot)
-			}
-			// One byte over the limit says as much as the whole, and fits a request.
-			result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
-			ballot.Votes = append(ballot.Votes,
-				&ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
-			size += len(result) + callOverheadBytes
+			offers.took(spent, len(votes))
+			w.cast(run, votes)
+			continue
 		}
-	}
-	if len(runs) > 0 {
-		// Later responses are read at this height or above, so they cannot trail these decisions.
+		w.hand(nil)
+		// Later runs are read at this height or above, so they cannot trail these decisions.
 		w.mu.Lock()
-		maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= runs[0].Height })
+		maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= height })
 		w.mu.Unlock()
+		select {
+		case <-offers.filled:
+		case <-ctx.Done():
+		}
 	}
-	return w.send(req)
+	return nil
 }
 
 // vote runs the handler on the offers that Commit has not seen decided, and leaves only those in run.
-func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
+func (w *work) vote(run *ferryv1.Run) (_ []Vote, spent time.Duration, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for run.Restart && w.cursor.GetHeight() <= run.Height {
@@ -213,11 +215,11 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 		}
 		w.mu.Lock()
 		if err := w.ctx.Err(); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	if w.failure != nil {
-		return nil, w.failure
+		return nil, 0, w.failure
 	}
 	pair := nameOf(run.Pair)
 	if run.Restart {
@@ -228,8 +230,9 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 		run.Offers = run.Offers[1:]
 	}
 	if len(run.Offers) == 0 && !run.Restart {
-		return nil, nil
+		return nil, 0, nil
 	}
+	began := time.Now()
 	votes, err := w.Vote(w.ctx, run)
 	if err == nil && len(votes) != len(run.Offers) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
@@ -245,21 +248,5 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 			w.reserved[pair] = append(w.reserved[pair], reservation{run.Offers[i].Index, v.Release})
 		}
 	}
-	return votes, err
-}
-
-// send submits votes in the background, until a finalized block has them. Repeating one is harmless.
-func (w *work) send(req *ferryv1.VoteRequest) error {
-	if len(req.Ballots) == 0 {
-		return nil
-	}
-	if err := w.voting.Acquire(w.ctx, 1); err != nil {
-		return err
-	}
-	w.group.Go(func() error {
-		defer w.voting.Release(1)
-		_, err := ask(w.ctx, w.client, req, service.Vote)
-		return err
-	})
-	return nil
+	return votes, time.Since(began), err
 }

@@ -239,3 +239,23 @@ func TestARestartedWorkerPromisesNothingTwiceW2(t *testing.T) {
 		t.Errorf("%d promises were made and %d released", promised.Load(), released.Load())
 	}
 }
+
+// The two pairs' offers come in one response, and the handler ends the second only once the first has been executed.
+func TestAVoteIsSentWhileTheHandlerIsAtWorkOnOtherPairs(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	calls := []client.Saved{order(n, port, 0, 1), order(n, port, 1, 1)}
+	var voted []client.Saved
+	serve(t, n, client.Worker{Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		for _, earlier := range voted {
+			if _, err := port.Await(ctx, "desk", earlier); err != nil {
+				return nil, err
+			}
+		}
+		voted = append(voted, calls[run.Pair.Lane])
+		return make([]client.Vote, len(run.Offers)), nil
+	}})
+	if a, b := executed(n, port, calls[0]), executed(n, port, calls[1]); !a || !b {
+		t.Errorf("the first call was executed: %t, and the second: %t", a, b)
+	}
+}

@@ -1,5 +1,6 @@
 """Sends each row of the table `declarations` to customs as a call, and writes its outcome back."""
 
+import json
 import time
 
 from psycopg.types.json import Jsonb
@@ -8,6 +9,12 @@ from ferry import RETRY_SECONDS, Database, Gateway, Message, Refusal, Unknown, a
 
 SERVICE = "echo"
 BATCH_CALLS = 500
+
+
+def storable(value: object) -> Jsonb:
+    """PostgreSQL takes no zero byte, and the destination chooses the result. So such a value is stored as its JSON text."""
+    text = json.dumps(value)
+    return Jsonb(text if "\\u0000" in text.replace("\\\\", "") else value)
 
 
 def send(gateway: Gateway, db: Database) -> None:
@@ -46,15 +53,17 @@ def settle_refusal(gateway: Gateway, key: str, failure: Message) -> str:
 
 def leave_new(db: Database, shipment: str, state: str, why: str | None = None) -> None:
     """The outcome may have come first, and then it stays."""
-    answer = Jsonb(why) if state != "saved" else None
+    answer = storable(why) if state != "saved" else None
     db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s AND state = 'new'", [state, answer, shipment])
 
 
 def hear(gateway: Gateway, db: Database) -> None:
     def record(outcome: Message) -> None:
+        if "\0" in outcome["key"]:
+            return  # It is another program's call, since no row can have this key.
         state = "cleared" if outcome["verdict"] == "VERDICT_EXECUTED" else "rolled back"
-        answer = outcome.get("json") or outcome.get("text") or outcome.get("reason")
-        db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s", [state, Jsonb(answer), outcome["key"]])
+        answer = next((outcome[form] for form in ("json", "text", "result", "reason") if form in outcome), None)
+        db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s", [state, storable(answer), outcome["key"]])
 
     apply_once(gateway, db, "Outcomes", {"services": [SERVICE], "encoding": "ENCODING_JSON"}, "outcomes", record)
 

@@ -1,6 +1,7 @@
 """What the caller and the worker share: a gateway's API over plain HTTPS, and a cursor kept in PostgreSQL."""
 
 import argparse
+import functools
 import http.client
 import json
 import os
@@ -117,6 +118,21 @@ def apply_once(gateway: Gateway, db: Database, method: str, request: Message, ev
                 db.execute("UPDATE cursors SET cursor = %s WHERE stream = %s", [Jsonb(response["cursor"]), name])
 
 
+def start(task: Callable[[], None]) -> threading.Thread:
+    """Runs a task that is meant to last in a thread of its own. The program exits if it ends."""
+
+    def guarded() -> None:
+        try:
+            task()
+        except Exception:
+            traceback.print_exc()
+        os._exit(1)
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
 def run(description: str | None, *tasks: Callable[[Gateway, Database], None]) -> None:
     """Runs the tasks side by side, each with its own connection, and exits when one fails."""
     parser = argparse.ArgumentParser(description=description)
@@ -127,14 +143,8 @@ def run(description: str | None, *tasks: Callable[[Gateway, Database], None]) ->
     args = parser.parse_args()
     gateway = Gateway(args.address, args.certificate, args.token)
 
-    def run_one(task: Callable[[Gateway, Database], None]) -> None:
-        try:
-            task(gateway, psycopg.connect(args.database, autocommit=True))
-        except Exception:
-            traceback.print_exc()
-        os._exit(1)
+    def with_database(task: Callable[[Gateway, Database], None]) -> None:
+        task(gateway, psycopg.connect(args.database, autocommit=True))
 
-    threads = [threading.Thread(target=run_one, args=[task], daemon=True) for task in tasks]
-    for thread in threads:
-        thread.start()
+    threads = [start(functools.partial(with_database, task)) for task in tasks]
     threads[0].join()

@@ -13,6 +13,9 @@ import (
 	"syscall"
 	"testing"
 
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -56,14 +59,17 @@ func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
 	return database
 }
 
-func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
+// harbour runs the two ledgers and a database with the schema. start runs a program until kill or the test's end.
+func harbour(t *testing.T) (
+	n *testnet.Net, psql func(args ...string) string, start func(script, ledger string) (kill func()),
+) {
 	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
 	if len(installed) == 0 || exec.Command(python, "-c", "import psycopg").Run() != nil {
 		t.Skip("install Debian's postgresql and python3-psycopg")
 	}
-	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
+	n = testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	database := startPostgres(t, n, installed[0])
-	psql := func(args ...string) string {
+	psql = func(args ...string) string {
 		output, err := exec.Command(filepath.Join(installed[0], "psql"),
 			append(args, "-XAt", "-v", "ON_ERROR_STOP=1", database)...).CombinedOutput()
 		if err != nil {
@@ -72,7 +78,7 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 		return strings.TrimSpace(string(output))
 	}
 	psql("-f", "schema.sql")
-	start := func(script, ledger string) (kill func()) {
+	start = func(script, ledger string) (kill func()) {
 		cmd := exec.Command(python, "-B", script, n.Gateways(ledger)[0].Address,
 			n.Layout.Certificate(ledger+".gateway0"), n.Layout.Token(ledger, netfile.AppToken), database)
 		cmd.Stderr = t.Output()
@@ -81,7 +87,11 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 		t.Cleanup(kill)
 		return kill
 	}
+	return n, psql, start
+}
 
+func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
+	n, psql, start := harbour(t)
 	killCaller, killWorker := start("caller.py", "port"), start("worker.py", "customs")
 	const wave = 1000
 	faults := []func(){
@@ -116,4 +126,46 @@ func TestEachShipmentIsClearedOnceThroughCrashes(t *testing.T) {
 			t.Errorf("%s rows, want %d, in %s", got, want, query)
 		}
 	}
+}
+
+func TestTheCallerOutlivesOutcomesThatPostgreSQLCannotHold(t *testing.T) {
+	n, psql, start := harbour(t)
+	psql("-c", "INSERT INTO declarations VALUES ('text', 1, 'saved'), ('json', 1, 'saved'), ('last', 1, 'saved')")
+	port := n.Client("port")
+	for _, call := range [][2]string{{"text", "a\x00"}, {"json", `{"a": "\u0000"}`}, {"\x00", ""}, {"last", "0"}} {
+		key, result := call[0], []byte(call[1])
+		_, err := port.Call(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: key, Payload: result})
+		n.Must(err)
+	}
+	start("caller.py", "port")
+	n.Until("the outcomes are written back", func() bool {
+		return psql("-c", "SELECT count(*) FROM declarations WHERE state = 'cleared'") == "3"
+	})
+	const want = `{"a": "\u0000"} 0 "a\u0000"`
+	if got := psql("-c", "SELECT string_agg(answer #>> '{}', ' ' ORDER BY shipment) FROM declarations"); got != want {
+		t.Errorf("the answers are %s, want %s", got, want)
+	}
+}
+
+// The ledger makes no block, so no request of votes is answered, and the gateway offers more only as votes reach it.
+func TestTheWorkerVotesOnWhileEarlierVotesWaitForTheirBlock(t *testing.T) {
+	const backlog = 200
+	n, _, start := harbour(t)
+	sender, customs := n.Client("port").NewSender(), n.Client("customs")
+	for range backlog {
+		_, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "customs/clearance"})
+		n.Must(err)
+	}
+	pair := func() *ferryv1.PairStatus {
+		pairs, err := customs.Pairs(n.Ctx, &ferryv1.Pair{From: "port/echo", To: "customs/clearance"})
+		n.Must(err)
+		return pairs[0]
+	}
+	n.Until("the calls have arrived", func() bool { return pair().Received == backlog })
+	_, err := n.Control("customs").Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
+	n.Must(err)
+	start("worker.py", "customs")
+	n.Until("the gateway holds a vote on each call", func() bool {
+		return n.Metric("customs.gateway0", "ferry_gateway_held_calls") >= backlog
+	})
 }

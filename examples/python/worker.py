@@ -1,6 +1,7 @@
 """Serves customs/clearance: clears shipments of up to 40 tonnes, and enters each in the table `cleared`."""
 
 from ferry import Database, Gateway, Message, apply_once, run
+from voting import vote_in_turns
 
 REQUEST = {"service": "clearance", "encoding": "ENCODING_JSON"}
 MAX_TONNES = 40
@@ -17,18 +18,7 @@ def judge(declaration: object) -> Message:
 
 
 def vote(gateway: Gateway, _: Database) -> None:
-    for response in gateway.follow("Offers", lambda: REQUEST):
-        ballots = [
-            {
-                "pair": offered["pair"],
-                "round": offered.get("round", 0),
-                "votes": [{"index": offer["index"], **judge(offer.get("json"))} for offer in offered["offers"]],
-            }
-            for offered in response.get("runs", [])
-            if "offers" in offered
-        ]
-        if ballots:
-            gateway.ask("Vote", {"ballots": ballots})
+    vote_in_turns(gateway, REQUEST, lambda offer: judge(offer.get("json")))
 
 
 def commit(gateway: Gateway, db: Database) -> None:

@@ -23,9 +23,8 @@ import (
 
 // access is the registry as of one finalized block. It is replaced whole.
 type access struct {
-	grants map[registry.Key]*grant
-	// contracts gives each registered service's contract.
-	contracts map[string]string
+	grants   map[registry.Key]*grant
+	services map[string]*registry.Service
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -48,9 +47,9 @@ type grant struct {
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
 func (g *gateway) replace(r *registry.Registry) {
-	next := &access{grants: map[registry.Key]*grant{}, contracts: map[string]string{}}
+	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
 	for _, service := range r.Services {
-		next.contracts[service.Name] = service.Contract
+		next.services[service.Name] = &service
 	}
 	for _, token := range r.Tokens {
 		t := next.grants[token.Hash]
@@ -113,22 +112,19 @@ func (t *grant) service(name string) (string, *ferryv1.Failure) {
 }
 
 // registered is grant.service for a request that would otherwise wait for ever on a mistyped name.
-func (g *gateway) registered(ctx context.Context, name string) (service, contract string, failure *ferryv1.Failure) {
-	service, failure = grantOf(ctx).service(name)
+func (g *gateway) registered(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
+	name, failure := grantOf(ctx).service(name)
+	if failure == nil && g.access.Load().services[name] == nil {
+		failure = g.catchUp(ctx)
+	}
 	if failure != nil {
-		return "", "", failure
+		return nil, failure
 	}
-	contract, ok := g.access.Load().contracts[service]
-	if !ok {
-		if failure := g.catchUp(ctx); failure != nil {
-			return "", "", failure
-		}
-		contract, ok = g.access.Load().contracts[service]
+	service := g.access.Load().services[name]
+	if service == nil {
+		return nil, cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, name)
 	}
-	if !ok {
-		return "", "", cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "ledger %s has no service %.80q", g.name, service)
-	}
-	return service, contract, nil
+	return service, nil
 }
 
 // Info implements the API.
@@ -137,7 +133,7 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 		return nil, cause.Error(failure)
 	}
 	t := grantOf(ctx)
-	services := slices.Sorted(maps.Keys(g.access.Load().contracts))
+	services := slices.Sorted(maps.Keys(g.access.Load().services))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
 	return &ferryv1.InfoResponse{
 		Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs(),

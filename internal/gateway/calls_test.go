@@ -216,12 +216,12 @@ func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
 		waiting.Go(func() { _, _ = port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true}) })
 	}
 	n.Until("the calls are saved", func() bool {
-		return metric(n, gateway, `ferry_gateway_operations_total{answer="done"}`) == count
+		return n.Metric(gateway, `ferry_gateway_operations_total{answer="done"}`) == count
 	})
 	for range 2 { // pooled buffers last one collection
-		telemetry(n, gateway, "/debug/pprof/heap?gc=1")
+		n.Telemetry(gateway, "/debug/pprof/heap?gc=1")
 	}
-	heap, open := metric(n, gateway, "go_memstats_heap_alloc_bytes"), metric(n, gateway, "ferry_gateway_open_requests")
+	heap, open := n.Metric(gateway, "go_memstats_heap_alloc_bytes"), n.Metric(gateway, "ferry_gateway_open_requests")
 	if heap > count*limit.PayloadBytes/2 || open != count {
 		t.Errorf("%.0f waiting requests keep %.0f MiB", open, heap/(1<<20))
 	}

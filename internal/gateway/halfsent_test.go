@@ -51,7 +51,7 @@ func TestHalfSentRequestsAreAnsweredAndClosed(t *testing.T) {
 			return string(body)
 		}
 	}
-	open := func() float64 { return metric(n, "port.gateway0", "ferry_gateway_open_requests") }
+	open := func() float64 { return n.Metric("port.gateway0", "ferry_gateway_open_requests") }
 	stalled := sendHalf(n.Token("port"))
 	n.Until("the request is open", func() bool { return open() == 1 })
 

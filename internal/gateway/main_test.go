@@ -3,10 +3,6 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -100,23 +96,6 @@ func wantFailure(
 		t.Fatalf("got detail %v (%v), want %v and %v", failure, err, cause, retry)
 	}
 	return failure
-}
-
-// telemetry returns a page of a process's telemetry.
-func telemetry(n *testnet.Net, process, path string) []byte {
-	res, err := http.Get("http://" + n.Process(process).Telemetry() + path)
-	n.Must(err)
-	defer res.Body.Close()
-	page, err := io.ReadAll(res.Body)
-	n.Must(err)
-	return page
-}
-
-func metric(n *testnet.Net, process, name string) float64 {
-	line := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindSubmatch(telemetry(n, process, "/metrics"))
-	value, err := strconv.ParseFloat(string(line[1]), 64)
-	n.Must(err)
-	return value
 }
 
 // drain returns the error that ends a stream.

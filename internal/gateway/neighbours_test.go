@@ -76,7 +76,7 @@ func TestAQuietServicePassesAFloodThatWaitsR9(t *testing.T) {
 	n.Must(err)
 	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: calls}))
 	n.Until("the gateway holds every call", func() bool {
-		return int(metric(n, "port.gateway0", "ferry_gateway_held_calls")) == len(calls)
+		return int(n.Metric("port.gateway0", "ferry_gateway_held_calls")) == len(calls)
 	})
 	_, err = control.Halt(n.Ctx, &simv1.HaltRequest{})
 	n.Must(err)

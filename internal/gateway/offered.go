@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A pair may have as many offers unanswered as its worker answered in the last one or two
-	// answerPeriods, and firstOffers more. So however deep a backlog is, other pairs wait behind a few
-	// seconds of it, and a quick worker doubles its pace with each answer.
+	// answerPeriods, and firstOffers more, if the stream's window has room. So however deep a backlog is,
+	// other pairs wait behind a few seconds of it, and a quick worker doubles its pace with each answer.
 	firstOffers  = 32
 	answerPeriod = 2 * time.Second
 	// maxRunOffers and maxRunPairs bound one read of a service's inboxes.
@@ -29,9 +29,11 @@ type offered struct {
 	decided, answered, sent, read, received uint64
 	// stale means that the round may be over, and queued that the pair waits for its turn to be read.
 	stale, queued bool
-	// recent counts the answers since recentSince, and half of those of each period before.
-	recent      uint64
-	recentSince time.Time
+	recent        tally
+	// counted is the unanswered offers that the stream's window knows of.
+	counted uint64
+	// firstSince is the block from which the first undecided call has been that.
+	firstSince uint64
 }
 
 // restart forgets the offers made so far.
@@ -39,33 +41,30 @@ func (o *offered) restart() {
 	o.restarted, o.answered, o.sent, o.read = false, o.decided, o.decided, o.decided
 }
 
-// answer notes that the worker has dealt with the offers up to an index.
-func (o *offered) answer(index uint64, now time.Time) {
-	o.age(now)
-	index = min(index, o.sent)
-	if index > o.answered {
-		o.recent, o.answered = o.recent+index-o.answered, index
-	}
+func (o *offered) unanswered() uint64 { return o.sent - o.answered }
+
+// answer notes that the worker has dealt with the offers up to an index, and returns how many those are.
+func (o *offered) answer(index uint64, now time.Time) uint64 {
+	count := max(min(index, o.sent), o.answered) - o.answered
+	o.recent.age(now, answerPeriod)
+	o.recent.count, o.answered = o.recent.count+count, o.answered+count
+	return count
 }
 
-// decide notes that the calls up to an index need no answer any more.
-func (o *offered) decide(index uint64) {
-	o.decided = max(o.decided, index)
+// decide notes that the calls up to an index need no answer any more, as of a block.
+func (o *offered) decide(index, height uint64) {
+	if index > o.decided {
+		o.decided, o.firstSince = index, height
+	}
 	o.answered, o.sent, o.read = max(o.answered, index), max(o.sent, index), max(o.read, index)
-}
-
-func (o *offered) age(now time.Time) {
-	if periods := now.Sub(o.recentSince) / answerPeriod; periods > 0 {
-		o.recent, o.recentSince = o.recent>>uint(periods), now
-	}
 }
 
 // room is how many more calls may be offered. An unpaced stream is bound only by maxUndecided.
 func (o *offered) room(maxUndecided uint64, paced bool) uint64 {
 	room := maxUndecided - min(maxUndecided, o.sent-o.decided)
 	if paced {
-		unanswered := firstOffers + o.recent
-		room = min(room, unanswered-min(unanswered, o.sent-o.answered))
+		most := firstOffers + o.recent.count
+		room = min(room, most-min(most, o.unanswered()))
 	}
 	return min(room, maxRunOffers)
 }

@@ -37,8 +37,9 @@ type offerStream struct {
 	runs []*ferryv1.Run
 	size int
 
-	mu    sync.Mutex
-	shift shift
+	mu     sync.Mutex
+	shift  shift
+	window window
 	// pairs has those with undecided calls, and turn those of them whose inbox is to be read.
 	pairs map[caller]*offered
 	turn  []*offered
@@ -62,8 +63,9 @@ func (g *gateway) Offers(
 		return err
 	}
 	s := &offerStream{
-		gateway: g, stream: stream, service: service, encoding: req.Encoding, wake: wake.NewSignal(),
+		gateway: g, stream: stream, service: service.Name, encoding: req.Encoding, wake: wake.NewSignal(),
 		height: req.MinHeight, pairs: map[caller]*offered{}, relist: true,
+		window: newWindow(service.StallLimit()),
 	}
 	defer g.offering.add(s)()
 	from := g.feed.height() + 1
@@ -89,25 +91,41 @@ func (g *gateway) Offers(
 	return group.Wait()
 }
 
-func (s *offerStream) pair(from caller) *offered {
+// pair returns what the stream knows of a pair that has undecided calls in a block.
+func (s *offerStream) pair(from caller, height uint64) *offered {
 	o := s.pairs[from]
 	if o == nil {
-		o = &offered{from: caller{strings.Clone(from.ledger), strings.Clone(from.service), from.lane}, stale: true}
-		s.pairs[o.from] = o
+		from = caller{strings.Clone(from.ledger), strings.Clone(from.service), from.lane}
+		o = &offered{from: from, stale: true, firstSince: height}
+		s.pairs[from] = o
 	}
 	return o
 }
 
-func (s *offerStream) room(o *offered) uint64 {
+// room is how many more of a pair's calls may be offered, beside some that are planned for other pairs.
+func (s *offerStream) room(o *offered, planned uint64) uint64 {
+	if s.shift.wary() {
+		return o.room(1, true)
+	}
 	// When a round ends, the votes made ahead of it still take their room in blocks. This many take about one.
-	return o.room(uint64(max(s.limits.Calls/8, maxRunOffers)), s.shift.paced())
+	room := o.room(uint64(max(s.limits.Calls/8, maxRunOffers)), s.shift.paced())
+	if s.shift.paced() {
+		room = min(room, s.window.room(len(s.pairs), o.unanswered(), planned))
+	}
+	return room
+}
+
+// count brings the window up to date with a pair.
+func (s *offerStream) count(o *offered) {
+	s.window.unanswered, o.counted = s.window.unanswered-o.counted+o.unanswered(), o.unanswered()
 }
 
 // review queues a pair that has something to offer, and forgets one that has no undecided call.
 func (s *offerStream) review(o *offered) {
+	s.count(o)
 	switch {
 	case o.queued:
-	case o.stale || o.read < o.received && s.room(o) > 0:
+	case o.stale || o.read < o.received && s.room(o, 0) > 0:
 		o.queued, s.turn = true, append(s.turn, o)
 	case o.decided >= o.received:
 		delete(s.pairs, o.from)
@@ -134,7 +152,7 @@ func (s *offerStream) note(block *ledgerv1.Block) error {
 			if verdict.Reason <= contract.Refused && o.answered < verdict.Index && verdict.Index <= o.sent {
 				s.shift.unseen = true
 			}
-			o.decide(verdict.Index)
+			o.decide(verdict.Index, block.Height)
 			s.review(o)
 		}
 	}
@@ -143,7 +161,7 @@ func (s *offerStream) note(block *ledgerv1.Block) error {
 			return fmt.Errorf("offers of block %d: %w", block.Height, err)
 		}
 		if offer.Pair.To == s.service {
-			o := s.pair(caller{offer.Peer, offer.Pair.From, offer.Pair.Lane})
+			o := s.pair(caller{offer.Peer, offer.Pair.From, offer.Pair.Lane}, block.Height)
 			s.unsure, o.received = true, max(o.received, offer.Last)
 			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
 			s.review(o)
@@ -158,7 +176,8 @@ func (s *offerStream) answered(ballot *ferryv1.Ballot) {
 	defer s.mu.Unlock()
 	o := s.pairs[callerOf(ballot.Pair)]
 	if o != nil && len(ballot.Votes) > 0 && ballot.Round == s.shift.Round(o.round) {
-		o.answer(ballot.Votes[len(ballot.Votes)-1].Index, time.Now())
+		now := time.Now()
+		s.window.answer(o.answer(ballot.Votes[len(ballot.Votes)-1].Index, now), now)
 		s.review(o)
 		if o.queued {
 			wake.Raise(s.wake)
@@ -216,7 +235,7 @@ func (s *offerStream) list(ctx context.Context) error {
 	s.height = res.Height
 	for _, status := range res.Pairs {
 		if !status.Source {
-			s.review(s.pair(callerOf(status.Pair)))
+			s.review(s.pair(callerOf(status.Pair), res.Height))
 		}
 	}
 	// The rest come into view as the worker clears these.
@@ -237,14 +256,22 @@ func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
 	}
 	s.unsure = false
 	req, now := &ledgerv1.InboxRequest{Service: s.service}, time.Now()
+	s.window.answers.age(now, s.window.period)
+	planned := uint64(0)
 	for _, o := range reading {
-		o.age(now)
+		o.recent.age(now, answerPeriod)
+		room := s.room(o, planned)
+		if o.stale {
+			planned += room
+		} else {
+			planned += min(room, o.received-min(o.read, o.received))
+		}
 		o.stale = false
 		req.Pairs = append(req.Pairs, &ledgerv1.InboxRead{
 			Pair: &ferryv1.Pair{
 				From: o.from.ledger + "/" + o.from.service, To: s.name + "/" + s.service, Lane: uint32(o.from.lane),
 			},
-			Round: o.round, After: o.read, Limit: uint32(s.room(o)),
+			Round: o.round, After: o.read, Limit: uint32(room),
 		})
 	}
 	return req, reading
@@ -266,14 +293,17 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 	s.turn = s.turn[len(res.Inboxes):]
 	for i, inbox := range res.Inboxes {
 		o, status := reading[i], inbox.Pair
-		o.decide(status.Inbound)
+		o.decide(status.Inbound, res.Height)
 		o.queued, o.height, o.received = false, res.Height, max(o.received, status.Received)
 		if status.Round != o.round {
 			o.round = status.Round
 			o.restart()
 		}
-		// Votes that cannot decide anything yet are no reason to take the baton from another copy.
-		if status.AwaitsAck && !s.shift.held {
+		// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
+		// that the other has not had the time to answer.
+		early := s.shift.wary() && res.Height < o.firstSince+voteBlocks(s.limits)
+		if status.AwaitsAck && !s.shift.held || early {
+			s.count(o)
 			o.queued, s.blocked = true, append(s.blocked, o)
 			continue
 		}

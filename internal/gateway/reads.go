@@ -115,7 +115,7 @@ func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv
 
 // Query implements the API.
 func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv1.QueryResponse, error) {
-	service, _, failure := g.registered(ctx, req.Service)
+	service, failure := g.registered(ctx, req.Service)
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
@@ -127,7 +127,8 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 		return nil, cause.InvalidError("%d bytes is over the limit of %d for a query",
 			len(input), limit.PayloadBytes)
 	}
-	answer, failure := read(ctx, g, 0, g.query, &ledgerv1.QueryRequest{Service: service, Inputs: [][]byte{input}})
+	answer, failure := read(ctx, g, 0, g.query,
+		&ledgerv1.QueryRequest{Service: service.Name, Inputs: [][]byte{input}})
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}

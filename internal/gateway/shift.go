@@ -5,6 +5,10 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
+// One loss is usual after a restart, while the last life's votes are still landing. More mean that another
+// copy is at work, and so does losing a baton that was held.
+const waryLosses = 2
+
 // shift is an offer stream's bid for its service's baton (W2).
 type shift struct {
 	txn.Shift
@@ -24,13 +28,15 @@ type shift struct {
 // paced is false for a holder whose calls are decided by votes that this gateway has not seen.
 func (s *shift) paced() bool { return !s.unseen || !s.held }
 
-func (s *shift) standingBy() bool { return !s.begun && s.losses > 1 }
+// wary says that another copy has been at work. The stream then offers only each pair's first call, once that has
+// waited. A copy that is alive answers it sooner, however slow the call is, and so keeps the baton.
+func (s *shift) wary() bool { return s.losses >= waryLosses }
+
+func (s *shift) standingBy() bool { return !s.begun && s.wary() }
 
 // follow takes the baton as it stood at a height. It returns false if that ends the offers made so far, or
 // if none may be made yet.
-//
-// One loss is usual after a restart, while the last life's votes are still landing. More mean that another
-// copy is at work. The stream then leaves it the blocks until the baton has been quiet for a while.
+// A wary stream leaves the blocks to the other copy until the baton has been quiet for a while.
 func (s *shift) follow(baton txn.Baton, height uint64, name uint32, maxQuietBlocks uint64) bool {
 	if baton.Version != s.version {
 		s.version, s.quietSince = baton.Version, height
@@ -42,9 +48,14 @@ func (s *shift) follow(baton txn.Baton, height uint64, name uint32, maxQuietBloc
 		return true
 	}
 	if s.used {
-		*s = shift{losses: s.losses + 1, version: s.version, quietSince: s.quietSince}
+		losses := s.losses + 1
+		if s.held {
+			losses = waryLosses
+		}
+		*s = shift{losses: losses, version: s.version, quietSince: s.quietSince}
 		return false
 	}
+	s.begun = false
 	if s.standingBy() && height < s.quietSince+min(s.losses-1, maxQuietBlocks) {
 		return false
 	}

@@ -144,11 +144,11 @@ func (g *gateway) Outcomes(
 	wanted := t.covers
 	if len(req.Services) > 0 {
 		for _, name := range req.Services {
-			service, _, failure := g.registered(ctx, name)
+			service, failure := g.registered(ctx, name)
 			if failure != nil {
 				return cause.Error(failure)
 			}
-			services[service] = true
+			services[service.Name] = true
 		}
 		wanted = func(service string) bool { return services[service] }
 	}
@@ -195,10 +195,11 @@ func (g *gateway) Outcomes(
 func (g *gateway) Verdicts(
 	ctx context.Context, req *ferryv1.VerdictsRequest, stream ferryv1connect.GatewayServiceVerdictsServerStream,
 ) error {
-	service, failure := g.worker(ctx, req.Service)
+	worker, failure := g.worker(ctx, req.Service)
 	if failure != nil {
 		return cause.Error(failure)
 	}
+	service := worker.Name
 	var items slab[struct {
 		decision ferryv1.Decision
 		pair     ferryv1.Pair

@@ -11,16 +11,17 @@ import (
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const workerContract = "worker"
 
 // worker is registered for a service that a worker serves.
-func (g *gateway) worker(ctx context.Context, name string) (string, *ferryv1.Failure) {
-	service, contract, failure := g.registered(ctx, name)
-	if failure == nil && contract != workerContract {
-		failure = cause.Invalid("service %s runs contract %q, not %q", service, contract, workerContract)
+func (g *gateway) worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
+	service, failure := g.registered(ctx, name)
+	if failure == nil && service.Contract != workerContract {
+		failure = cause.Invalid("service %s runs contract %q, not %q", service.Name, service.Contract, workerContract)
 	}
 	return service, failure
 }
@@ -83,7 +84,7 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 		entries = slices.Grow(entries, len(ballot.Votes))
 		for _, vote := range ballot.Votes {
 			e := submit.Entry{Op: txn.Op{
-				Kind: txn.Vote, Service: service, Peer: addressOf(ballot.Pair.GetFrom()),
+				Kind: txn.Vote, Service: service.Name, Peer: addressOf(ballot.Pair.GetFrom()),
 				Index: vote.Index, Round: ballot.Round, Accept: !vote.Refuse,
 			}}
 			e.Op.Body, e.Failure = bodyOf(vote.Result, vote.Text, vote.Json)
@@ -94,7 +95,7 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 			}
 			entries = append(entries, e)
 		}
-		g.offering.answered(service, ballot)
+		g.offering.answered(service.Name, ballot)
 	}
 	res := &ferryv1.VoteResponse{}
 	// Votes that found no room follow those that did. A worker can only send the whole request again, and

@@ -4,8 +4,9 @@ import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { fromJson, toJson } from "@bufbuild/protobuf";
 import { type Value, ValueSchema } from "@bufbuild/protobuf/wkt";
 import { connect, persist } from "./gateway.js";
-import { Encoding, type Offer, type Run } from "./gen/ferry/v1/gateway_pb.js";
+import { Encoding, type Offer } from "./gen/ferry/v1/gateway_pb.js";
 import { type Pair, Verdict } from "./gen/ferry/v1/status_pb.js";
+import { nameOf, type Turn, voteInTurns } from "./voting.js";
 
 if (process.argv.length !== 6) {
   console.error("usage: worker.js ADDRESS CERTIFICATE TOKEN STATE");
@@ -16,7 +17,6 @@ const gateway = connect(address, certificate, token);
 const service = "clearance";
 const maxTonnes = 30;
 const quotaTonnes = 1000;
-const maxVoteRequests = 64;
 
 // The books hold what is final, and the cursor that it goes up to.
 const books = { height: "0", position: 0, mark: "", tonnes: 0, cleared: [] as string[] };
@@ -34,7 +34,7 @@ const callers = new Map<string, Caller>();
 let reservedTonnes = 0;
 
 function callerOf(pair?: Pair): Caller {
-  const name = `${pair?.from} ${pair?.lane}`;
+  const name = nameOf(pair);
   if (!callers.has(name)) callers.set(name, { reserved: new Map(), decided: 0n });
   return callers.get(name)!;
 }
@@ -63,30 +63,17 @@ function vote(caller: Caller, { index, json }: Offer) {
   return { index, json: fromJson(ValueSchema, { cleared: declared.shipment }) };
 }
 
-async function ballot({ pair, round, restart, height, offers }: Run) {
+async function answer({ pair, restart, height, offer }: Turn) {
   const caller = callerOf(pair);
   if (restart) {
     while (BigInt(books.height) <= height) await once(progress, "moved");
     for (const index of caller.reserved.keys()) release(caller, index);
   }
-  const undecided = offers.filter(({ index }) => index > caller.decided);
-  return { pair, round, votes: undecided.map((offer) => vote(caller, offer)) };
+  return offer.index > caller.decided ? vote(caller, offer) : undefined;
 }
 
-// Votes are pipelined: the next offers are answered while earlier votes wait for their block.
-const voting = new Set<Promise<unknown>>();
-
-async function answerOffers() {
-  // No call that the books hold as decided may be offered.
-  for await (const { runs } of gateway.offers({ service, encoding: Encoding.JSON, minHeight: lastHeight() })) {
-    if (runs.length === 0) continue;
-    const ballots: Awaited<ReturnType<typeof ballot>>[] = [];
-    for (const run of runs) ballots.push(await ballot(run));
-    const request: Promise<unknown> = persist(() => gateway.vote({ ballots })).then(() => voting.delete(request));
-    voting.add(request);
-    if (voting.size >= maxVoteRequests) await Promise.race(voting);
-  }
-}
+// No call that the books hold as decided may be offered.
+const answerOffers = () => voteInTurns(gateway, { service, encoding: Encoding.JSON, minHeight: lastHeight() }, answer);
 
 // The last block that the books hold anything of.
 function lastHeight(): bigint {

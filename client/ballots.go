@@ -1,0 +1,87 @@
+package client
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/limit"
+)
+
+const (
+	// maxVoteRequests bounds the requests that wait for finality. Each holds thousands of votes.
+	maxVoteRequests = 64
+	// maxUnsentBallots is how far the handler may run ahead of those.
+	maxUnsentBallots = 64
+	// voteLinger is how long a vote waits for others to share its request, while the worker is busy.
+	voteLinger = 50 * time.Millisecond
+)
+
+// cast hands the votes on a run to sendVotes, as ballots of bounded size.
+func (w *work) cast(run *ferryv1.Run, votes []Vote) {
+	ballot, size := &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}, 0
+	for i, v := range votes {
+		// One byte over the limit says as much as the whole, and fits a request.
+		result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
+		ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
+		size += len(result) + callOverheadBytes
+		if size >= maxRequestBytes || i == len(votes)-1 {
+			w.hand(ballot)
+			ballot, size = &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}, 0
+		}
+	}
+}
+
+// hand passes a ballot to sendVotes, or nil to say that no more are about to come.
+func (w *work) hand(ballot *ferryv1.Ballot) {
+	select {
+	case w.ballots <- ballot:
+	case <-w.ctx.Done():
+	}
+}
+
+// sendVotes submits each vote until a finalized block has it. Repeating one is harmless.
+func (w *work) sendVotes() error {
+	voting := semaphore.NewWeighted(maxVoteRequests)
+	for {
+		if err := voting.Acquire(w.ctx, 1); err != nil {
+			return nil // Whatever ended the work says why.
+		}
+		req := w.gather()
+		if req == nil {
+			return nil
+		}
+		w.group.Go(func() error {
+			defer voting.Release(1)
+			_, err := ask(w.ctx, w.client, req, service.Vote)
+			return err
+		})
+	}
+}
+
+// gather returns the next request, or nil once the work has ended.
+func (w *work) gather() *ferryv1.VoteRequest {
+	req := &ferryv1.VoteRequest{}
+	var due <-chan time.Time
+	for size := 0; size < maxRequestBytes; {
+		select {
+		case <-w.ctx.Done():
+			return nil
+		case <-due:
+			return req
+		case ballot := <-w.ballots:
+			if ballot != nil {
+				req.Ballots = append(req.Ballots, ballot)
+				size += proto.Size(ballot) + len(ballot.Votes)*callOverheadBytes
+			} else if size > 0 && len(w.ballots) == 0 {
+				return req
+			}
+			if due == nil && size > 0 {
+				due = time.After(voteLinger)
+			}
+		}
+	}
+	return req
+}

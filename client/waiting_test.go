@@ -1,0 +1,80 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+func runOf(from string, lane uint32, round uint64, count int) *ferryv1.Run {
+	run := &ferryv1.Run{Pair: &ferryv1.Pair{From: from, Lane: lane}, Round: round, Restart: true}
+	for i := range count {
+		run.Offers = append(run.Offers, &ferryv1.Offer{Index: uint64(i + 1)})
+	}
+	return run
+}
+
+// workOff plays a handler that takes so long for each offer, and tells visit when it has answered each run.
+func workOff(q *waiting, perOffer time.Duration, visit func(run *ferryv1.Run, elapsed time.Duration)) {
+	began, elapsed := time.Now(), time.Duration(0)
+	for run, _ := q.next(began); run != nil; run, _ = q.next(began.Add(elapsed)) {
+		spent := perOffer * time.Duration(len(run.Offers))
+		q.took(spent, len(run.Offers))
+		elapsed += spent
+		visit(run, elapsed)
+	}
+}
+
+func TestASlowHandlerComesBackToEachPairWithinTheStallLimit(t *testing.T) {
+	const lanes, depth = 8, 32
+	q := newWaiting()
+	for lane := range uint32(lanes) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+	}
+	var answered [lanes]uint64
+	var last [lanes]time.Duration
+	workOff(q, time.Second, func(run *ferryv1.Run, elapsed time.Duration) {
+		lane := run.Pair.Lane
+		if elapsed-last[lane] > 20*time.Second || run.Offers[0].Index != answered[lane]+1 ||
+			run.Restart != (answered[lane] == 0) {
+			t.Fatalf("lane %d had %d answers at %v, and at %v has %v", lane, answered[lane], last[lane], elapsed, run)
+		}
+		last[lane], answered[lane] = elapsed, answered[lane]+uint64(len(run.Offers))
+	})
+	if slices.Min(answered[:]) != depth {
+		t.Errorf("the lanes have %v answers", answered)
+	}
+}
+
+func TestACallerOfOneLaneDoesNotWaitForEachLaneOfAnother(t *testing.T) {
+	q := newWaiting()
+	for lane := range uint32(256) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/busy", lane, 1, 1)})
+	}
+	q.add(t.Context(), []*ferryv1.Run{runOf("bank/quiet", 0, 1, 1)})
+	var waited time.Duration
+	workOff(q, 200*time.Millisecond, func(run *ferryv1.Run, elapsed time.Duration) {
+		if run.Pair.From == "bank/quiet" {
+			waited = elapsed
+		}
+	})
+	if waited == 0 || waited > time.Second {
+		t.Errorf("the quiet caller was answered after %v", waited)
+	}
+}
+
+func TestOffersOfARoundThatIsOverAreDroppedW3(t *testing.T) {
+	q := newWaiting()
+	q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, 32), runOf("port/a", 0, 2, 3)})
+	answered := 0
+	workOff(q, time.Millisecond, func(run *ferryv1.Run, _ time.Duration) {
+		if answered += len(run.Offers); run.Round != 2 {
+			t.Errorf("the handler got %v", run)
+		}
+	})
+	if answered != 3 || q.bytes != 0 {
+		t.Errorf("%d offers were answered, and %d bytes are still held", answered, q.bytes)
+	}
+}
