@@ -45,7 +45,7 @@ func eachSize(b *testing.B, run func(*bed)) {
 
 // measure times run, and reports the rate and what it cost one gateway.
 func (d *bed) measure(gateway string, run func()) {
-	cpu := func() float64 { return metric(d.Net, gateway, "process_cpu_seconds_total") }
+	cpu := func() float64 { return d.Metric(gateway, "process_cpu_seconds_total") }
 	before := cpu()
 	d.b.ResetTimer()
 	run()
