@@ -45,13 +45,10 @@ func (w *work) hand(ballot *ferryv1.Ballot) {
 // sendVotes submits each vote until a finalized block has it. Repeating one is harmless.
 func (w *work) sendVotes() error {
 	voting := semaphore.NewWeighted(maxVoteRequests)
-	for {
-		if err := voting.Acquire(w.ctx, 1); err != nil {
-			return nil // Whatever ended the work says why.
-		}
+	for voting.Acquire(w.ctx, 1) == nil {
 		req := w.gather()
 		if req == nil {
-			return nil
+			break
 		}
 		w.group.Go(func() error {
 			defer voting.Release(1)
@@ -59,6 +56,7 @@ func (w *work) sendVotes() error {
 			return err
 		})
 	}
+	return nil // Whatever ended the work says why.
 }
 
 // gather returns the next request, or nil once the work has ended.
