@@ -21,16 +21,27 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// lastRelease is the commit whose networks must upgrade while they run.
-const lastRelease = "7ef977a92d4b4e1dbc50234ec592dce9f3891460"
+// A release is a commit whose networks must upgrade while they run, and the rules that they have.
+type release struct {
+	commit string
+	rules  int
+}
 
 // Port and bank run on CometBFT, and carrier is simulated.
 var members = []string{"port", "bank", "carrier"}
 
+func TestTheSecondReleaseUpgradesUnderLoad(t *testing.T) {
+	upgradeUnderLoad(t, release{"7ef977a92d4b4e1dbc50234ec592dce9f3891460", 2})
+}
+
+func TestTheThirdReleaseUpgradesUnderLoad(t *testing.T) {
+	upgradeUnderLoad(t, release{"f61d5370c8f66113e5779cbcfd3181d82a78082b", 3})
+}
+
 // The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.
-func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
+func upgradeUnderLoad(t *testing.T, from release) {
 	t.Parallel()
-	n := foundOnLastRelease(t)
+	n := foundOn(t, from)
 	load := n.startLoad()
 	load.leaveCallsOpen()
 	load.exportProofs(n.old)
@@ -84,19 +95,20 @@ func TestTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 	n.checkLogs()
 }
 
-// upgrading is a running network. Its operator has this build, and old is the same operator with the last release.
+// upgrading is a running network. Its operator has this build, and old is the same operator with the release.
 type upgrading struct {
 	*testnet.Operator
 	old     *testnet.Operator
+	from    release
 	ctx     context.Context
 	clients map[string]*client.Client
 }
 
-// buildLastRelease compiles the release from the repository's history, with the contracts that this test has.
-func buildLastRelease(t *testing.T) string {
+// build compiles the release from the repository's history, with the contracts that this test has.
+func (r release) build(t *testing.T) string {
 	dir := t.TempDir()
 	for _, command := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), lastRelease},
+		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), r.commit},
 		{"tar", "--extract", "--directory", dir, "--file", filepath.Join(dir, "source.tar")},
 		{"go", "-C", dir, "build", "-o", "ferry", "./examples/trade/ferry-trade"},
 	} {
@@ -107,11 +119,11 @@ func buildLastRelease(t *testing.T) string {
 	return filepath.Join(dir, "ferry")
 }
 
-func foundOnLastRelease(t *testing.T) *upgrading {
-	released := buildLastRelease(t)
+func foundOn(t *testing.T, from release) *upgrading {
+	released := from.build(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	t.Cleanup(cancel)
-	n := &upgrading{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n := &upgrading{Operator: testnet.New(t), from: from, ctx: ctx, clients: map[string]*client.Client{}}
 	n.old = &testnet.Operator{TB: t, Layout: n.Layout, Binary: released}
 	t.Cleanup(n.LogOnFailure)
 
@@ -227,7 +239,7 @@ func isReady(ctx context.Context, p *launch.Process) bool {
 
 func (n *upgrading) raiseRules(member string) {
 	n.Helper()
-	n.Expect("admin show "+member, 0, "in force rules 2")
+	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", n.from.rules))
 	n.Expect("admin upgrade "+member, 0)
 	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
 }
