@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,9 +12,9 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-// These are the first versions of the rules under which a block has parts, and under which every node leaves a round
-// that another has passed.
-const partsRules, skippingRules = 3, 3
+// These are the first versions of the rules under which a block has parts, and under which every release
+// skips round 0 after a start, so that its signatures need no sync.
+const partsRules, lazyRules = 3, 3
 
 // ballot is the blocks that are offered for the height after the last decided one, and the work on them.
 type ballot struct {
@@ -63,13 +64,22 @@ func (n *node) newBallot(stamp time.Time) {
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
 	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
-	n.disk.lastSigned.Lazy.Store(b.rules >= skippingRules)
+	n.disk.lastSigned.Lazy.Store(b.rules >= lazyRules)
 	// The successor of a crowded block must be shared out all at once (R9).
 	crowded, ledgerNow := int(b.last.GetSteps()) > aheadSteps(n.cfg.BlockSteps), n.clock.now()
 	n.core.Begin(time.Now(), ledgerNow, decide.Ballot{
 		Height: b.height, Root: n.chain.epoch.Root, Turns: n.chain.epoch.Turns, LastStamp: stamp,
-		BeginsEpoch: b.beginsEpoch, Skipping: b.rules >= skippingRules, Parts: b.rules >= partsRules && !crowded,
+		BeginsEpoch: b.beginsEpoch, Parts: b.rules >= partsRules && !crowded,
 	})
+}
+
+// fatal returns what the program lacks for the ballot, unless that is only versions which it has outgrown. The ledger
+// has then most likely gone on without them, and the node can copy what it cannot run.
+func (b *ballot) fatal() error {
+	if errors.Is(b.unrunnable, errOutgrown) && len(b.cfg.Nodes) > 1 {
+		return nil
+	}
+	return b.unrunnable
 }
 
 // close ends the ballot's jobs. It returns the block that was executed ahead if that has this manifest.
@@ -166,6 +176,10 @@ func (n *node) commit() (done bool, err error) {
 	if !b.opened || d == nil {
 		return false, nil
 	}
+	if b.unrunnable != nil {
+		n.core.CannotRun()
+		return false, nil
+	}
 	c := b.gather(d.manifest, b.decidedBy, nil)
 	if c == nil {
 		return false, nil
@@ -180,6 +194,8 @@ func (n *node) commit() (done bool, err error) {
 	if err := n.disk.recent.decide(d); err != nil {
 		return false, err
 	}
+	n.watchdog.executing.Store(true)
+	defer n.watchdog.executing.Store(false)
 	block := b.close(d.id)
 	if block == nil {
 		if block, err = n.chain.executor.execute(n.disk.store.Begin(), b.last, c); err != nil {

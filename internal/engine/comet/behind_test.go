@@ -33,7 +33,7 @@ func (c *cluster) awaitReason(node int, words string) {
 }
 
 func showing(attestation []byte) []hindsight.Source {
-	return []hindsight.Source{{Name: "the archive", Ask: func(context.Context, uint64) ([][]byte, error) {
+	return []hindsight.Source{{Name: "the archive", Ask: func(context.Context, hindsight.Tip) ([][]byte, error) {
 		return [][]byte{attestation}, nil
 	}}}
 }
@@ -160,7 +160,7 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	s.stop(2)
 	s.twins = true // nothing tells them not to sign those heights again
 	var reachable atomic.Bool
-	sources, idle = []hindsight.Source{{Name: "a peer", Ask: func(context.Context, uint64) ([][]byte, error) {
+	sources, idle = []hindsight.Source{{Name: "a peer", Ask: func(context.Context, hindsight.Tip) ([][]byte, error) {
 		if !reachable.Load() {
 			return nil, os.ErrDeadlineExceeded
 		}
@@ -171,4 +171,18 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	reachable.Store(true)
 	s.until("node 0 stops answering", func() bool { return !s.answers(0) })
 	s.awaitReason(0, fmt.Sprint("holds an attestation of block ", saved.GetHeight()))
+}
+
+func TestNodesThatWereShownALaterBlockStillWaitAfterARestart(t *testing.T) {
+	var sources []hindsight.Source
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = sources })
+	saved := s.goBack()
+	s.stop(2)
+	for _, sources = range [][]hindsight.Source{showing(saved.GetAttestation()), nil} {
+		s.start(0, 1, 3)
+		for _, node := range []int{0, 1, 3} {
+			s.awaitReason(node, fmt.Sprint(" holds an attestation of block ", saved.GetHeight()))
+		}
+		s.stop(0, 1, 3)
+	}
 }

@@ -14,10 +14,18 @@ func (n *node) perform(effect any) error {
 	switch e := effect.(type) {
 	case decide.Search:
 		n.search()
+	case decide.Remember:
+		return n.hindsight.Keep(e.Source, e.Attestation)
 	case decide.Admit:
 		n.forwarder.setOpen(e.On)
 	case decide.Serve:
+		if e.On && b.unrunnable != nil {
+			return b.unrunnable // The node is level, so the ledger still needs those versions.
+		}
 		n.serve(e)
+		if e.On {
+			return n.disk.watermark.BeginTrace()
+		}
 	case decide.Store:
 		return n.disk.flush()
 	case decide.Copy:

@@ -15,8 +15,6 @@ type Ballot struct {
 	LastStamp time.Time
 	// BeginsEpoch says that these validators have decided no block yet.
 	BeginsEpoch bool
-	// Skipping says that under the ledger's rules every peer follows this node out of a round that it passes.
-	Skipping bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
 }
@@ -76,8 +74,11 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		n.nextSlot = n.cfg.plan(n.nextSlot, next.LastStamp, ledgerNow)
 		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
 	}
-	n.ballot, n.skipping = b, next.Skipping
+	n.ballot, n.cannotRun = b, false
 }
+
+// CannotRun says that the ballot is decided, and that its block must be copied, since this program cannot run it.
+func (n *Node) CannotRun() { n.cannotRun = true }
 
 // Seat gives the last attested block, the node's validator keys, and the one with which it signs the ballot, if any.
 // If that block is from rules 1, every peer must report before the node goes on.

@@ -49,12 +49,17 @@ type Node struct {
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
 	ballot  *ballot
 	machine *machine
+	// cannotRun says that the last ballot was decided, and that this program cannot run its block.
+	cannotRun bool
 
 	signing, admitting, answering bool
-	searchedAt, provenAt          time.Time
-	proof                         Proof
-	asked                         request
-	told                          told
+	startedAt, provenAt           time.Time
+	// unanswered says why the search goes on, and remembered that the proof is on the disk.
+	unanswered string
+	remembered bool
+	proof      Proof
+	asked      request
+	told       told
 
 	// The rest is of the last call of Next.
 	facts    Facts
@@ -81,9 +86,10 @@ func (n *Node) Next(facts Facts) []any {
 	n.lookAround()
 	if n.ballot != nil {
 		n.follow()
-	} else if n.canFollow() {
+	} else if n.canFollow() && !n.cannotRun {
 		n.do(StopCopying{})
 	}
+	n.rememberProof()
 	n.explain()
 	n.report()
 	return n.effects
@@ -118,7 +124,7 @@ func (n *Node) follow() {
 		b.opened = f.Now
 	}
 	n.reviewProof()
-	mustCopy := n.tooFarBehind()
+	mustCopy := n.tooFarBehind() || n.cannotRun
 	n.setAnswering(!mustCopy && f.Loaded && n.mayAnswer() && !n.isOvertaken())
 
 	// The last block has its moment to be published, unless the store is about to be copied over or must name new

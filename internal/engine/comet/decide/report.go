@@ -104,6 +104,8 @@ func (n *Node) obstacle() string {
 	case n.marked > stored:
 		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.marked,
 			stored) + remedy
+	case n.isSearching() && n.unanswered != "":
+		return n.unanswered
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")
@@ -119,6 +121,16 @@ func (n *Node) Health() (validators, signing int, idle []string) {
 		return len(n.turns), n.signers + 1, idle
 	}
 	return len(n.turns), n.signers, append([]string{n.cfg.Name}, idle...)
+}
+
+// Seated names one connected peer for each other validator that has one.
+func (n *Node) Seated() []string {
+	taken := map[int]bool{noTurn: true}
+	return n.names(func(p *peer) bool {
+		first := p.connected && !taken[p.turn]
+		taken[p.turn] = taken[p.turn] || first
+		return first
+	})
 }
 
 func (n *Node) names(test func(*peer) bool) (names []string) {

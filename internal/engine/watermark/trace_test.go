@@ -1,0 +1,69 @@
+package watermark
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/store/disktest"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestATraceTellsARestartFromAWatermarkThatWentBack(t *testing.T) {
+	old, own, moved := written(t, 3), written(t, 3), written(t, 9)
+	trace := filepath.Join(t.TempDir(), "trace")
+	start := func(path string, want Continuity) *File {
+		t.Helper()
+		f := mustOpen(t, path)
+		if got, err := f.Trace(trace); got != want || err != nil {
+			t.Fatalf("at block %d: %v, %v; want %v", f.Mark().Height, got, err, want)
+		}
+		return f
+	}
+	// A node that marks a block before it knows that it is up to date leaves no trace.
+	f := start(own, Untraced)
+	check(t, f.Advance(markAt(4)), f.Close())
+	f = start(own, Untraced)
+	check(t, f.BeginTrace(), f.Advance(markAt(5)), f.Close())
+	f = start(own, Unbroken)
+	check(t, f.Stage(markAt(6)), f.Close())
+	f = start(old, WentBack)
+	check(t, f.Advance(markAt(4)), f.Close())
+	check(t, start(old, WentBack).Close(), start(own, Unbroken).Close())
+	// The keys have signed on another machine, so the old trace says nothing any more.
+	check(t, start(moved, Untraced).Close())
+	f = start(own, Untraced)
+	check(t, f.BeginTrace(), f.Close(), os.Remove(trace))
+	check(t, start(own, Untraced).Close())
+}
+
+func TestAMarkThatWasNeverWrittenIsNotTraced(t *testing.T) {
+	var failure error
+	disk, trace := disktest.Before(vfs.NewMem(), func(string) error { return failure }), filepath.Join(t.TempDir(), "t")
+	f, err := Open(disk, "watermark", true)
+	check(t, err)
+	_, err = f.Trace(trace)
+	check(t, err, f.BeginTrace(), f.Advance(markAt(1)))
+	if failure = syscall.EIO; f.Advance(markAt(2)) == nil {
+		t.Fatal("the write did not fail")
+	}
+	failure = nil
+	check(t, f.Close())
+	f, err = Open(disk, "watermark", false)
+	check(t, err)
+	if got, err := f.Trace(trace); got != Unbroken {
+		t.Errorf("got %v, %v", got, err)
+	}
+	check(t, f.Close())
+}
