@@ -36,6 +36,8 @@ type intake struct {
 	arrived  chan struct{}
 	// senders follow the keys in told.
 	senders *senders
+	// records has a lock of its own.
+	records recordRation
 }
 
 func (in *intake) start(tip State, pool *mempool.Pool) {

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
-	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
@@ -35,8 +34,8 @@ func (s memberService) Exchange(
 		if len(raw) == 0 || raw[0] != member.Tag {
 			return nil, connect.NewError(connect.CodeInvalidArgument, "Exchange takes only members' records")
 		}
-		if c := s.admit(raw, origin{client: true}); c.Admission == mempool.Invalid {
-			response.Refusal = c.Detail
+		if refusal := s.admitRecord(raw); refusal != "" {
+			response.Refusal = refusal
 		}
 	}
 	return read(service(s), func(r reading) (*memberv1.ExchangeResponse, error) {

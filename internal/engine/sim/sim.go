@@ -139,7 +139,8 @@ func (c *chain) run(ctx context.Context) error {
 	// It serves from the first, since a peer that starts at the same time asks it what it has seen.
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return rpcserver.Serve(ctx, c.Listener, services, rpcserver.ServerConfig{Key: c.Key, Logger: c.Logger})
+		return rpcserver.Serve(ctx, c.Listener, services,
+			rpcserver.ServerConfig{Key: c.Key, Claim: c.host.Claim, Logger: c.Logger})
 	})
 	cleared := make(chan struct{})
 	group.Go(func() error { return c.lookBack(ctx, cleared) })

@@ -1,7 +1,9 @@
 package rpcserver
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"sync"
 
@@ -34,15 +36,29 @@ type accounts struct {
 
 type account struct {
 	bytes  int
-	byConn map[*dozingConn]int
+	byConn map[*payer]int
+}
+
+// A payer is a connection. The lock of the accounts guards evicted.
+type payer struct {
+	net.Conn
+	evicted bool
+}
+
+type payerKey struct{}
+
+// withConn is the context of a connection's requests.
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(withDozer(ctx, conn), payerKey{}, &payer{Conn: conn.(*tls.Conn).NetConn()})
 }
 
 var errOverdrawn = connect.NewError(connect.CodeUnavailable, "this caller has too many requests in progress")
 
 // admit takes a request, or refuses it. least is the fewest bytes to charge unless it is free.
 func (a *accounts) admit(
-	conn *dozingConn, state *tls.ConnectionState, procedure string, least int,
+	ctx context.Context, state *tls.ConnectionState, procedure string, least int,
 ) (requestBytes int, release func(), _ error) {
+	conn := ctx.Value(payerKey{}).(*payer)
 	caller, _ := identity.PeerKey(state)
 	claim := Claim{Known: true}
 	if a.claim != nil {
@@ -60,7 +76,7 @@ func (a *accounts) admit(
 	}
 	unhold := func() {}
 	if claim.Known {
-		unhold = conn.hold()
+		unhold = Hold(ctx)
 	}
 	return claim.RequestBytes, func() {
 		unhold()
@@ -72,12 +88,12 @@ func (a *accounts) admit(
 
 // charge makes room by closing the account's connections that owe more than this one, so that neither a caller's
 // dead connections nor a greedy stranger's keep anybody out.
-func (a *accounts) charge(key identity.PublicKey, conn *dozingConn, bytes int) bool {
+func (a *accounts) charge(key identity.PublicKey, conn *payer, bytes int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own := a.byKey[key]
 	if own == nil {
-		own = &account{byConn: map[*dozingConn]int{}}
+		own = &account{byConn: map[*payer]int{}}
 		a.byKey[key] = own
 	}
 	for own.bytes+bytes > AccountBytes {
@@ -93,7 +109,7 @@ func (a *accounts) charge(key identity.PublicKey, conn *dozingConn, bytes int) b
 		own.bytes -= own.byConn[heaviest]
 		delete(own.byConn, heaviest)
 		heaviest.evicted = true
-		heaviest.drop()
+		_ = heaviest.Close()
 	}
 	if !conn.evicted {
 		own.bytes, own.byConn[conn] = own.bytes+bytes, own.byConn[conn]+bytes
@@ -101,7 +117,7 @@ func (a *accounts) charge(key identity.PublicKey, conn *dozingConn, bytes int) b
 	return !conn.evicted
 }
 
-func (a *accounts) refund(key identity.PublicKey, conn *dozingConn, bytes int) {
+func (a *accounts) refund(key identity.PublicKey, conn *payer, bytes int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own := a.byKey[key]
@@ -120,7 +136,7 @@ func (a *accounts) refund(key identity.PublicKey, conn *dozingConn, bytes int) {
 // over admits the requests that come by HTTP, where each may also fill a stream's window.
 func (a *accounts) over(next http.Handler, streams map[string]bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		limit, release, err := a.admit(dozerOf(r.Context()), r.TLS, r.URL.Path, rpc.StreamWindowBytes)
+		limit, release, err := a.admit(r.Context(), r.TLS, r.URL.Path, rpc.StreamWindowBytes)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -46,14 +46,12 @@ func Dozer(ctx context.Context) func(on bool) {
 	}
 }
 
-// dozingConn is a server's connection. Only doze, hold, drop, stopProbing and requested accept a nil one.
+// dozingConn is a server's connection. Only doze, stopProbing and requested accept a nil one.
 type dozingConn struct {
 	net.Conn
 	slot *listen.Conn
 	// wakeAt sets how many bytes must wait before the reader is woken.
 	wakeAt func(bytes int)
-	// evicted belongs to the server's accounts.
-	evicted bool
 
 	mu     sync.Mutex
 	dozing bool
@@ -93,20 +91,6 @@ func (c *dozingConn) doze(length time.Duration) {
 func (c *dozingConn) stopProbing() {
 	if c != nil {
 		_ = c.slot.SetKeepAlive(false) // a failure costs only packets
-	}
-}
-
-func (c *dozingConn) hold() (release func()) {
-	if c == nil {
-		return func() {}
-	}
-	c.slot.Hold()
-	return c.slot.Release
-}
-
-func (c *dozingConn) drop() {
-	if c != nil {
-		_ = c.slot.Close()
 	}
 }
 

@@ -81,7 +81,14 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 // Hold keeps a request's connection from being closed to make room for another, until release. An
 // anonymous server calls it once it knows the caller. Other servers go by the request's Claim.
-func Hold(ctx context.Context) (release func()) { return dozerOf(ctx).hold() }
+func Hold(ctx context.Context) (release func()) {
+	conn := dozerOf(ctx)
+	if conn == nil {
+		return func() {}
+	}
+	conn.slot.Hold()
+	return conn.slot.Release
+}
 
 // Serve answers requests for services on listener until ctx ends, which also ends every handler's
 // context. It returns once all handlers have, so the caller may then close what they use.
@@ -143,7 +150,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       withDozer,
+		ConnContext:       withConn,
 		ErrorLog:          slog.NewLogLogger(serverLog{logger.Handler()}, slog.LevelError),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreams,
@@ -170,11 +177,11 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if handlers.TryRLock() {
 					defer handlers.RUnlock()
-					ctx := withDozer(ctx, conn)
+					ctx := withConn(ctx, conn)
 					dozerOf(ctx).stopProbing()
 					framed, state := framed, conn.ConnectionState()
 					framed.Admit = func(procedure string) (int, func(), error) {
-						return accounts.admit(dozerOf(ctx), &state, procedure, 0)
+						return accounts.admit(ctx, &state, procedure, 0)
 					}
 					framed.Serve(ctx, conn)
 				}
