@@ -24,7 +24,8 @@ func TestAStrangerMaySendLittle(t *testing.T) {
 		members := memberv1connect.NewMemberServiceClient(link.Client)
 		_, err = members.Exchange(f.ctx, &memberv1.ExchangeRequest{})
 		f.must(err)
-		_, err = members.Exchange(f.ctx, &memberv1.ExchangeRequest{Offers: [][]byte{make([]byte, 2*limit.ExchangeBytes)}})
+		large := &memberv1.ExchangeRequest{Offers: [][]byte{make([]byte, 2*limit.ExchangeBytes)}}
+		_, err = members.Exchange(f.ctx, large)
 		if connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("a large request got %v", err)
 		}

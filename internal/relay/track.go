@@ -45,7 +45,7 @@ type track struct {
 	// fetching is the read that is running, if one is.
 	fetching *fetch
 	carrying bool
-	// offeredAt is when a delivery last went into the queue of to, and moved is what to had counted at the last progress.
+	// offeredAt is when a delivery last went into to's queue, and moved is to's count at the last progress.
 	offeredAt time.Duration
 	moved     int64
 	// vouch is owed to the siblings, once the lock is released.
@@ -149,7 +149,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
 	}
 	// A route whose own links are slow says nothing of the machines that carry the others.
-	if fx.Late > 0 && t.ends.delay(now) < leastStrain {
+	if fx.Late > 0 && t.delay(now) < leastStrain {
 		t.relay.observe(now, fx.Late)
 	}
 	if fx.DoubtSource {

@@ -108,8 +108,8 @@ func (r *Ring) Wanted() bool {
 }
 
 func (r *Ring) wanted() bool {
-	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil || r.tip == r.misaddressed.outranked ||
-		slices.Contains(r.departed.exposed, r.tip)
+	return r.tip.IsZero() || r.retired || r.tip == r.lost && r.held[r.tip] == nil ||
+		r.tip == r.misaddressed.outranked || slices.Contains(r.departed.exposed, r.tip)
 }
 
 // Propose returns the key that the next block should adopt, or zero. Its secret is on disk by then.

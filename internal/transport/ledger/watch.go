@@ -70,13 +70,15 @@ func (c *Client) probe(ctx context.Context, enough int) (heights []int64) {
 
 // SurveyAll returns the brief survey of each node that answers in time. What Witnesses of them say, a sound one says.
 func (c *Client) SurveyAll(ctx context.Context) []*ledgerv1.SurveyResponse {
-	surveys := poll(ctx, c, c.quorum, briefOnly, &ledgerv1.SurveyRequest{Brief: true})
+	ask := func(node service, ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
+		return briefOnly(node.Survey(ctx, request))
+	}
+	surveys := poll(ctx, c, c.quorum, ask, &ledgerv1.SurveyRequest{Brief: true})
 	return slices.DeleteFunc(surveys, func(survey *ledgerv1.SurveyResponse) bool { return survey == nil })
 }
 
 // briefOnly keeps nothing that is much larger in memory than it was on the link.
-func briefOnly(node service, ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	response, err := node.Survey(ctx, request)
+func briefOnly(response *ledgerv1.SurveyResponse, err error) (*ledgerv1.SurveyResponse, error) {
 	if err != nil {
 		return nil, err
 	}

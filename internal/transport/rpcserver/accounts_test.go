@@ -15,7 +15,7 @@ import (
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
-// metered serves calls that last, each for a quarter of an account, on so many connections. It knows all who show a key.
+// metered serves calls that last, each for a quarter of an account, on so many connections. It knows any key.
 func metered(t *testing.T, f *fixture, connections int) {
 	services := connect.NewServer()
 	services.Register(connect.Method{Spec: linger,
