@@ -31,14 +31,18 @@ Relays see only cursors, and on a slow link a resting cursor looks like a dead c
 | Ration the *start* of a repeat; a relay that keeps up is never held | Built. The longest unserved relay goes first, and a relay's reads are forgotten when it leaves. |
 
 That was not enough on CometBFT: each node served its own ration, and took a relay for the only reader when the carrier was at another.
-So a repeat of a backlog also rests for 1 to 8 s, in which its relay gives it up if the cursor moves.
+So a repeat of a backlog also rests, in which time its relay gives it up if the cursor moves.
 
-The ration is for the node and not for each route, since 59 routes share one uplink after a partition. A takeover of a live route repeats
+At first the rest doubled with each repeat that was served, and every repeat took a turn. That was wrong. The audit's one rogue relay drove
+the rest to 8 s and kept the turns busy, so honest calls waited over 20 s in one run of four. Now only *relays* count: the rest doubles with
+each one that came to the route earlier, and turns begin with the fourth. One rogue costs a second.
+
+The turns are for the node and not for each route, since 59 routes share one uplink after a partition. A takeover of a live route repeats
 nothing, because its segments were pushed and not read. To spare the destination's link, a relay that steps in earns its window. A carrier
 whose pushes overflow asks for heads alone until it is level, since pushes that it drops could take the whole link.
 
 The costs: a backlog's reads reach 4 MiB after three more round trips, a takeover of a route with over 512 KiB a block takes one or two
-more, and a successor to a carrier that hangs in the middle of a backlog rests up to 8 s, and waits 2 to 8 s for each repeat that is ahead of it.
+more, and a successor to a carrier that hangs in the middle of a backlog rests 1 s, or up to 8 s and then a turn if many have tried.
 
 ## Measured
 
