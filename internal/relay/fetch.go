@@ -9,11 +9,15 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
 )
 
 // fetchSilence is how long a read waits on a connection that does not move.
 const fetchSilence = 30 * time.Second
+
+// informedEvery is how often an adopter looks whether the source has told it of its head.
+const informedEvery = 10 * time.Millisecond
 
 // A fetch is one read of a route from its source.
 type fetch struct {
@@ -34,6 +38,7 @@ func (t *track) startFetch(after uint64) {
 	t.fetching = f
 	t.relay.workers.Go(func() {
 		defer cancel()
+		t.hesitate(ctx)
 		parcels, err := t.read(ctx, after)
 		t.step(func(now time.Duration) {
 			if t.fetching != f {
@@ -65,6 +70,18 @@ func (t *track) dropFetch() {
 		t.fetching.cancel()
 		t.fetching = nil
 		t.core.FetchDropped()
+	}
+}
+
+// hesitate asks the core as time goes by, since the source's word on the size may come after the cursor.
+func (t *track) hesitate(ctx context.Context) {
+	for began := time.Now(); ; {
+		t.mu.Lock()
+		left, informed := t.core.Hesitation()-time.Since(began), t.core.Informed() || time.Since(began) > doubtSilence
+		t.mu.Unlock()
+		if informed && left <= 0 || !wake.Sleep(ctx, max(left, informedEvery)) {
+			return
+		}
 	}
 }
 

@@ -140,7 +140,7 @@ func (r *Route) DestinationConnected(up bool) {
 
 // Head reports a notice from the source.
 func (r *Route) Head(now time.Duration, head Head) {
-	r.source.open = false
+	r.source.open, r.toldSize = false, head.Size
 	if head.Delivery != nil && head.Segment > r.cursor.Pending && r.destinationUp {
 		r.pipe.hold(Parcel{After: head.Segment - 1, Last: head.Segment, Bytes: head.Delivery})
 	}
@@ -177,6 +177,19 @@ func (r *Route) Fetching(now time.Duration) {
 
 // Delivering reports that the link to the destination is moving, so what is on its way has a whole timeout again.
 func (r *Route) Delivering(now time.Duration) { r.pipe.heardAt = now }
+
+// Hesitation is how long to put a Fetch off, in case the cursor moves. An adopter has seen it rest for only a moment,
+// which says little if the next delivery is large and a link may be slow. The first adopters are few, so they wait less.
+func (r *Route) Hesitation() time.Duration {
+	if !r.role.adopter() || r.role.carrying || r.head.Segment <= r.cursor.Pending {
+		return 0
+	}
+	bytes := min(r.head.Segment-r.cursor.Pending, slowPieceBytes) * uint64(min(r.toldSize, slowPieceBytes))
+	return min(slowPerKiB*time.Duration(min(bytes, slowPieceBytes)>>10), time.Duration(r.role.rank-Watchers)*slowPerRank)
+}
+
+// Informed is false while an adopter that steps in awaits the source's answer, without which Hesitation is a guess.
+func (r *Route) Informed() bool { return !r.role.adopter() || r.role.carrying || !r.source.open }
 
 // WantsFetch is false once another relay has moved the route, and what a Fetch brings would be dropped.
 func (r *Route) WantsFetch() bool { return r.role.carrying || r.steppingIn || r.fork.fetching }

@@ -49,6 +49,11 @@ const (
 	// it cannot move. Otherwise every relay would come to retry it for ever.
 	failuresToGiveUp = 8
 
+	// An adopter lets a piece of a backlog cross a link of 2 Mbit/s, beside both standbys' copies.
+	slowPieceBytes = 512 << 10
+	slowPerKiB     = 16 * time.Millisecond
+	slowPerRank    = 2 * time.Second
+
 	// forkWait is how long a head may trail the cursor for an innocent reason:
 	// the destination's notice often overtakes the source's.
 	forkWait = 2 * time.Second

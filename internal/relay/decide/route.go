@@ -27,9 +27,11 @@ type Route struct {
 
 	head   Head
 	headAt time.Duration
-	cursor Cursor
-	fork   fork
-	lean   lean
+	// toldSize is that of the source's last notice.
+	toldSize int
+	cursor   Cursor
+	fork     fork
+	lean     lean
 	// doubtedUntil ends the inquiry that a sweep asked for.
 	doubtedUntil time.Duration
 

@@ -133,6 +133,9 @@ func (s *script) play(words []string) string {
 	if s.learning {
 		s.lateness.Observe(now, fx.Late)
 	}
+	if hesitation := s.route.Hesitation(); hesitation > 0 {
+		return fmt.Sprint(describe(fx), ", hesitate ", hesitation.Milliseconds())
+	}
 	return describe(fx)
 }
 

@@ -103,6 +103,8 @@ type Client struct {
 	// streams counts the open streams, and heard is set whenever one brings a message.
 	streams atomic.Int32
 	heard   atomic.Bool
+	// uploading says that a relay's stream has sent a large request, which is yet to be echoed.
+	uploading atomic.Bool
 }
 
 type node struct {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
@@ -19,6 +21,8 @@ const (
 	lastRetry  = 250 * time.Millisecond
 	// maxBlockBytes stops a node that sends pieces without end. No engine can store a record this large.
 	maxBlockBytes = 4 << 30
+	// uploadBytes may take a slow link longer than a node is given to answer.
+	uploadBytes = 64 << 10
 )
 
 // A lease ties one stream to the node on which it was opened.
@@ -68,6 +72,8 @@ func (l *lease) failed(err error) error {
 type Carry struct {
 	lease  *lease
 	stream ledgerv1connect.LedgerServiceCarryClientStream
+	// upload is the echo of the last large request.
+	upload atomic.Uint64
 }
 
 // Carry opens a relay's stream. A refusal shows at the first Receive.
@@ -78,12 +84,18 @@ func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 		defer lease.release()
 		return nil, lease.failed(err)
 	}
-	return &Carry{lease, stream}, nil
+	return &Carry{lease: lease, stream: stream}, nil
 }
 
 // Send blocks while the node does not read. If the stream has ended it returns io.EOF, and Receive
 // returns the reason.
-func (s *Carry) Send(request *ledgerv1.CarryRequest) error { return s.stream.Send(request) }
+func (s *Carry) Send(request *ledgerv1.CarryRequest) error {
+	if request.GetEcho() != 0 && proto.Size(request) >= uploadBytes {
+		s.upload.Store(request.GetEcho())
+		s.lease.client.uploading.Store(true)
+	}
+	return s.stream.Send(request)
+}
 
 // Receive returns the next heads and cursors.
 func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
@@ -92,6 +104,9 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 		return nil, s.lease.failed(err)
 	}
 	s.lease.client.heard.Store(true)
+	if response.GetEcho() >= s.upload.Load() {
+		s.lease.client.uploading.Store(false)
+	}
 	return response, nil
 }
 

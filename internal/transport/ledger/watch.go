@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -20,6 +21,8 @@ const (
 	busyPeriods = 5
 	// Healthy nodes differ by a block, and by another while the probes travel.
 	maxLagBlocks = 2
+	// receiptWait lets the slowest link earn one.
+	receiptWait = 5 * time.Second
 )
 
 var errSilent = errors.New("no answer")
@@ -49,11 +52,22 @@ func (c *Client) watch() {
 		link := c.nodes[from.index].link
 		moved := link.Moved()
 		heights := c.probe(c.life, len(c.nodes))
-		if heights[from.index] < 0 && (c.heard.Load() || mux.Earned(link.Moved()-moved) >= patience) {
+		if heights[from.index] < 0 && (c.heard.Load() || c.moves(link, moved)) {
 			continue // The node is at work, and the probe is queued behind that.
 		}
 		c.moveTo(from, c.choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
 	}
+}
+
+// moves reports whether a link has been moving since it had counted so many bytes. What is on its way to the node
+// shows only by receipts, which are worth waiting for: a move would send it all again.
+func (c *Client) moves(link *rpc.Client, since int64) bool {
+	for began := time.Now(); mux.Earned(link.Moved()-since) < patience; {
+		if !c.uploading.Load() || time.Since(began) > receiptWait || !wake.Sleep(c.life, lastRetry) {
+			return c.heard.Load()
+		}
+	}
+	return true
 }
 
 // probe returns each node's height, or -1 for one that does not answer in time.
