@@ -7,4 +7,7 @@ A relay now takes only an echo that it can have sent on that stream, in order. A
 2 s, which also bounds how long a liar can put off its audit. Each lag has its own grace, and shares a survey only with those that are due
 at about the same time. The cost is more false takeovers on links whose round trip is over 2 s.
 
-`TestR16AFalseEchoMakesNoRoundTrip` and `TestR16ADistantSourceDelaysNoOthersRecheck` show it.
+Reading further showed that a node which talked but never echoed was never left, since an audit waits for the echo. It now is after a minute,
+unless it keeps sending 4 KiB/s. A relay on another node then takes the route.
+
+`TestR16AFalseEchoMakesNoRoundTrip`, `TestR16ANodeThatTalksButNeverEchoesIsLeft` and `TestR16ADistantSourceDelaysNoOthersRecheck` show it.

@@ -120,3 +120,21 @@ func TestR16SlowLedgersStrainOnlyTheirOwnRoutes(t *testing.T) {
 		t.Errorf("a relay that rests still sweeps %v", swept)
 	}
 }
+
+// With no echo, an audit would never find that the node ignores what it is given.
+func TestR16ANodeThatTalksButNeverEchoesIsLeft(t *testing.T) {
+	for _, echoes := range []bool{true, false} {
+		s, now := idleStream(t), time.Second
+		s.now = func() time.Duration { return now }
+		for ; now < 2*echoTimeout; now += time.Second {
+			s.probe()
+			if sent := time.Duration(s.take().GetEcho()); echoes {
+				s.heard(sent)
+			}
+			s.heard(0)
+		}
+		if kept := s.ctx.Err() == nil; kept != echoes {
+			t.Errorf("with echoes %t, the stream is kept: %t", echoes, kept)
+		}
+	}
+}

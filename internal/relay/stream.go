@@ -22,6 +22,8 @@ const (
 	// plus silencePerKiB for what was sent, unless its connection is moving.
 	silenceTimeout = 5 * time.Second
 	silencePerKiB  = 2 * time.Millisecond
+	// Small responses do not keep it past echoTimeout with no echo, which an audit waits for.
+	echoTimeout = time.Minute
 
 	// maxQueuedBytes bounds the deliveries that wait for one destination. Small
 	// ones may take as much again, so that a backlog does not shut out live routes.
@@ -75,6 +77,8 @@ type stream struct {
 	asking bool
 	// giveUpAt is zero unless a request awaits a response.
 	giveUpAt time.Duration
+	// owedAt is since when an echo has been awaited, or zero.
+	owedAt time.Duration
 	// counted is what moved said when it last added to giveUpAt.
 	counted int64
 	// asked is the last echo sent, and echoed the last that came back.
@@ -148,7 +152,10 @@ func (s *stream) queued(bytes int) {
 	if s.giveUpAt != 0 {
 		s.giveUpAt = max(s.giveUpAt, min(s.giveUpAt+mux.Earned(moved-s.counted), now+silenceTimeout))
 	}
-	s.counted = moved
+	s.owedAt, s.counted = min(cmp.Or(s.owedAt, now)+mux.Earned(moved-s.counted), now), moved
+	if now-s.owedAt > echoTimeout {
+		s.abort(errSilent)
+	}
 	if s.giveUpAt == 0 {
 		s.giveUpAt = now + silenceTimeout
 	} else if giveUpAt := s.giveUpAt + silenceStrains*s.strain(now); now > giveUpAt {
@@ -169,7 +176,7 @@ func (s *stream) heard(echo time.Duration) (echoed bool) {
 	s.giveUpAt = 0
 	echoed = echo > s.echoed && s.firstAsked <= echo && echo <= s.asked
 	if echoed {
-		s.echoed = echo
+		s.echoed, s.owedAt = echo, 0
 		s.measured.Store(int64(s.clock.sample(now, now-echo)))
 	} else if s.clock.due(now) {
 		s.queued(0)
