@@ -41,7 +41,10 @@ The turns are for the node and not for each route, since 59 routes share one upl
 nothing, because its segments were pushed and not read. To spare the destination's link, a relay that steps in earns its window. A carrier
 whose pushes overflow asks for heads alone until it is level, since pushes that it drops could take the whole link.
 
-The costs: a backlog's reads reach 4 MiB after three more round trips, a takeover of a route with over 512 KiB a block takes one or two
+At 2 Mbit/s with four nodes that still collapsed: each node let its own rivals in, and relays left the nodes that were taking their uploads,
+since receipts come more rarely than a comparison lasts. So a comparison now waits for a receipt, and an adopter puts a large read off.
+
+The costs: an adopter takes a route with large deliveries up to 8 s later, a backlog's reads reach 4 MiB after three more round trips, a takeover of a route with over 512 KiB a block takes one or two
 more, and a successor to a carrier that hangs in the middle of a backlog rests 1 s, or up to 8 s and then a turn if many have tried.
 
 ## Measured
@@ -51,6 +54,22 @@ Through a proxy of 20 Mbit/s each way, with 30 MB of calls and as much of result
 | Relays | Ledgers | All settled after | Out of the cut ledger | Into it |
 |---|---|---|---|---|
 | 1 | simulated | 16 s | 30 MB | 30 MB |
-| 300 | simulated | 29 s | 31 MB | 31 MB |
+| 300 | simulated | 25 s | 31 MB | 31 MB |
 | 300 | four CometBFT nodes | 31 s | 46 MB | 67 MB |
 | 300, before repeats rested | four CometBFT nodes | 58 s | 143 MB | 34 MB |
+
+## What is left
+
+At 2 Mbit/s, with 5 MB each way and four CometBFT nodes:
+
+| Relays | Link limited by | All settled after | Out | In |
+|---|---|---|---|---|
+| 1 | the kernel | 29 s | 6 MB | 6 MB |
+| 20 | the kernel | 75 s | 17 MB | 11 MB |
+| 20 | a TCP proxy | 180 s; in another run, of 4 MB, half had after 157 s | 13 MB | 43 MB |
+
+The two standbys still add their copies, because making them wait would slow every takeover. `TestAStandbyAddsNoCopyToASlowLink` shows that.
+
+Behind a proxy each connection's share falls so low that the proxy's window stays shut for 5 s. Linux counts that against the timeout that
+finds a cut, and ends the link. A longer timeout would find cuts later than is promised. Pacing writes by receipts should do, and was not
+built. `TestALinkLastsWhileAProxyKeepsReading` shows it.

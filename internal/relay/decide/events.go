@@ -179,13 +179,14 @@ func (r *Route) Fetching(now time.Duration) {
 func (r *Route) Delivering(now time.Duration) { r.pipe.heardAt = now }
 
 // Hesitation is how long to put a Fetch off, in case the cursor moves. An adopter has seen it rest for only a moment,
-// which says little if the next delivery is large and a link may be slow. The first adopters are few, so they wait less.
+// which says little if the next delivery is large and a link may be slow. The first adopters wait less.
 func (r *Route) Hesitation() time.Duration {
 	if !r.role.adopter() || r.role.carrying || r.head.Segment <= r.cursor.Pending {
 		return 0
 	}
 	bytes := min(r.head.Segment-r.cursor.Pending, slowPieceBytes) * uint64(min(r.toldSize, slowPieceBytes))
-	return min(slowPerKiB*time.Duration(min(bytes, slowPieceBytes)>>10), time.Duration(r.role.rank-Watchers)*slowPerRank)
+	crossing := slowPerKiB * time.Duration(min(bytes, slowPieceBytes)>>10)
+	return min(crossing, time.Duration(r.role.rank-Watchers)*slowPerRank)
 }
 
 // Informed is false while an adopter that steps in awaits the source's answer, without which Hesitation is a guess.
