@@ -94,7 +94,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	a.host.Register(services)
 
 	group.Go(func() error {
-		return rpcserver.Serve(ctx, a.Listener, services, rpcserver.ServerConfig{Key: a.Key, Logger: a.Logger})
+		return rpcserver.Serve(ctx, a.Listener, services,
+			rpcserver.ServerConfig{Key: a.Key, Claim: a.host.Claim, Logger: a.Logger})
 	})
 	group.Go(func() error {
 		a.keepFollowing(ctx)
