@@ -55,7 +55,7 @@ Through a proxy of 20 Mbit/s each way, with 30 MB of calls and as much of result
 |---|---|---|---|---|
 | 1 | simulated | 16 s | 30 MB | 30 MB |
 | 300 | simulated | 25 s | 31 MB | 31 MB |
-| 300 | four CometBFT nodes | 31 s | 46 MB | 67 MB |
+| 300, after ten minutes | four CometBFT nodes | 17 s | 36 MB | 28 MB |
 | 300, before repeats rested | four CometBFT nodes | 58 s | 143 MB | 34 MB |
 
 ## What is left
