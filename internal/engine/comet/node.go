@@ -201,7 +201,7 @@ func (n *node) serveClients() error {
 		})
 	}
 	return rpcserver.Serve(n.ctx, n.cfg.Listener, services,
-		rpcserver.ServerConfig{Key: n.cfg.Key, Logger: n.cfg.Logger})
+		rpcserver.ServerConfig{Key: n.cfg.Key, Claim: n.host.Claim, Logger: n.cfg.Logger})
 }
 
 func (n *node) servePeers() error {
