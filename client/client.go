@@ -39,7 +39,8 @@ type Config struct {
 
 const (
 	defaultPatience = 10 * time.Second
-	maxPatience     = 2 * time.Minute
+	// maxPatience is over the longest that a ledger may take to make a block final.
+	maxPatience = 3 * time.Hour
 	// The pause after a failure doubles between these bounds.
 	minPause = 10 * time.Millisecond
 	maxPause = time.Second
@@ -60,6 +61,7 @@ type Client struct {
 	tasks sync.WaitGroup
 	calls *pipeline
 	clock ledgerClock
+	waits waits
 }
 
 // New returns a client. It connects when first used.
@@ -71,6 +73,7 @@ func New(cfg Config) (*Client, error) {
 		cfg.Patience = defaultPatience
 	}
 	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
+	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
 	for _, gateway := range cfg.Gateways {
 		link, err := Dial(gateway, cfg.Token)
 		if err != nil {
@@ -86,7 +89,9 @@ func New(cfg Config) (*Client, error) {
 
 // Close ends every request and stream. Calls that are still unanswered fail with ErrUnknown.
 func (c *Client) Close() {
+	c.waits.mu.Lock() // No watch begins after this.
 	c.stop(ErrClosed)
+	c.waits.mu.Unlock()
 	c.tasks.Wait()
 	c.clock.asking <- struct{}{}
 	<-c.clock.asking

@@ -70,7 +70,7 @@ func readAt[Request, Response any](ctx context.Context, c *Client, heard uint64,
 
 // lookup has the gateway wait for that block itself.
 func (c *Client) lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferryv1.CallStatus, error) {
-	req.MinHeight = c.heard.Load()
+	req.MinHeight = max(req.MinHeight, c.heard.Load())
 	res, err := read(ctx, c, req, service.Lookup)
 	return res.GetCall(), err
 }

@@ -26,18 +26,6 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 	return c.lookup(ctx, &ferryv1.LookupRequest{Pair: pair, Index: index})
 }
 
-// Await returns a saved call's record once it is settled. To follow many calls, use Outcomes.
-func (c *Client) Await(ctx context.Context, from string, call Saved) (status *ferryv1.CallStatus, err error) {
-	req := &ferryv1.LookupRequest{Service: from, Key: call.Key, Wait: true, MinHeight: max(call.Height, c.heard.Load())}
-	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
-		a.answered() // The outcome may rightly take days.
-		res, err := readAt(ctx, c, req.MinHeight, a, req, service.Lookup)
-		status = res.GetCall()
-		return err
-	})
-	return status, err
-}
-
 // Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
 // An error leaves that open. It matches ErrUnknown if asking again cannot help, though the key may have a call: the
 // ledger has forgotten the key, or has lost the block in which its call ended.

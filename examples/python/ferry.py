@@ -21,7 +21,7 @@ from psycopg.types.json import Jsonb
 Message = dict[str, Any]
 Database = psycopg.Connection[tuple[Any, ...]]
 
-# A request may wait 30 s for its block. A stream is never silent for so long, unless it is broken.
+# A stream is never silent for so long, unless it is broken. A request waits for its block, so one that times out is given twice as long.
 TIMEOUT_SECONDS = 40
 # The pause after a failure doubles between these.
 RETRY_SECONDS = 0.2
@@ -50,13 +50,17 @@ class Gateway:
 
     def follow(self, method: str, request: Callable[[], Message]) -> Iterator[Message]:
         """Yields a stream's responses for ever. After a failure it makes the request afresh."""
-        pause = RETRY_SECONDS
+        pause, patience = RETRY_SECONDS, TIMEOUT_SECONDS
         while True:
-            connection = http.client.HTTPSConnection(self.address, context=self.trust, timeout=TIMEOUT_SECONDS)
+            connection = http.client.HTTPSConnection(self.address, context=self.trust, timeout=patience)
             asked = 0.0
             try:
                 connection.request("POST", f"/ferry.v1.GatewayService/{method}", json.dumps(request()), self.headers)
-                response = connection.getresponse()
+                try:
+                    response = connection.getresponse()
+                except TimeoutError:
+                    patience *= 2
+                    raise
                 for line in response:
                     message = json.loads(line)
                     if response.status != http.client.OK or "error" in message:

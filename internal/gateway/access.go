@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +40,11 @@ type grant struct {
 	only string
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
-	held              submit.Usage
-	life              context.Context
-	close             context.CancelCauseFunc
+	// waits has its part for each peer, as an *atomic.Int64.
+	waits sync.Map
+	held  submit.Usage
+	life  context.Context
+	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
 }
@@ -115,7 +119,7 @@ func (t *grant) service(name string) (string, *ferryv1.Failure) {
 func (g *gateway) registered(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
 	name, failure := grantOf(ctx).service(name)
 	if failure == nil && g.access.Load().services[name] == nil {
-		failure = g.catchUp(ctx)
+		failure = g.levelNow(ctx)
 	}
 	if failure != nil {
 		return nil, failure
@@ -166,6 +170,12 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		body := ctx.Value(uploadKey{}).(*upload)
 		err := next(ctx, spec, meteredStream{stream, body, &t.uploads})
 		rpcErr, isRPC := errors.AsType[*connect.Error](err)
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
+			// The token may have been given the service in a block that the gateway has yet to see.
+			if failure := g.levelNow(ctx); failure != nil || t.ended() != nil {
+				return cmp.Or(t.ended(), cause.Error(cmp.Or(failure, g.unreachable())))
+			}
+		}
 		switch {
 		case err == nil, isRPC && len(rpcErr.Details()) > 0:
 			return err
@@ -194,8 +204,7 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 		case <-ctx.Done():
 		}
 	}
-	access := g.access.Load()
-	if access == nil {
+	if g.access.Load() == nil {
 		return nil, cause.Unavailable("the gateway has not yet reached ledger " + g.name)
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
@@ -204,7 +213,14 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 		// Not counted: this is how doctor and the console probe a gateway.
 		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
 	}
-	t := access.grants[registry.Key(identity.HashToken(token))]
+	hash, level := registry.Key(identity.HashToken(token)), g.level
+	if g.access.Load().grants[hash] == nil {
+		level = g.levelNow
+	}
+	if failure := level(ctx); failure != nil {
+		return nil, failure
+	}
+	t := g.access.Load().grants[hash]
 	if t == nil {
 		g.metrics.badTokens.Inc()
 		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)

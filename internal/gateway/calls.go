@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -40,8 +41,8 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 
 	res.Outcome = &ferryv1.Outcome{Pair: res.Pair}
-	unseen := func() error {
-		return cause.ErrorForKey(cause.Retryable(ferryv1.Cause_CAUSE_UNANSWERED, 0, fmt.Sprintf(
+	unseen := func(retry time.Duration) error {
+		return cause.ErrorForKey(cause.Retryable(ferryv1.Cause_CAUSE_UNANSWERED, retry, fmt.Sprintf(
 			"the call is saved as index %d, but the wait for its outcome was cut short; send it again unchanged",
 			r.Index)), call.Key)
 	}
@@ -50,7 +51,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		if historyLost(failure) {
 			return nil, cause.ErrorForKey(failure, call.Key)
 		} else if failure != nil {
-			return nil, unseen()
+			return nil, unseen(0)
 		}
 		if status.Stage == ferryv1.Stage_STAGE_SETTLED {
 			o := res.Outcome
@@ -60,6 +61,11 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			return res, nil
 		}
 	}
+	end, ok := g.beginWait(ctx, addressOf(call.To).Ledger)
+	if !ok {
+		return nil, unseen(waitsRetry)
+	}
+	defer end()
 	select {
 	case o := <-outcome:
 		fillOutcome(res.Outcome, &o.Outcome, encoding)
@@ -67,7 +73,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	case <-g.feed.whileReached().Done():
 	case <-ctx.Done():
 	}
-	return nil, unseen()
+	return nil, unseen(0)
 }
 
 // historyLost reports that a call has settled in a block which is gone, so that asking again cannot help.

@@ -55,14 +55,9 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 // await submits the entries, and returns a reply for each, in order.
 func (g *gateway) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {
 	box, count := submit.NewMailbox(&grantOf(ctx).held), len(entries)
-	// The request may have been long in arriving.
-	if grantOf(ctx).ended() != nil {
-		for i := range entries {
-			entries[i].Failure = cause.Unavailable("the token has changed; send the request again")
-		}
-	}
+	g.vet(ctx, entries)
 	g.submitter.Add(box, 0, entries)
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	ctx, cancel := context.WithTimeout(ctx, answerWait+g.limits.Interval+g.limits.Finality)
 	defer cancel()
 	return box.Collect(ctx, count)
 }

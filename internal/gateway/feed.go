@@ -19,8 +19,11 @@ type feed struct {
 	timeMs int64
 	// timeSeen is when that was the ledger's time, by this machine's clock.
 	timeSeen time.Time
-	blocks   []*ledgerv1.Block
-	bytes    int
+	// levelUntil is when the feed will be in doubt, if no block comes. A block puts that off by gap, but ends no doubt.
+	levelUntil time.Time
+	gap        time.Duration
+	blocks     []*ledgerv1.Block
+	bytes      int
 	// grown is closed and replaced at each block.
 	grown chan struct{}
 	// contact ends when the ledger cannot be reached, and is replaced when it can again.
@@ -28,8 +31,8 @@ type feed struct {
 	lose    context.CancelFunc
 }
 
-func newFeed() *feed {
-	f := &feed{grown: make(chan struct{})}
+func newFeed(gap time.Duration) *feed {
+	f := &feed{gap: gap, grown: make(chan struct{})}
 	f.contact, f.lose = context.WithCancel(context.Background())
 	return f
 }
@@ -50,11 +53,30 @@ func (f *feed) ledgerTimeMs() int64 {
 	return f.timeMs + time.Since(f.timeSeen).Milliseconds()
 }
 
-func (f *feed) start(height uint64, timeMs int64, age time.Duration) {
+// start takes the ledger's last block, as it was asked for at a time.
+func (f *feed) start(info *ledgerv1.InfoResponse, asked time.Time) {
+	f.mu.Lock()
+	f.last.Store(info.Height)
+	f.timeMs = info.TimeUnixMs
+	f.mu.Unlock()
+	f.confirm(info, asked)
+}
+
+// confirm notes that the feed has reached what was the ledger's last block at a time.
+func (f *feed) confirm(info *ledgerv1.InfoResponse, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.last.Store(height)
-	f.timeMs, f.timeSeen = timeMs, time.Now().Add(-age)
+	f.levelUntil = asked.Add(f.gap)
+	if f.height() == info.Height {
+		f.timeSeen = time.Now().Add(-time.Duration(info.AgeMs) * time.Millisecond)
+	}
+}
+
+// isLevel reports whether blocks have come without a gap since the feed was last confirmed.
+func (f *feed) isLevel() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Now().Before(f.levelUntil)
 }
 
 var errLost = errors.New("the ledger cannot be reached")
@@ -92,6 +114,9 @@ func (f *feed) publish(block *ledgerv1.Block) {
 	}
 	f.last.Store(block.Height)
 	f.timeMs, f.timeSeen = block.TimeUnixMs, time.Now()
+	if f.timeSeen.Before(f.levelUntil) {
+		f.levelUntil = f.timeSeen.Add(f.gap)
+	}
 	close(f.grown)
 	f.grown = make(chan struct{})
 }

@@ -45,12 +45,13 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 
 // start learns the ledger's limits and registry. Requests are answered from then on.
 func (g *gateway) start(ctx context.Context) error {
+	asked := time.Now()
 	info, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{})
 	if err != nil {
 		return err
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
-	g.feed.start(info.Height, info.TimeUnixMs, time.Duration(info.AgeMs)*time.Millisecond)
+	g.feed.start(info, asked)
 	if info.Pending {
 		// This gateway's last life, or another gateway, may have reported the next block.
 		g.lastRead.Store(info.Height + 1)

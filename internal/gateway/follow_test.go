@@ -9,7 +9,7 @@ import (
 
 // One node answers from a block that the feed has not reached, and then another that lags.
 func TestAReadIsNeverOlderThanAnEarlierRead(t *testing.T) {
-	g, heights := &gateway{feed: newFeed()}, []uint64{4, 3, 4}
+	g, heights := &gateway{feed: newFeed(0)}, []uint64{4, 3, 4}
 	pairs := func(context.Context, *ledgerv1.PairsRequest) (res *ledgerv1.PairsResponse, _ error) {
 		res, heights = &ledgerv1.PairsResponse{Height: heights[0]}, heights[1:]
 		return res, nil

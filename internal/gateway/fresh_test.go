@@ -44,7 +44,7 @@ func asAnyService(t *testing.T, g *gateway) context.Context {
 func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, nodeAt{height: 6})
-	g.feed.start(5, 1000, 0)
+	g.feed.start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 1000}, time.Now())
 	ctx := asAnyService(t, g)
 	if _, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); err != nil {
 		t.Fatal(err)

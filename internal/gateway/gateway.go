@@ -67,16 +67,28 @@ type gateway struct {
 	ready   func(bool)
 
 	// started is closed, and access set, once the ledger has first been reached.
-	started           chan struct{}
-	access            atomic.Pointer[access]
-	requests, uploads allowance
-	submitter         *submit.Submitter
-	feed              *feed
-	waiters           *waiters
-	lookups           *lookups
-	offering          offering
+	started                  chan struct{}
+	access                   atomic.Pointer[access]
+	requests, waits, uploads allowance
+	leveling                 leveling
+	submitter                *submit.Submitter
+	feed                     *feed
+	waiters                  *waiters
+	lookups                  *lookups
+	offering                 offering
 	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
+}
+
+func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
+	g := &gateway{
+		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
+		limits: cfg.Limits, waiters: newWaiters(), lookups: newLookups(),
+		leveling: leveling{turn: make(chan struct{}, 1)},
+	}
+	g.feed = newFeed(g.quietWait())
+	g.requests.limit, g.waits.limit, g.uploads.limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
+	return g
 }
 
 // Run serves until ctx ends, or the ledger refuses the gateway's key or has gone back. It waits for a ledger that is
@@ -110,11 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer client.Close()
 
 	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
-	g := &gateway{
-		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}), feed: newFeed(),
-		limits: cfg.Limits, waiters: newWaiters(), lookups: newLookups(),
-	}
-	g.requests.limit, g.uploads.limit = maxOpenRequests, maxUploadBytes
+	g := newGateway(cfg, client, log)
 	standard := newStandard()
 	g.ready = func(ready bool) {
 		standard.setServing(ready && g.access.Load() != nil)
@@ -154,6 +162,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.submitter.Run(running); return nil })
 		group.Go(func() error { g.submitter.Confirm(running, client.Forwarding()); return nil })
 		group.Go(func() error { client.KeepUp(running, g.submitter.Prompt); return nil })
+		group.Go(func() error { g.bringOnBlock(running); return nil })
 		quiet := time.NewTimer(g.quietWait())
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })

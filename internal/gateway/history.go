@@ -13,6 +13,13 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 )
 
+// A reader of old blocks passes, in each round trip, at least gainPerTrip times the blocks that its ledger makes in
+// one, up to maxReadGap.
+const (
+	gainPerTrip = 8
+	maxReadGap  = 256
+)
+
 // blocks passes finalized blocks from a height on to visit, until that fails or the request ends. Blocks
 // older than the feed's are left to old, which reads some from the ledger and says where to go on.
 func (g *gateway) blocks(
@@ -50,6 +57,7 @@ func (g *gateway) oldBlocks(
 	defer done()
 	wanted = proto.CloneOf(wanted)
 	wanted.From, wanted.To = from, to
+	began := time.Now()
 	found, failure := read(ctx, g, to, g.ledger.Find, wanted)
 	if failure != nil {
 		return 0, cause.Error(failure)
@@ -59,17 +67,28 @@ func (g *gateway) oldBlocks(
 		section = ledgerv1.Section_SECTION_VERDICTS
 	}
 	// The last block is read in any case, so that a stream's cursor passes all that was skipped.
+	// Each run costs a round trip. It takes in gaps, so that a distant gateway still gains on its ledger.
+	gap := uint64(min(gainPerTrip*time.Since(began)/max(g.limits.Interval, time.Millisecond), maxReadGap))
 	heights := slices.Compact(append(found.Heights, found.Through))
 	for len(heights) > 0 {
 		run := 1
-		for run < len(heights) && heights[run] == heights[run-1]+1 {
+		for run < len(heights) && heights[run] <= heights[run-1]+1+gap {
 			run++
 		}
 		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: []ledgerv1.Section{section}}
-		if err := g.followOld(ctx, req, visit); err != nil {
+		var stopped error
+		err := g.followOld(ctx, req, func(block *ledgerv1.Block) error {
+			if block.Height == heights[0] {
+				heights, stopped = heights[1:], visit(block)
+			}
+			return stopped
+		})
+		switch {
+		case err != nil && stopped == nil && gap > 0:
+			gap = 0 // The block that cannot be read may be one that is not wanted.
+		case err != nil:
 			return 0, err
 		}
-		heights = heights[run:]
 	}
 	return found.Through + 1, nil
 }

@@ -15,6 +15,9 @@ const (
 	// arrived in part. One token may have half of each.
 	maxOpenRequests = 1 << 16
 	maxUploadBytes  = 32 * maxRequestBytes
+	// maxOpenWaits bounds the requests that wait for an outcome, which count as no others. One token's waits for one
+	// peer may have half.
+	maxOpenWaits = 1 << 16
 	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
 	// link to the ledger carries, and megabytes of buffer, for as long as its app does not read.
 	maxHistoryReads = 32
@@ -29,8 +32,11 @@ const (
 	feedBlocks = 64
 	feedBytes  = 16 << 20
 
-	// answerWait is how long a unary request waits for its block before it says "unknown".
+	// answerWait is how long a unary request waits for its block, beyond the time that one takes, before it says
+	// "unknown".
 	answerWait = 30 * time.Second
+	// waitsRetry is the pause advised to a wait that has no room. Room comes only as outcomes do.
+	waitsRetry = 2 * time.Second
 	// readWait is how long a read tries to reach a node that is up to date.
 	readWait = 3 * time.Second
 	// outageGrace is how long a block may be overdue before the gateway doubts its ledger, and probeWait how

@@ -19,7 +19,7 @@ import (
 const (
 	defaultListed = 1000
 	maxListed     = 10_000
-	// listTime is how long a page may go on looking. It then ends early, with a cursor.
+	// listTime is how long a page may go on looking after its first block. It then ends early, with a cursor.
 	listTime = 500 * time.Millisecond
 )
 
@@ -43,7 +43,10 @@ type page struct {
 
 // ListCalls implements the API.
 func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
-	p := &page{gateway: g, req: req, deadline: time.Now().Add(listTime)}
+	p := &page{gateway: g, req: req}
+	// A node may fail at one block again and again, and the page holds one of its token's turns meanwhile.
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
 	if failure := p.checkRequest(grantOf(ctx)); failure != nil {
 		return nil, cause.Error(failure)
 	}
@@ -61,14 +64,23 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		Incoming: req.Incoming, Services: []string{p.service}, Peer: p.peer,
 		RolledBack: req.Verdict == ferryv1.Verdict_VERDICT_ROLLED_BACK, SinceUnixMs: req.SinceUnixMs,
 	}
-	add := func(block *ledgerv1.Block) error { return p.add(ctx, block) }
+	add := func(block *ledgerv1.Block) error {
+		if p.deadline.IsZero() {
+			p.deadline = time.Now().Add(listTime)
+		}
+		return p.add(ctx, block)
+	}
 	for from := p.start.Height; from <= height && err == nil; {
 		from, err = g.oldBlocks(ctx, wanted, from, height, add)
 	}
-	if err != nil && !errors.Is(err, errPageEnds) {
-		return nil, err
+	switch {
+	case err == nil, errors.Is(err, errPageEnds):
+		return p.res, nil
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return nil, cause.Error(cause.Unavailable(fmt.Sprintf(
+			"ledger %s has not given the page's blocks within %v", g.name, answerWait)))
 	}
-	return p.res, nil
+	return nil, err
 }
 
 func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {

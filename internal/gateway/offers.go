@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -20,7 +21,7 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// heldPairs is how many waiting pairs a stream lists at a time.
+// heldPairs is the most waiting pairs that a stream lists at a time.
 const heldPairs = 10_000
 
 // offerStream offers one service's undecided calls. Events only say which inboxes to read.
@@ -33,6 +34,8 @@ type offerStream struct {
 	wake chan struct{}
 	// height is the latest one read. Reads never go back behind it.
 	height uint64
+	// listStride is for the listing of pairs, and readStride for their inboxes.
+	listStride, readStride stride
 	// runs and size are the next response.
 	runs []*ferryv1.Run
 	size int
@@ -65,7 +68,7 @@ func (g *gateway) Offers(
 	s := &offerStream{
 		gateway: g, stream: stream, service: service.Name, encoding: req.Encoding, wake: wake.NewSignal(),
 		height: req.MinHeight, pairs: map[caller]*offered{}, relist: true,
-		window: newWindow(service.StallLimit()),
+		window: newWindow(service.StallLimit()), listStride: firstStride, readStride: firstStride,
 	}
 	defer g.offering.add(s)()
 	from := g.feed.height() + 1
@@ -200,10 +203,16 @@ func (s *offerStream) offer(ctx context.Context) error {
 		if req == nil {
 			return nil
 		}
+		began := time.Now()
 		res, failure := read(ctx, s.gateway, s.height, s.ledger.Inbox, req)
 		if failure != nil {
 			return cause.Error(failure)
 		}
+		items := len(res.Inboxes)
+		for _, inbox := range res.Inboxes {
+			items += len(inbox.Calls)
+		}
+		s.readStride.learn(uint64(items), time.Since(began))
 		s.height = res.Height
 		for _, run := range s.take(res, reading) {
 			if err := s.add(ctx, run); err != nil {
@@ -225,8 +234,9 @@ func (s *offerStream) list(ctx context.Context) error {
 	if !due {
 		return nil
 	}
+	limit, began := min(uint64(s.listStride), heldPairs), time.Now()
 	res, failure := read(ctx, s.gateway, s.height, s.ledger.Held,
-		&ledgerv1.HeldRequest{Service: s.service, Limit: heldPairs})
+		&ledgerv1.HeldRequest{Service: s.service, Limit: uint32(limit)})
 	if failure != nil {
 		return cause.Error(failure)
 	}
@@ -238,8 +248,12 @@ func (s *offerStream) list(ctx context.Context) error {
 			s.review(s.pair(callerOf(status.Pair), res.Height))
 		}
 	}
-	// The rest come into view as the worker clears these.
-	s.unlisted = len(res.Pairs) == heldPairs
+	// The rest come into view with a longer list, or as the worker clears these.
+	s.unlisted = uint64(len(res.Pairs)) == limit
+	if s.listStride.learn(uint64(len(res.Pairs)), time.Since(began)) && s.unlisted && limit < heldPairs {
+		s.relist = true
+		wake.Raise(s.wake)
+	}
 	return nil
 }
 
@@ -258,9 +272,13 @@ func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
 	req, now := &ledgerv1.InboxRequest{Service: s.service}, time.Now()
 	s.window.answers.age(now, s.window.period)
 	planned := uint64(0)
-	for _, o := range reading {
+	for i, o := range reading {
+		items := uint64(i) + planned
+		if items >= uint64(s.readStride) {
+			return req, reading[:i]
+		}
 		o.recent.age(now, answerPeriod)
-		room := s.room(o, planned)
+		room := min(s.room(o, planned), uint64(s.readStride))
 		if o.stale {
 			planned += room
 		} else {
@@ -338,8 +356,9 @@ func (s *offerStream) add(ctx context.Context, run *ferryv1.Run) error {
 			part = &ferryv1.Run{Pair: run.Pair, Round: run.Round, Restart: run.Restart && i == 0, Height: run.Height}
 			s.runs = append(s.runs, part)
 		}
-		part.Offers, s.size = append(part.Offers, offer), s.size+len(offer.Payload)+eventOverheadBytes
+		// JSON may take five times as much room in a response as on the ledger.
 		offer.Payload, offer.Text, offer.Json = render(offer.Payload, s.encoding)
+		part.Offers, s.size = append(part.Offers, offer), s.size+proto.Size(offer)+eventOverheadBytes
 		if s.size >= responseBytes {
 			if err := s.flush(ctx); err != nil {
 				return err

@@ -66,7 +66,7 @@ func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *
 		t.Fatal(err)
 	}
 	t.Cleanup(client.Close)
-	return &gateway{name: "port", ledger: client, feed: newFeed()}
+	return newGateway(Config{Ledger: "port"}, client, slog.New(slog.DiscardHandler))
 }
 
 func TestAnUnansweredQueryIsRunOnceAndBlamedOnItsHandlerOnlyByTheNode(t *testing.T) {

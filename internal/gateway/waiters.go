@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
@@ -60,4 +63,21 @@ func (w *waiters) wake(block *ledgerv1.Block) error {
 		delete(w.byKey, name)
 	}
 	return nil
+}
+
+// beginWait moves a request that is about to wait for an outcome from its token's requests to the waits for the peer.
+// So a peer that is down fills no room but its own (P5). Unless it fails, the caller must call end.
+func (g *gateway) beginWait(ctx context.Context, peer string) (end func(), ok bool) {
+	t := grantOf(ctx)
+	entry, _ := t.waits.LoadOrStore(strings.Clone(peer), new(atomic.Int64))
+	own := entry.(*atomic.Int64)
+	if !g.waits.take(own, 1) {
+		g.waits.giveBack(own, 1)
+		return nil, false
+	}
+	g.requests.giveBack(&t.requests, 1)
+	return func() {
+		g.waits.giveBack(own, 1)
+		g.requests.take(&t.requests, 1) // It has little left to do, and is let in whatever the count.
+	}, true
 }

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// levelEvery spaces the checks, which anyone with a wrong token can cause.
+const levelEvery = 10 * time.Millisecond
+
+// leveling lets requests share a check that the gateway has followed its ledger to the end.
+type leveling struct {
+	// turn has a value during a check, and guards began, which is when the last successful one did.
+	turn  chan struct{}
+	began time.Time
+}
+
+// level returns once the registry and the clock may be relied on. That is at once while blocks have kept coming.
+// After a gap, such as a pause or a cut, those that come may be old.
+func (g *gateway) level(ctx context.Context) *ferryv1.Failure {
+	if g.feed.isLevel() {
+		return nil
+	}
+	return g.levelNow(ctx)
+}
+
+// levelNow returns once the gateway has every block that was final when it was called. A refusal for good that rests
+// on the registry comes only after it.
+func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
+	asked, l := time.Now(), &g.leveling
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-g.feed.whileReached().Done():
+		return g.unreachable()
+	case <-ctx.Done():
+		return g.unreachable()
+	}
+	if l.began.After(asked) {
+		return nil
+	}
+	if g.feed.whileReached().Err() != nil {
+		return g.unreachable()
+	}
+	wake.Sleep(ctx, time.Until(l.began.Add(levelEvery)))
+	began := time.Now()
+	info, failure := read(ctx, g, 0, g.ledger.Info, &ledgerv1.InfoRequest{})
+	if failure == nil {
+		failure = g.catchUp(ctx)
+	}
+	if failure == nil {
+		l.began = began
+		g.feed.confirm(info, began)
+	}
+	return failure
+}
+
+// vet refuses the entries that the request's token may no longer be good for, and takes back a refusal that a later
+// registry might not give. A request may have been long in arriving.
+func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
+	level := g.level
+	for i := range entries {
+		if entries[i].Failure.GetCause() == ferryv1.Cause_CAUSE_NOT_PERMITTED {
+			level = g.levelNow
+		}
+	}
+	failure := level(ctx)
+	if failure == nil && grantOf(ctx).ended() != nil {
+		failure = cause.Unavailable("the token has changed; send the request again")
+	}
+	for i := 0; failure != nil && i < len(entries); i++ {
+		entries[i].Failure = failure
+	}
+}
+
+// bringOnBlock makes the ledger cut the block that a node said it had signed, if that does not come by itself. The
+// node may have lied, and an idle ledger need make no more. The cancel names no call, and so changes nothing.
+func (g *gateway) bringOnBlock(ctx context.Context) {
+	waiting, cancel := context.WithTimeout(ctx, g.limits.Finality+2*g.limits.Interval)
+	defer cancel()
+	if _, err := g.feed.await(waiting, g.floor()); err != nil {
+		nothing := submit.Entry{Op: txn.Op{Kind: txn.Cancel, Service: "gateway", Key: rand.Text()}}
+		g.submitter.Add(submit.NewMailbox(new(submit.Usage)), 0, []submit.Entry{nothing})
+	}
+}
