@@ -61,10 +61,12 @@ type gateway struct {
 	network string
 	name    string
 	limits  submit.Limits
-	ledger  *ledger.Client
-	log     *slog.Logger
-	metrics *metrics
-	ready   func(bool)
+	// pageWait bounds a page of a listing.
+	pageWait time.Duration
+	ledger   *ledger.Client
+	log      *slog.Logger
+	metrics  *metrics
+	ready    func(bool)
 
 	// started is closed, and access set, once the ledger has first been reached.
 	started                  chan struct{}
@@ -83,7 +85,7 @@ type gateway struct {
 func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
 	g := &gateway{
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
-		limits: cfg.Limits, waiters: newWaiters(), lookups: newLookups(),
+		limits: cfg.Limits, pageWait: answerWait, waiters: newWaiters(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)},
 	}
 	g.feed = newFeed(g.quietWait())

@@ -45,7 +45,7 @@ type page struct {
 func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) (*ferryv1.ListCallsResponse, error) {
 	p := &page{gateway: g, req: req}
 	// A node may fail at one block again and again, and the page holds one of its token's turns meanwhile.
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	ctx, cancel := context.WithTimeout(ctx, g.pageWait)
 	defer cancel()
 	if failure := p.checkRequest(grantOf(ctx)); failure != nil {
 		return nil, cause.Error(failure)
@@ -78,7 +78,7 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		return p.res, nil
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
 		return nil, cause.Error(cause.Unavailable(fmt.Sprintf(
-			"ledger %s has not given the page's blocks within %v", g.name, answerWait)))
+			"ledger %s has not given the page's blocks within %v", g.name, g.pageWait)))
 	}
 	return nil, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -66,7 +67,8 @@ func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *
 		t.Fatal(err)
 	}
 	t.Cleanup(client.Close)
-	return newGateway(Config{Ledger: "port"}, client, slog.New(slog.DiscardHandler))
+	config := Config{Ledger: "port", Limits: LimitsFor(1000, 1<<20, time.Second, 0)}
+	return newGateway(config, client, slog.New(slog.DiscardHandler))
 }
 
 func TestAnUnansweredQueryIsRunOnceAndBlamedOnItsHandlerOnlyByTheNode(t *testing.T) {

@@ -1,13 +1,17 @@
 package gateway_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestAStreamsPairsShareOneWindowAndEachHasItsFirstCallOffered(t *testing.T) {
@@ -21,11 +25,7 @@ func TestAStreamsPairsShareOneWindowAndEachHasItsFirstCallOffered(t *testing.T) 
 	_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
 	n.Must(err)
 	bank := n.Link("bank", n.Token("bank"))
-	n.Until("the calls have arrived", func() bool {
-		last := &ferryv1.Pair{From: "port/echo", To: "bank/clerk", Lane: lanes - 1}
-		res, err := bank.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{last}})
-		return err == nil && res.Pairs[0].Received == depth
-	})
+	awaitArrival(n, bank, lanes-1, depth)
 	offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
 	n.Must(err)
 	offered, reached := 0, map[uint32]bool{}
@@ -91,4 +91,39 @@ func TestASecondCopyLeavesTheBatonToOneThatIsAtWorkOnASlowCallW2(t *testing.T) {
 		}
 	}
 	t.Errorf("the slow call has not run after %d quick ones", patience)
+}
+
+func TestOffersInJSONFitAStockGRPCClient(t *testing.T) {
+	t.Parallel()
+	const count = 30
+	n, port := start(t)
+	calls := echoes("k", count)
+	for _, call := range calls {
+		call.To, call.Payload = "bank/clerk", []byte("["+strings.Repeat("7,", 20_000)+"7]")
+	}
+	_, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
+	n.Must(err)
+	bank := n.Link("bank", n.Token("bank"))
+	awaitArrival(n, bank, 0, count)
+	offers, err := bank.Offers(n.Ctx,
+		&ferryv1.OffersRequest{Service: "clerk", Encoding: ferryv1.Encoding_ENCODING_JSON})
+	n.Must(err)
+	for offered := 0; offered < count; {
+		res, err := offers.Receive()
+		if n.Must(err); proto.Size(res) > 4<<20 {
+			t.Fatalf("a response has %d bytes", proto.Size(res))
+		}
+		for _, run := range res.Runs {
+			offered += len(run.Offers)
+		}
+	}
+}
+
+// awaitArrival returns once bank/clerk has so many calls from a lane of port/echo.
+func awaitArrival(n *testnet.Net, bank *client.Link, lane uint32, count uint64) {
+	pairs := []*ferryv1.Pair{{From: "port/echo", To: "bank/clerk", Lane: lane}}
+	n.Until("the calls have arrived", func() bool {
+		res, err := bank.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: pairs})
+		return err == nil && res.Pairs[0].Received == count
+	})
 }

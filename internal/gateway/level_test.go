@@ -1,0 +1,109 @@
+package gateway_test
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func wantUnavailable(t *testing.T, err error) {
+	t.Helper()
+	wantFailure(t, err, connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Retry_RETRY_SAME_KEY)
+}
+
+// The admin may have made the token, widened it or added the service in a block that the gateway has not seen.
+func TestACutOffGatewayRefusesNothingForGoodByItsRegistry(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	setToken(n, "narrow", "desk")
+	narrow, stranger := n.Link("port", "narrow"), n.Link("port", "new")
+	n.Process("port.node0").Kill()
+	errs := make([]error, 4)
+	var asking sync.WaitGroup
+	asking.Go(func() { errs[0] = errorOf(stranger.Info(n.Ctx, &ferryv1.InfoRequest{})) })
+	asking.Go(func() { errs[1] = errorOf(narrow.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("k")})) })
+	asking.Go(func() { errs[2] = errorOf(narrow.Lookup(n.Ctx, &ferryv1.LookupRequest{Service: "echo", Key: "k"})) })
+	asking.Go(func() { errs[3] = errorOf(port.Query(n.Ctx, &ferryv1.QueryRequest{Service: "new"})) })
+	asking.Wait()
+	for _, err := range errs {
+		wantUnavailable(t, err)
+	}
+}
+
+// The node is paused as the gateway wakes, so the gateway stays for a while where it is otherwise for a moment.
+func TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	n, _ := start(t)
+	setToken(n, "leaked", "echo")
+	leaked, bank := n.Link("port", "leaked"), n.Client("bank")
+	nowMs := func() int64 {
+		info, err := bank.Info(n.Ctx)
+		n.Must(err)
+		return info.TimeUnixMs
+	}
+	n.Must(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
+	pausedMs := nowMs()
+	n.Admin("port", registry.Change{RemoveToken: "leaked"})
+	n.Until("the pause has lasted", func() bool { return nowMs() > pausedMs+4000 })
+	n.Must(n.Process("port.node0").Signal(syscall.SIGSTOP))
+	n.Must(n.Process("port.gateway0").Signal(syscall.SIGCONT))
+
+	var errInfo error
+	var asking sync.WaitGroup
+	asking.Go(func() { errInfo = errorOf(n.Link("port", n.Token("port")).Info(n.Ctx, &ferryv1.InfoRequest{})) })
+	_, err := leaked.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("k")})
+	asking.Wait()
+	n.Must(n.Process("port.node0").Signal(syscall.SIGCONT))
+	wantUnavailable(t, errInfo)
+	wantUnavailable(t, err)
+	status, err := n.Client("port").Withdraw(n.Ctx, "echo", "k")
+	if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
+		t.Errorf("the revoked token's call is %v: %v", status, err)
+	}
+}
+
+func TestAGatewayBringsOnABlockThatANodeOnlyClaimsToHaveSigned(t *testing.T) {
+	t.Parallel()
+	world := ledgertest.NewWorld("bank")
+	idle := ledgertest.NewMemory(t, world.Spec)
+	idle.Stop()
+	idle.Configure = func(config *host.Config) { config.Stuck.Signed = func() uint64 { return 1 } }
+	idle.Start()
+	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		_ = gateway.Run(ctx, gateway.Config{
+			Network: world.Network, Ledger: world.Ledger, Nodes: []ledger.Node{idle.Node}, Key: world.Gateway,
+			Listener: listener, Host: "127.0.0.1", Limits: gateway.LimitsFor(1000, 1<<20, 10*time.Millisecond, 0),
+		})
+	})
+	// The ledger makes a block only to see whether it has been given work, and takes an empty one back.
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		idle.Execute()
+		if block, _ := idle.Block(1); len(block.GetResults()) > 0 {
+			return
+		}
+		idle.Undo(true)
+	}
+	t.Error("the gateway waits for a block that its idle ledger has no reason to make")
+}
