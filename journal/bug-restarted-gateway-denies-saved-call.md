@@ -9,6 +9,8 @@ takes that block as its floor. The promise is whole again. Holding every read on
 survivors of a halt for running gateways too.
 
 The cost is that a gateway which starts while its ledger is halted in the middle of a block answers no read until that block is out. A lying node can
-make it wait for one block too, or, if it is the only signer among those asked, hide the block.
+make it wait for one block too. On an idle ledger that would have been for ever, as a review saw, so the gateway then submits a cancel of no call, which brings the block on. A liar that
+is the only signer among the nodes asked can still hide the block from a gateway that starts just then.
 
-`TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned` and `TestInfoTellsOfABlockThatIsSignedAndNotPublished` show it.
+`TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned` and `TestInfoTellsOfABlockThatIsSignedAndNotPublished` show it, and
+`TestAGatewayBringsOnABlockThatANodeOnlyClaimsToHaveSigned` the liar.
