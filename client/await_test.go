@@ -4,7 +4,6 @@ import (
 	"sync"
 	"testing"
 
-	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
@@ -12,11 +11,7 @@ func TestManyCallsWaitForAHaltedPeerInFewRequestsP5(t *testing.T) {
 	t.Parallel()
 	const calls, mostRequests = 3000, 1500
 	n, port := start(t)
-	halt := func(halted bool) {
-		_, err := n.Control("bank").Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
-		n.Must(err)
-	}
-	halt(true)
+	halt(n, "bank", true)
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	for range calls {
@@ -39,5 +34,5 @@ func TestManyCallsWaitForAHaltedPeerInFewRequestsP5(t *testing.T) {
 		t.Errorf("%d calls wait in %.0f requests", calls, open)
 	}
 	n.Process("port.gateway0").Kill()
-	halt(false)
+	halt(n, "bank", false)
 }

@@ -127,6 +127,8 @@ type Pending struct {
 	follows bool
 	link    string
 	use     keyUse
+	// checkedInPass is the pass of its chain in which its key was last looked up.
+	checkedInPass int
 	// twin is an earlier call under the same key, which had no answer when this one came.
 	twin *Pending
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.

@@ -25,6 +25,8 @@ type chain struct {
 	// failed is the link of the call that broke the chain, which the first of calls must follow. It is empty while
 	// all that have left the front are saved.
 	failed string
+	// passes counts the times that it has gone back.
+	passes int
 	sender *Sender
 	pair   pairName
 }
@@ -34,15 +36,20 @@ func (c *chain) broken() bool { return c.failed != "" }
 // inTurn reports whether every call before the one at place i is known to be saved.
 func (c *chain) inTurn(i int) bool { return i == 0 && !c.broken() }
 
+// allows reports whether the chain has a call at place i, and room for it to be out.
+func (c *chain) allows(i int) bool {
+	return !c.paused && i < len(c.calls) && (c.allowed == 0 || i < c.allowed)
+}
+
 // hasSendable reports whether the next call may go out now.
 func (c *chain) hasSendable() bool {
 	switch {
-	case c.paused, c.next >= len(c.calls), c.allowed > 0 && c.next >= c.allowed:
+	case !c.allows(c.next):
 		return false
 	case c.next == 0, c.calls[c.next].keyIsUsed():
 		return true
 	}
-	return c.calls[c.next-1].use == keyUnused || c.inTurn(c.next-1)
+	return c.calls[c.next-1].keyIsUnused() || c.inTurn(c.next-1)
 }
 
 // after is the key that the call at place i names. It is none that is known to be saved: the ledger may have
@@ -62,7 +69,7 @@ func (c *chain) goBack(p *Pending, full bool) {
 	if p.place-c.gone >= c.next {
 		return
 	}
-	c.next = p.place - c.gone
+	c.next, c.passes = p.place-c.gone, c.passes+1
 	if full {
 		c.allowed, c.goneAtRefusal = max(leastAllowed, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
 	}

@@ -16,6 +16,9 @@ const (
 	keyUnchecked keyUse = iota
 	// keyUnused means that only this call can be saved under it, and so only in its turn.
 	keyUnused
+	// keyFoundUnused means the same for the pass of its chain in which it was looked up. A chain may wait for long
+	// before the next, and another process may save the key meanwhile.
+	keyFoundUnused
 	// keyUsed means that it has a call, so this one saves nothing.
 	keyUsed
 )
@@ -26,6 +29,10 @@ func (p *Pending) serviceKey() serviceKey { return serviceKey{p.call.From, p.cal
 
 func (p *Pending) keyIsUsed() bool {
 	return p.use == keyUsed || p.twin != nil && p.twin.finished && p.twin.err == nil
+}
+
+func (p *Pending) keyIsUnused() bool {
+	return p.use == keyUnused || p.use == keyFoundUnused && p.checkedInPass == p.chain.passes
 }
 
 // keyChecks finds out whether the keys that an app gives its Senders have calls. The pipeline's mutex guards it.
@@ -51,9 +58,28 @@ func (l *pipeline) noteKey(p *Pending) {
 	keys := &l.keys
 	p.twin, keys.unanswered[p.serviceKey()] = keys.unanswered[p.serviceKey()], p
 	if p.use == keyUnchecked && p.twin == nil && !p.withdrawing && !p.chain.inTurn(len(p.chain.calls)-1) {
-		keys.waiting = append(keys.waiting, keyCheck{p, keys.doubted})
+		l.wantCheck(p)
 		l.startChecks()
 	}
+}
+
+func (l *pipeline) wantCheck(p *Pending) {
+	p.use, p.checkedInPass = keyUnchecked, p.chain.passes
+	l.keys.waiting = append(l.keys.waiting, keyCheck{p, l.keys.doubted})
+}
+
+// recheck looks keys up again, if the chain's next call waits behind one that was found unused in an earlier pass.
+func (l *pipeline) recheck(c *chain) {
+	outdated := func(i int) bool { return c.calls[i].use == keyFoundUnused && !c.calls[i].keyIsUnused() }
+	if c.next == 0 || !c.allows(c.next) || !outdated(c.next-1) {
+		return
+	}
+	for i := c.next - 1; i < c.next+maxKeyChecks && c.allows(i); i++ {
+		if outdated(i) {
+			l.wantCheck(c.calls[i])
+		}
+	}
+	l.startChecks()
 }
 
 // forgetKey is for a call that has its answer.
@@ -95,7 +121,7 @@ func (l *pipeline) checkKey(p *Pending) {
 	defer l.mu.Unlock()
 	switch stage := status.GetStage(); {
 	case stage == ferryv1.Stage_STAGE_NOT_FOUND, stage == ferryv1.Stage_STAGE_WITHDRAWN:
-		p.use = keyUnused
+		p.use = keyFoundUnused
 	case status.GetIndex() > 0, hasCause(err, ferryv1.Cause_CAUSE_HISTORY_LOST):
 		p.use = keyUsed
 	}

@@ -129,7 +129,11 @@ func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, inval
 }
 
 func (l *pipeline) enqueue(c *chain) {
-	if c.queued || !c.hasSendable() {
+	if c.queued {
+		return
+	}
+	if !c.hasSendable() {
+		l.recheck(c)
 		return
 	}
 	c.queued = true
@@ -336,7 +340,7 @@ func (l *pipeline) rewind(trouble error) {
 	defer l.mu.Unlock()
 	l.trouble = trouble
 	for c := range l.chains {
-		c.next = 0
+		c.next, c.passes = 0, c.passes+1
 		l.enqueue(c)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -16,6 +17,11 @@ func keyed(lane uint8, key, payload string) client.Call {
 	call := echo(payload)
 	call.Lane, call.Key = lane, fmt.Sprint(key, lane)
 	return call
+}
+
+func halt(n *testnet.Net, ledger string, halted bool) {
+	_, err := n.Control(ledger).Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
+	n.Must(err)
 }
 
 func sendAll(n *testnet.Net, sender *client.Sender, calls ...client.Call) (pending []*client.Pending) {
@@ -64,11 +70,7 @@ func TestAKeyThatHasACallLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
 func TestAKeyThatHasACallLetsNoLaterCallPassAWaitingOneR8(t *testing.T) {
 	t.Parallel()
 	n, port := start(t, func(l *netfile.LedgerPlan) { l.Terms.PayloadBytes, l.Terms.PairBytes = 4096, 4096 })
-	halt := func(halted bool) {
-		_, err := n.Control("bank").Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
-		n.Must(err)
-	}
-	halt(true)
+	halt(n, "bank", true)
 	open := keyed(0, "open", "open")
 	_, err := n.Client("port").Send(n.Ctx, open)
 	n.Must(err)
@@ -80,7 +82,7 @@ func TestAKeyThatHasACallLetsNoLaterCallPassAWaitingOneR8(t *testing.T) {
 		_, err = port.Send(n.Ctx, keyed(lane+1, "other lane", ""))
 		n.Must(err)
 	}
-	halt(false)
+	halt(n, "bank", false)
 	for i, want := range []uint64{2, 1, 3} {
 		if saved, err := pending[i].Wait(n.Ctx); err != nil || saved.Index != want {
 			t.Errorf("%s: %+v, %v; want index %d", pending[i].Key(), saved, err, want)
@@ -104,4 +106,29 @@ func TestAnAppsOwnKeysShareBlocksWhetherNewOrResent(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The other process's attempt has no block yet when the key is looked up, and gets one before the sender's calls.
+func TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	open := keyed(0, "open", "open")
+	_, err := port.Send(n.Ctx, keyed(1, "earlier", ""))
+	n.Must(err)
+	halt(n, "port", true)
+	awaitHeld := func(count float64) {
+		n.Until("the gateway holds the calls", func() bool {
+			return n.Metric("port.gateway0", "ferry_gateway_held_calls") >= count
+		})
+	}
+	sendAll(n, n.Client("port").NewSender(), open)
+	awaitHeld(1)
+	pending := sendAll(n, port.NewSender(), keyed(0, "debit", "decline"), open, keyed(0, "release", ""))
+	awaitHeld(4)
+	halt(n, "port", false)
+	var wrong error
+	if saved, err := pending[2].Wait(n.Ctx); err == nil {
+		wrong = fmt.Errorf("the debit was declined, and the release behind it is saved as index %d", saved.Index)
+	}
+	openbug.Shows(t, "Two processes that send one key at once can break a Sender's order", wrong)
 }

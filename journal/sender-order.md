@@ -21,7 +21,11 @@ A look-up does not see an attempt that is still on its way. The client's own are
 it gave up, and an earlier process's, look-ups begin only after a block has answered a later attempt, since a gateway submits a
 service's calls in order.
 
-What remains is another process that saves one of the keys between the look-up and the follower's block, through another gateway or
-at that very time, and in another order than this Sender's. The two have then asked for different orders.
+The first version looked each key up once. But a chain may wait out backpressure for minutes, in which a second consumer of the same queue may save one of its keys.
+So a look-up holds only until the chain next goes back.
 
-The cost is one `Lookup` for each supplied key that has unanswered calls before it, and one more wait for finality in a client's first burst.
+What remains is another process whose attempt under one of the keys has no final block at the look-up, and is saved before the follower, in another order than this
+Sender's. No read can see that attempt. Closing it needs the ledger to know which attempt a follower means, and so a new field in operations and in each key's record, or
+else a wait for finality at every second call. `TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7` shows it.
+
+The cost is one `Lookup` for each supplied key that has unanswered calls before it, again at each resend, and one more wait for finality in a client's first burst.
