@@ -29,3 +29,6 @@ Sender's. No read can see that attempt. Closing it needs the ledger to know whic
 else a wait for finality at every second call. `TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7` shows it.
 
 The cost is one `Lookup` for each supplied key that has unanswered calls before it, again at each resend, and one more wait for finality in a client's first burst.
+It is large at full rate. `BenchmarkCallStream/100B`, one pair with supplied keys, fell from 161,000 and 190,000 calls a second to 11,400 and 12,900, and a call's cost
+at the gateway rose from 5 to over 300 µs. With keys that the client makes it gave 146,000 and 175,000, against 121,000 and 196,000 before. These are two runs of each, in turn, on a
+shared machine of 32 cores. Looking many keys up in one request should win most of it back, but needs an addition to the API.
