@@ -110,6 +110,7 @@ func (s *state) receiver(r *peerRoutes) route.Receiver {
 	config := &s.broker.config
 	return route.Receiver{
 		Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root,
+		Rules: max(s.settings.versions.Rules, OldestRules),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	cmtmath "github.com/cometbft/cometbft/libs/math"
@@ -52,7 +53,31 @@ type Anchor struct {
 	InStore, InChain *ics23.ExistenceProof
 }
 
-// Encode keeps only the precommits that make the first two thirds, since the library reads no more.
+// earlyVoteRules is the first version of the rules under which a ledger takes a precommit that is dated before 1970.
+const earlyVoteRules = 4
+
+// IsEarly reports whether a precommit is dated before 1970. CometBFT does not check a vote's time, so any validator
+// can make one.
+func IsEarly(precommit types.CommitSig) bool { return isFor(precommit) && precommit.Timestamp.Unix() < 0 }
+
+func isFor(precommit types.CommitSig) bool { return precommit.BlockIDFlag == types.BlockIDFlagCommit }
+
+// firstQuorum returns the positions of the first usable precommits that make over two thirds, or nil.
+func firstQuorum(commit *types.Commit, set *types.ValidatorSet, usable func(types.CommitSig) bool) (positions []int) {
+	var signed int64
+	for i, precommit := range commit.Signatures {
+		if usable(precommit) {
+			positions, signed = append(positions, i), signed+set.Validators[i].VotingPower
+		}
+		if isQuorum(signed, set) {
+			return positions
+		}
+	}
+	return nil
+}
+
+// Encode keeps only the precommits that make the first two thirds, since the library reads no more. It leaves out the
+// early ones if the others are enough.
 func (a *Anchor) Encode() ([]byte, error) {
 	header, errHeader := a.Signed.Header.ToProto().Marshal()
 	inStore, errStore := a.InStore.Marshal()
@@ -67,25 +92,25 @@ func (a *Anchor) Encode() ([]byte, error) {
 	out := appendValidators(codec.AppendBytes(nil, header), a.Validators)
 	parts := commit.BlockID.PartSetHeader
 	out = append(codec.AppendUints(out, uint64(commit.Round), uint64(parts.Total)), parts.Hash...)
-	var signed int64
-	for i, precommit := range commit.Signatures {
-		if precommit.BlockIDFlag == types.BlockIDFlagCommit && !isQuorum(signed, set) {
-			at := precommit.Timestamp
-			out = codec.AppendUints(out, uint64(i), uint64(at.Unix()), uint64(at.Nanosecond()))
-			out = append(out, precommit.Signature...)
-			signed += set.Validators[i].VotingPower
-		}
+	positions := firstQuorum(commit, set, func(p types.CommitSig) bool { return isFor(p) && !IsEarly(p) })
+	if positions == nil {
+		positions = firstQuorum(commit, set, isFor)
 	}
-	if !isQuorum(signed, set) {
+	if positions == nil {
 		return nil, fmt.Errorf("commit %d has too few precommits", commit.Height)
+	}
+	for _, i := range positions {
+		at := commit.Signatures[i].Timestamp
+		out = codec.AppendUints(out, uint64(i), uint64(at.Unix()), uint64(at.Nanosecond()))
+		out = append(out, commit.Signatures[i].Signature...)
 	}
 	return codec.AppendBytes(codec.AppendBytes(out, inStore), inChain), nil
 }
 
 func isQuorum(power int64, set *types.ValidatorSet) bool { return power > set.TotalVotingPower()*2/3 }
 
-// latestSecond ends the year 9999. CometBFT panics when it encodes a later time.
-const latestSecond = 253402300799
+// These are the years 1 and 9999. CometBFT panics when it encodes a time outside them.
+const earliestSecond, latestSecond = -62135596800, 253402300799
 
 // decodeAnchor returns the header's validators too. What CometBFT's commit repeats, it takes from them and the header.
 func decodeAnchor(encoded []byte) (*Anchor, *types.ValidatorSet, error) {
@@ -126,14 +151,14 @@ func readCommit(r *codec.Reader, set *types.ValidatorSet) *types.Commit {
 	}
 	var signed int64
 	for lowest := 0; !isQuorum(signed, set) && r.Err() == nil; {
-		position := int(r.UpTo(uint64(set.Size() - 1)))
-		if position < lowest {
+		position, second := int(r.UpTo(uint64(set.Size()-1))), int64(r.Uint())
+		if position < lowest || second < earliestSecond || second > latestSecond {
 			r.Fail()
 		}
 		validator := set.Validators[position]
 		commit.Signatures[position] = types.CommitSig{
 			BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: validator.Address,
-			Timestamp: time.Unix(int64(r.UpTo(latestSecond)), int64(r.UpTo(999_999_999))).UTC(),
+			Timestamp: time.Unix(second, int64(r.UpTo(999_999_999))).UTC(),
 			Signature: r.Take(ed25519.SignatureSize),
 		}
 		signed, lowest = signed+validator.VotingPower, position+1
@@ -141,28 +166,37 @@ func readCommit(r *codec.Reader, set *types.ValidatorSet) *types.Commit {
 	return commit
 }
 
-// Check returns the head that an encoded Anchor proves, if the root attests its header.
-func (r Root) Check(untrustedAnchor []byte) (Head, error) {
-	return Verifier{}.check(r, untrustedAnchor)
+// Check returns the head that an encoded Anchor proves, if the root attests its header under a version of the rules.
+func (r Root) Check(untrustedAnchor []byte, rules uint32) (Head, error) {
+	head, leastRules, err := Verifier{}.check(r, untrustedAnchor)
+	if err == nil && rules < leastRules {
+		return Head{}, fmt.Errorf("attestation: %w", codec.ErrMalformed)
+	}
+	return head, err
 }
 
-// CheckAcrossRestarts is Check for a header of any chain ID. No peer takes such an anchor, but a proof may have it.
+// CheckAcrossRestarts is Check for a header of any chain ID, under any rules. A proof may have such an anchor.
 func (r Root) CheckAcrossRestarts(untrustedAnchor []byte) (Head, error) {
-	return Verifier{acrossRestarts: true}.check(r, untrustedAnchor)
+	head, _, err := Verifier{acrossRestarts: true}.check(r, untrustedAnchor)
+	return head, err
 }
 
-func (v Verifier) check(r Root, untrustedAnchor []byte) (Head, error) {
+func (v Verifier) check(r Root, untrustedAnchor []byte) (_ Head, leastRules uint32, _ error) {
 	anchor, set, err := decodeAnchor(untrustedAnchor)
 	if err != nil {
-		return Head{}, fmt.Errorf("attestation: %w", err)
+		return Head{}, 0, fmt.Errorf("attestation: %w", err)
 	}
 	if v.acrossRestarts {
 		r.ChainID = anchor.Signed.ChainID
 	}
 	if err := errors.Join(r.checkHeader(anchor.Signed, set), anchor.checkPath()); err != nil {
-		return Head{}, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)
+		return Head{}, 0, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)
 	}
-	return DecodeHead(anchor.InStore.Value)
+	if slices.ContainsFunc(anchor.Signed.Commit.Signatures, IsEarly) {
+		leastRules = earlyVoteRules
+	}
+	head, err := DecodeHead(anchor.InStore.Value)
+	return head, leastRules, err
 }
 
 func (r Root) checkHeader(signed types.SignedHeader, own *types.ValidatorSet) error {

@@ -50,7 +50,8 @@ func (v Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attest
 		return route.Attested{},
 			fmt.Errorf("block %d is from before the trust root, which follows block %d", block.Height, root.After)
 	}
-	head, err := v.check(root, anchor)
+	var head Head
+	head, block.Rules, err = v.check(root, anchor)
 	if err != nil {
 		return route.Attested{}, err
 	}

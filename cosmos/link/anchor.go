@@ -39,19 +39,16 @@ func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
 	if err != nil || inStore.GetExist() == nil || inChain.GetExist() == nil {
 		return Anchor{}, fmt.Errorf("the chain has no Ferry ledger at height %d", chainHeight)
 	}
-	commit, err := n.RPC.Commit(ctx, new(chainHeight+1))
+	signed, err := n.SignedHeader(ctx, chainHeight+1)
 	if err != nil {
 		return Anchor{}, err
-	}
-	if commit.Header == nil || commit.Commit == nil {
-		return Anchor{}, fmt.Errorf("the node has no commit at height %d", chainHeight+1)
 	}
 	validators, err := n.Validators(ctx, chainHeight+1)
 	if err != nil {
 		return Anchor{}, err
 	}
 	anchor := attestation.Anchor{
-		Signed: commit.SignedHeader, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist(),
+		Signed: signed, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist(),
 	}
 	encoded, err := anchor.Encode()
 	return Anchor{encoded, head.Blocks}, err

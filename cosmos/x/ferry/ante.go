@@ -3,8 +3,6 @@ package ferry
 import (
 	"crypto/sha256"
 	"errors"
-	"slices"
-	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -143,43 +141,6 @@ func (a *admission) screen(tx *broker.Tx) error {
 	return a.keeper.broker(a.params).MayAccept(tx)
 }
 
-func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
-	switch {
-	case !slices.Contains(a.params.Adapters, msg.Sender):
-		return sdkerrors.ErrUnauthorized.Wrapf("%s is not among the module's adapters", msg.Sender)
-	case len(msg.Key) != len(broker.Proposal{}.Key) || len(msg.Seed) != len(broker.Proposal{}.Seed):
-		return ErrInvalid.Wrap("a key and a seed are 32 bytes each")
-	case a.queue.Has([]byte(proposalKey)) || msg.Replaces != a.view.OwnKey().Number:
-		return ErrDuplicate
-	}
-	if err := a.takeTurn(msg.Sender); err != nil {
-		return err
-	}
-	a.queue.save([]byte(proposalKey), msg)
-	return nil
-}
-
-const (
-	// replaceKeyEvery is how often one of several adapters may call the ledger's key lost, from turnRules on.
-	replaceKeyEvery = time.Minute
-	turnRules       = 3
-)
-
-// takeTurn lets the other adapters have the last word on one that proposes keys and never shares them (R19).
-func (a *admission) takeTurn(adapter string) error {
-	key := a.view.OwnKey()
-	calledLost := !key.Public.IsZero() && !key.Retired
-	if !calledLost || len(a.params.Adapters) == 1 || a.view.Registry().Versions.Rules < turnRules {
-		return nil
-	}
-	place, nowMs := []byte(replacedPrefix+adapter), uint64(a.ctx.BlockTime().UnixMilli())
-	if nowMs < sdk.BigEndianToUint64(a.state.Get(place))+uint64(replaceKeyEvery.Milliseconds()) {
-		return ErrDuplicate.Wrap("this adapter has replaced the key within the last minute")
-	}
-	a.state.Set(place, sdk.Uint64ToBigEndian(nowMs))
-	return nil
-}
-
 // restartRules is the first version of the rules under which a rotation's anchor may be of a later chain ID.
 const restartRules = 4
 
@@ -198,11 +159,12 @@ func (a *admission) keepAnchor(msg *modulev1.MsgKeepAnchor) error {
 	if err != nil {
 		return err
 	}
-	head, err := former.Check(msg.Anchor)
+	rules := a.view.Registry().Versions.Rules
+	head, err := former.Check(msg.Anchor, rules)
 	// After a restart under another ID, only the present chain has a header for the rotation.
-	if err != nil && former.ChainID != a.ctx.ChainID() && a.view.Registry().Versions.Rules >= restartRules {
+	if err != nil && former.ChainID != a.ctx.ChainID() && rules >= restartRules {
 		former.ChainID = a.ctx.ChainID()
-		head, err = former.Check(msg.Anchor)
+		head, err = former.Check(msg.Anchor, rules)
 	}
 	if err != nil {
 		return ErrInvalid.Wrap(err.Error())

@@ -2,6 +2,7 @@ package ferry_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -56,7 +57,8 @@ func (f *fixture) anchor(chainID string, keys ...ed25519.PrivateKey) []byte {
 			Hash: header.Hash(), PartSetHeader: types.PartSetHeader{Total: 1, Hash: header.Hash()},
 		},
 	}
-	for _, validator := range set.Validators {
+	for i, validator := range set.Validators {
+		now := cmp.Or(f.voteTimes[i], now)
 		vote := &cmtproto.Vote{
 			Type: cmtproto.PrecommitType, Height: header.Height, BlockID: commit.BlockID.ToProto(), Timestamp: now,
 		}

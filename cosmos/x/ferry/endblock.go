@@ -72,6 +72,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 		return nil, err
 	}
 	k.apply(block, q, batchList)
+	k.running.noteServices(ledger.View(store).Registry())
 	record := chain.Record(height, ctx.BlockTime(), block.End())
 	return store.flush(), s.appendBlock(ctx, record)
 }

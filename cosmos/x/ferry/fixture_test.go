@@ -66,6 +66,8 @@ type fixture struct {
 	// db holds the chain's state, and now is the time of its blocks if it is set.
 	db  dbm.DB
 	now time.Time
+	// voteTimes are those of some precommits in an anchor, by position.
+	voteTimes map[int]time.Time
 }
 
 // newFixture has four validators, and a service "tester" whose Execute does what the call's payload says.
@@ -150,8 +152,15 @@ func (f *fixture) initChain() {
 }
 
 // sign makes a transaction of the admin's.
-func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte {
-	builder, key, mode := f.TxConfig.NewTxBuilder(), &sdked25519.PrivKey{Key: f.world.Admin},
+func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte { return f.signAs(f.world.Admin, gas, msg) }
+
+// signAs takes the admin's key or the adapter's, which is the first validator's.
+func (f *fixture) signAs(secret ed25519.PrivateKey, gas uint64, msg sdk.Msg) []byte {
+	account := uint64(adminAccount)
+	if !secret.Equal(f.world.Admin) {
+		account++
+	}
+	builder, key, mode := f.TxConfig.NewTxBuilder(), &sdked25519.PrivKey{Key: secret},
 		signing.SignMode_SIGN_MODE_DIRECT
 	must(f.T, builder.SetMsgs(msg))
 	f.nonce += time.Millisecond
@@ -162,7 +171,7 @@ func (f *fixture) sign(gas uint64, msg sdk.Msg) []byte {
 	must(f.T, builder.SetSignatures(signing.SignatureV2{
 		PubKey: key.PubKey(), Data: &signing.SingleSignatureData{SignMode: mode},
 	}))
-	signer := authsigning.SignerData{ChainID: f.chainID, AccountNumber: adminAccount, PubKey: key.PubKey()}
+	signer := authsigning.SignerData{ChainID: f.chainID, AccountNumber: account, PubKey: key.PubKey()}
 	signature, err := clienttx.SignWithPrivKey(f.Context(), mode, signer, builder, key, f.TxConfig, 0)
 	must(f.T, err)
 	must(f.T, builder.SetSignatures(signature))

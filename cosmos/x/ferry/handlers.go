@@ -82,6 +82,8 @@ type runner struct {
 	fromModule bool
 	// sendGas is what Send handlers have used, and queuedGas what the others have.
 	sendGas, queuedGas uint64
+	// usesGas is by service. It is nil before broker.RetryRules, under which Limited work would starve healthy pairs.
+	usesGas map[string]bool
 	// keep makes the last run take effect.
 	keep func()
 }
@@ -116,14 +118,31 @@ func (r *runner) finish(kept bool) {
 	r.keep = nil
 }
 
-// allow leaves queued work for the next block, and refuses new calls, once this block's gas for them is spent.
-func (r *runner) allow(work broker.Work) broker.Allowance {
-	used := r.queuedGas
-	if work.Send {
-		used = r.sendGas
+// noteServices comes after the block's transactions, which may change the registry, and before its queued work.
+func (r *runner) noteServices(registered *broker.Registry) {
+	if registered.Versions.Rules < broker.RetryRules {
+		return
 	}
-	if used >= r.params.BlockHandlerGas {
+	r.usesGas = map[string]bool{}
+	for _, service := range registered.Services {
+		r.usesGas[service.Name] = service.Contract != broker.Echo && service.Contract != broker.Worker
+	}
+}
+
+// allow leaves queued work for the next block, and refuses new calls, once this block's gas for them is spent.
+// Queued work that uses gas is Limited until then, so that the retries of held pairs cannot take it all (R5).
+func (r *runner) allow(work broker.Work) broker.Allowance {
+	used, sharesGas := r.queuedGas, r.usesGas != nil
+	if work.Send {
+		used, sharesGas = r.sendGas, false
+	}
+	switch {
+	case sharesGas && !r.usesGas[work.Service]:
+		return broker.Unlimited
+	case used >= r.params.BlockHandlerGas:
 		return broker.Spent
+	case sharesGas:
+		return broker.Limited
 	}
 	return broker.Unlimited
 }
