@@ -64,6 +64,13 @@ type State interface {
 	Get(ctx context.Context, key []byte) ([]byte, error)
 }
 
+// A BulkState is a State that reads many keys in one request. Without that, a worker's backlog takes a request a call.
+type BulkState interface {
+	// GetMany returns what Get would for the first of the keys, which are at least one.
+	// It may stop at any, as when their values are large.
+	GetMany(ctx context.Context, keys [][]byte) ([][]byte, error)
+}
+
 // Block is the record of one block: its events, its statements and its attestation.
 type Block = ledgerv1.Block
 

@@ -173,11 +173,23 @@ func (s state) lastChainHeight() int64 {
 
 func (s state) Get(ctx context.Context, key []byte) ([]byte, error) {
 	// A contract's key may be longer than any request that the node takes.
-	request := &modulev1.ValueRequest{Key: ferry.ShortKey(key)}
+	values, err := s.GetMany(ctx, [][]byte{ferry.ShortKey(key)})
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
+}
+
+// GetMany implements chain.BulkState. A node of an earlier build gives only the first.
+func (s state) GetMany(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	request := &modulev1.ValueRequest{Key: keys[0], MoreKeys: keys[1:]}
 	response, err := s.chain.node.Module.Value(link.At(ctx, s.lastChainHeight()), request)
-	if err == nil && response.Height != s.height {
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Height != s.height:
 		return nil, fmt.Errorf("asked for the state after block %d, the node gave that after block %d", s.height,
 			response.Height)
 	}
-	return response.GetValue(), err
+	return append([][]byte{response.Value}, response.MoreValues...), nil
 }

@@ -203,8 +203,11 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 	return read(s, func(r reading) (*ledgerv1.InboxResponse, error) {
 		baton := r.Baton(request.GetService())
 		response := &ledgerv1.InboxResponse{Height: r.height, Holder: uint64(baton.Holder), Version: baton.Version}
-		size := 0
-		for _, asked := range request.GetPairs() {
+		size, prepared := 0, 0
+		for i, asked := range request.GetPairs() {
+			if i == prepared {
+				prepared += r.PrefetchInboxes(request.GetPairs()[i:])
+			}
 			inbox, err := r.inbox(asked)
 			if err != nil {
 				return nil, refuseRead(err)

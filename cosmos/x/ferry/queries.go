@@ -52,9 +52,20 @@ func (q queries) Value(ctx context.Context, request *modulev1.ValueRequest) (*mo
 		return nil, ErrNotJoined
 	}
 	store := &committed{store: s, chainHeight: sdkCtx.BlockHeight(), deleted: &q.keeper.deleted}
-	value := brokerReader{store}.Get(request.Key)
-	return &modulev1.ValueResponse{Value: value, Height: s.head().Blocks - 1}, store.err
+	response := &modulev1.ValueResponse{Value: brokerReader{store}.Get(request.Key), Height: s.head().Blocks - 1}
+	size := len(response.Value)
+	for i := 0; i < min(len(request.MoreKeys), maxMoreKeys) && size < enoughValueBytes; i++ {
+		value := brokerReader{store}.Get(request.MoreKeys[i])
+		response.MoreValues, size = append(response.MoreValues, value), size+len(value)
+	}
+	return response, store.err
 }
+
+// These bound one Value query, which takes no gas.
+const (
+	maxMoreKeys      = 1 << 14
+	enoughValueBytes = 4 << 20
+)
 
 func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*modulev1.RecordResponse, error) {
 	s, _, registered, err := q.open(ctx)
