@@ -152,12 +152,11 @@ func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, tot
 		return v.longestHeld(holding, limit), total
 	}
 	for _, r := range holding {
-		for position := r.held.head; position < r.held.tail && len(pairs) < limit; position++ {
-			// Other services' pairs are told by their ids, so passing one over costs one read and no memory.
-			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
-			if service == "" || source && name.From == service || !source && name.To == service {
-				pairs = append(pairs, v.pairStatus(v.pair(r, source, name)))
+		for p := range v.heldIn(r, service) {
+			if len(pairs) == limit {
+				return pairs, total
 			}
+			pairs = append(pairs, v.pairStatus(p))
 		}
 	}
 	return pairs, total
@@ -172,9 +171,8 @@ func (v *View) longestHeld(holding []*peerRoutes, limit int) (pairs []*ferryv1.P
 	var all []ranked
 	for _, r := range holding {
 		first := len(all)
-		for position := r.held.head; position < r.held.tail; position++ {
-			source, _, name := readPairID(v.reader.Get(v.keys.numbered(tagHeld, r.id, position)))
-			all = append(all, ranked{pair: v.pair(r, source, name)})
+		for p := range v.heldIn(r, "") {
+			all = append(all, ranked{pair: p})
 		}
 		ofRoute := all[first:]
 		slices.SortStableFunc(ofRoute, func(a, b ranked) int { return cmp.Compare(a.heldSinceMs, b.heldSinceMs) })
