@@ -36,6 +36,10 @@ func thresholds(nodes []Node) (witnesses, working int) {
 	if nodes[0].Validators > 0 {
 		validators = nodes[0].Validators
 	}
+	// Adapters have no consensus to keep, so three are enough to withstand one.
+	if nodes[0].Validators == 0 && count == 3 {
+		return 2, 2
+	}
 	faulty, spares := quorum.Faulty(validators), max(0, count-validators)
 	working = min(validators-faulty, count-quorum.Faulty(count))
 	// The network file may not know that the spares have since been seated.

@@ -1,0 +1,13 @@
+# A ledger with under four adapters believed any one of them
+
+The protocol said so: readers counted adapters as validators, of which it takes four to withstand one. A lying adapter of three could thus give its
+own gateways a false outcome, although no peer would take it.
+
+Four are needed only for consensus, which adapters do not keep. A reader of three now wants two to agree, so one may lie or fail. The cost is that
+two of the three must be up, where one was enough.
+
+One or two adapters are still believed singly. Two that disagree are word against word, and wanting both would let either stop the ledger's reads,
+which is what the second is there to prevent. The way out is a proof with every answer. A block's attestation covers its statements but not its
+events, and the state has no proof that every engine can give, so that would be a new interface for all attached ledgers. `ferry init` makes four.
+
+`TestThreeAdaptersWithstandOne` shows the fix, and `TestOneOfTwoAdaptersIsNotBelieved` what is left.
