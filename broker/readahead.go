@@ -47,7 +47,10 @@ func (v *View) heldIn(r *peerRoutes, service string) iter.Seq[*pair] {
 
 func (v *View) numberedKeys(tag byte, owner []byte, first, end uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for number := first; number < end && yield(v.keys.numbered(tag, owner, number)); number++ {
+		for number := first; number < end; number++ {
+			if !yield(v.keys.numbered(tag, owner, number)) {
+				return
+			}
 		}
 	}
 }
@@ -55,7 +58,10 @@ func (v *View) numberedKeys(tag byte, owner []byte, first, end uint64) iter.Seq[
 func (v *View) prefetchPairs(ids [][]byte) {
 	if ahead, readsAhead := v.reader.(kv.Prefetcher); readsAhead {
 		ahead.Prefetch(func(yield func([]byte) bool) {
-			for i := 0; i < len(ids) && yield(v.keys.plain(tagPair, ids[i])); i++ {
+			for _, id := range ids {
+				if !yield(v.keys.plain(tagPair, id)) {
+					return
+				}
 			}
 		})
 	}

@@ -58,7 +58,9 @@ const earlyVoteRules = 4
 
 // IsEarly reports whether a precommit is dated before 1970. CometBFT does not check a vote's time, so any validator
 // can make one.
-func IsEarly(precommit types.CommitSig) bool { return isFor(precommit) && precommit.Timestamp.Unix() < 0 }
+func IsEarly(precommit types.CommitSig) bool {
+	return isFor(precommit) && precommit.Timestamp.Unix() < 0
+}
 
 func isFor(precommit types.CommitSig) bool { return precommit.BlockIDFlag == types.BlockIDFlagCommit }
 

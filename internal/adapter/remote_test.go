@@ -93,7 +93,8 @@ func TestAWorkersBacklogIsReadInAFewRequests(t *testing.T) {
 	listing := node.requests.Swap(0)
 	request := &ledgerv1.InboxRequest{Service: "worker"}
 	for _, pair := range held.Pairs {
-		request.Pairs = append(request.Pairs, &ledgerv1.InboxRead{Pair: pair.Pair, Round: pair.Round, After: 1, Limit: 9})
+		request.Pairs = append(request.Pairs,
+			&ledgerv1.InboxRead{Pair: pair.Pair, Round: pair.Round, After: 1, Limit: 9})
 	}
 	read, err := client.Inbox(ctx, request)
 	must(err)

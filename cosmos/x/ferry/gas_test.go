@@ -19,7 +19,7 @@ func TestHeldPairsLeaveGasForOthers(t *testing.T) {
 	world, retries := ledgertest.NewWorld("peer"), map[uint8]int{}
 	world.Contracts = maps.Clone(world.Contracts)
 	world.Contracts["desk"] = contract.Contract{Callback: func(ctx contract.Context, outcome contract.Outcome) error {
-		for retries[outcome.Pair.Lane]++; ; {
+		for retries[outcome.Lane]++; ; {
 			ctx.Get("key")
 		}
 	}}
