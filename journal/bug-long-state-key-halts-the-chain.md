@@ -11,4 +11,5 @@ so every past block gives the same result, no stored value moves, and a halted c
 the broker was rejected: it would change results on the other engines, which take these keys. The fix costs one hash for each use of a long key.
 
 `TestAContractsKeyMayBeLongerThanTheStores` and `TestAWaiverWithLongNamesIsRejected` both panicked without it.
-`TestOnlyKeysThatTheStoreRefusesAreHashed` pins the boundary.
+`TestOnlyKeysThatTheStoreRefusesAreHashed` pins the boundary. On real processes, two validators of each build kept one chain, and four that
+the earlier build had halted went on under this one and settled the call.
