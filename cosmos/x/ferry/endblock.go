@@ -72,9 +72,10 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 		return nil, err
 	}
 	k.apply(block, q, batchList)
-	k.running.noteServices(ledger.View(store).Registry())
+	registered := ledger.View(store).Registry()
+	k.running.noteServices(registered)
 	record := chain.Record(height, ctx.BlockTime(), block.End())
-	return store.flush(), s.appendBlock(ctx, record)
+	return store.flush(), s.appendBlock(ctx, record, registered.Versions.Rules)
 }
 
 // apply drops a transaction that the broker turns down after all, as it may after an admin's change or past

@@ -33,7 +33,7 @@ func (k *Keeper) Join(ctx sdk.Context, params *modulev1.Params, encodedRegistry 
 	}
 	store.flush()
 	s.save([]byte(paramsKey), params)
-	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()})
+	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()}, genesis.Versions.Rules)
 }
 
 func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*broker.Genesis, error) {

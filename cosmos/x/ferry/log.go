@@ -32,14 +32,45 @@ func Attested(record *ledgerv1.Block) chain.Attested {
 	return chain.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitment}
 }
 
+// From splitRules on, a record is kept in pieces, since the SDK's state sync refuses a leaf of over 64 MB.
+const (
+	splitRules = 4
+	pieceBytes = 16 << 20
+)
+
+func pieceKey(height uint64, offset int) []byte {
+	return numbered(string(numbered(piecePrefix, height)), uint64(offset))
+}
+
+// block returns nil if the log has none of that height.
+func (s state) block(height uint64) *modulev1.Block {
+	block := new(modulev1.Block)
+	if !s.load(numbered(blockPrefix, height), block) {
+		return nil
+	}
+	for {
+		piece := s.Get(pieceKey(height, len(block.Record)))
+		if piece == nil {
+			return block
+		}
+		block.Record = append(block.Record, piece...)
+	}
+}
+
 // appendBlock keeps the next block's record, and moves the head of the log.
-func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block) error {
+func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block, rules uint32) error {
 	// The record has only numbers and bytes, which every version of the library writes alike.
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 	if err != nil {
 		return err
 	}
 	height := record.GetHeight()
+	if rules >= splitRules {
+		for offset := pieceBytes; offset < len(encoded); offset += pieceBytes {
+			s.Set(pieceKey(height, offset), encoded[offset:min(offset+pieceBytes, len(encoded))])
+		}
+		encoded = encoded[:min(len(encoded), pieceBytes)]
+	}
 	s.save(numbered(blockPrefix, height), &modulev1.Block{ChainHeight: ctx.BlockHeight(), Record: encoded})
 
 	hashes, err := tlog.StoredHashes(int64(height), attestation.Entry(Attested(record)), s)

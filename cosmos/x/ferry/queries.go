@@ -72,8 +72,8 @@ func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	response := &modulev1.RecordResponse{Block: new(modulev1.Block), Root: registered.Root.Data}
-	if !s.load(numbered(blockPrefix, request.Height), response.Block) {
+	response := &modulev1.RecordResponse{Block: s.block(request.Height), Root: registered.Root.Data}
+	if response.Block == nil {
 		return nil, status.Errorf(codes.NotFound, "the ledger has no block %d", request.Height)
 	}
 	if next, _ := slices.BinarySearch(registered.Rotations, request.Height); next < len(registered.Rotations) {

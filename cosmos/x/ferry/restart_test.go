@@ -2,14 +2,20 @@ package ferry_test
 
 import (
 	"bytes"
+	"maps"
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	attestation "tidewater.example/ferry/chain/cosmos"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/example/payment"
 	"tidewater.example/ferry/cosmos/x/ferry"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -78,4 +84,41 @@ func TestTheSameValidatorsProveBlocksUnderANewChainID(t *testing.T) {
 	}
 	f.want(f.block(keep(f.anchor("other", f.validators...)), keep(stranger), keep(anchor)),
 		ferry.ErrInvalid, ferry.ErrInvalid, nil)
+}
+
+// The SDK's state sync refuses a leaf of over 64 MB, and the module keeps every record for good.
+func TestALargeRecordFitsStateSync(t *testing.T) {
+	const calls, logged = 17, broker.MaxWrittenBytes - 1
+	world := ledgertest.NewWorld("peer")
+	world.Contracts = maps.Clone(world.Contracts)
+	world.Contracts["desk"] = contract.Contract{
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			ctx.Log(bytes.Repeat(call.Payload, logged))
+			return nil, nil
+		},
+	}
+	world.Genesis.Services = append(world.Genesis.Services,
+		registry.Service{Name: "desk", Contract: "desk", Callers: []string{"*"}})
+	f := fixtureOf(t, world)
+	params := f.status().Params
+	params.HandlerGas = params.BlockHandlerGas
+	txs := [][]byte{f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})}
+	for i := range calls {
+		txs = append(txs, f.submit(f.peer.Call("desk", string(rune('a'+i)))))
+	}
+	f.block(txs...)
+	next := byte('a')
+	for entry, err := range event.Logs(f.record(f.status().Height).GetLogs()) {
+		if must(t, err); bytes.Count(entry.Data, []byte{next}) == logged {
+			next++
+		}
+	}
+	if next != 'a'+calls {
+		t.Errorf("the record has %d whole logs, want %d", next-'a', calls)
+	}
+	for _, entry := range f.Ferry.ExportGenesis(f.context()).Entries {
+		if len(entry.Value) >= 64e6 {
+			t.Errorf("the leaf %q has %d bytes", entry.Key, len(entry.Value))
+		}
+	}
 }

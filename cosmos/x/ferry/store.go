@@ -17,6 +17,7 @@ const (
 	pagePrefix     = "b/" // a page of the broker's keys
 	largePrefix    = "l/" // one of the broker's keys: its value, if that is large
 	blockPrefix    = "r/" // height: a modulev1.Block
+	piecePrefix    = "s/" // height, offset: more of that block's record
 	hashPrefix     = "t/" // index: a node of the log's tree
 	handoverPrefix = "v/" // height: a modulev1.Handover
 	replacedPrefix = "k/" // adapter: when it last called the encryption key lost

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/chain"
-	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
 // atLedgerTime gives a context the ledger's time, which never falls (R11). The chain's does: the first block after an
@@ -28,12 +27,12 @@ func (k *Keeper) atLedgerTime(ctx sdk.Context) sdk.Context {
 
 // lastTimeMs reads the whole of the last record. It is zero until the chain is a ledger.
 func (s state) lastTimeMs() int64 {
-	var kept modulev1.Block
-	var record chain.Block
-	if blocks := s.head().Blocks; blocks > 0 {
-		s.load(numbered(blockPrefix, blocks-1), &kept)
+	blocks := s.head().Blocks
+	if blocks == 0 {
+		return 0
 	}
-	if err := proto.Unmarshal(kept.Record, &record); err != nil {
+	var record chain.Block
+	if err := proto.Unmarshal(s.block(blocks-1).Record, &record); err != nil {
 		panic(fmt.Errorf("ferry: the last block's record: %w", err))
 	}
 	return record.GetTimeUnixMs()
