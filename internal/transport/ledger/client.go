@@ -40,7 +40,7 @@ type Node struct {
 	// Address is host:port.
 	Address string
 	Key     identity.PublicKey
-	// Validators is how many its ledger has. Zero means that every node is one.
+	// Validators is how many its ledger has, or zero if the network file lists none, as for an attached ledger.
 	Validators int
 	// Genesis is its ledger's first trust root, encoded. Without it, the attestation of a block from before the first
 	// rotation is one node's word.
