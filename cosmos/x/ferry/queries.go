@@ -52,17 +52,28 @@ func (q queries) Value(ctx context.Context, request *modulev1.ValueRequest) (*mo
 		return nil, ErrNotJoined
 	}
 	store := &committed{store: s, chainHeight: sdkCtx.BlockHeight(), deleted: &q.keeper.deleted}
-	value := brokerReader{store}.Get(request.Key)
-	return &modulev1.ValueResponse{Value: value, Height: s.head().Blocks - 1}, store.err
+	response := &modulev1.ValueResponse{Value: brokerReader{store}.Get(request.Key), Height: s.head().Blocks - 1}
+	size := len(response.Value)
+	for i := 0; i < min(len(request.MoreKeys), maxMoreKeys) && size < enoughValueBytes; i++ {
+		value := brokerReader{store}.Get(request.MoreKeys[i])
+		response.MoreValues, size = append(response.MoreValues, value), size+len(value)
+	}
+	return response, store.err
 }
+
+// These bound one Value query, which takes no gas.
+const (
+	maxMoreKeys      = 1 << 14
+	enoughValueBytes = 4 << 20
+)
 
 func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*modulev1.RecordResponse, error) {
 	s, _, registered, err := q.open(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := &modulev1.RecordResponse{Block: new(modulev1.Block), Root: registered.Root.Data}
-	if !s.load(numbered(blockPrefix, request.Height), response.Block) {
+	response := &modulev1.RecordResponse{Block: s.block(request.Height), Root: registered.Root.Data}
+	if response.Block == nil {
 		return nil, status.Errorf(codes.NotFound, "the ledger has no block %d", request.Height)
 	}
 	if next, _ := slices.BinarySearch(registered.Rotations, request.Height); next < len(registered.Rotations) {
