@@ -22,6 +22,8 @@ const (
 	pollEvery = 2 * time.Second
 	// Spreading is how long a ledger's processes may take to hear of its record.
 	Spreading = 2*pollEvery + time.Second
+	// handshakesPerPoll is about the most that a process spends, on average, because one node was silent.
+	handshakesPerPoll = 4
 	// A relay turns to another ledger once in so many polls, or in quietPolls while it knows of no record.
 	gossipPolls = 3
 	quietPolls  = 15
@@ -215,8 +217,13 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	for _, record := range f.approved {
 		request.Held = append(request.Held, record.ID())
 	}
-	if answer, err := f.ask(ctx, nodes[turn%len(nodes)], request); err == nil && len(answer.GetRecords()) == 0 {
+	answer, err := f.ask(ctx, nodes[turn%len(nodes)], request)
+	if err == nil && len(answer.GetRecords()) == 0 {
 		return true
+	}
+	// Nodes that are slow for want of CPU must not each bring a handshake with all the others on themselves.
+	if err != nil && turn%max(1, len(nodes)/handshakesPerPoll) != 0 {
+		return false
 	}
 	answers, err := Exchange(ctx, nodes, f.Key, request)
 	if err != nil {

@@ -8,6 +8,9 @@ import (
 // longestAskGap bounds the wait between two requests for the same thing, which doubles each time.
 const longestAskGap = 2 * time.Second
 
+// smallSet is the number of validators for which the gaps are set.
+const smallSet = 8
+
 // lack is something of a height that a node waits for from its peers.
 type lack struct {
 	height int64
@@ -57,9 +60,11 @@ func (n *Node) repair() {
 		return
 	}
 	// An answer holds every vote of the height, so asking at one pace would bury nodes that are merely slow.
-	gap := patience / 4
+	// Every peer answers, and a larger set has more votes, so the gaps grow with it.
+	crowd := time.Duration(max(1, len(n.turns)/smallSet))
+	gap := crowd * patience / 4
 	if lacking == n.asked.lack {
-		overdue, gap = later(overdue, n.asked.at.Add(n.asked.gap)), min(2*n.asked.gap, longestAskGap)
+		overdue, gap = later(overdue, n.asked.at.Add(n.asked.gap)), min(2*n.asked.gap, crowd*longestAskGap)
 	}
 	if !n.due(overdue) {
 		return

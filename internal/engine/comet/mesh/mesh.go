@@ -30,6 +30,8 @@ import (
 
 const (
 	redialAfter = 250 * time.Millisecond
+	// greetWithin is long, since a handshake that is given up has to be paid for again, by nodes that are short of CPU.
+	greetWithin = 20 * time.Second
 	// spareConnections is how many strangers may be shaking hands at once.
 	spareConnections = 64
 )
@@ -169,7 +171,7 @@ func (m *mesh) answer(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	conn := tls.Server(raw, m.server)
-	if conn.SetDeadline(time.Now().Add(maxSilence)) != nil || conn.Handshake() != nil {
+	if conn.SetDeadline(time.Now().Add(greetWithin)) != nil || conn.Handshake() != nil {
 		return
 	}
 	key, _ := identity.PeerKey(new(conn.ConnectionState()))
@@ -188,7 +190,7 @@ var ErrOtherSettings = errors.New("it has other first validators, block_ms, bloc
 
 // greet swaps settings, and returns the lane that the other end named.
 func (m *mesh) greet(conn *tls.Conn, lane int) (int, error) {
-	if err := conn.SetDeadline(time.Now().Add(maxSilence)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(greetWithin)); err != nil {
 		return 0, err
 	}
 	if _, err := conn.Write(append([]byte{byte(lane)}, m.Settings[:]...)); err != nil {
