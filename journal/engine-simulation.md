@@ -46,7 +46,7 @@ in a round after the first.
 A lost lock forks a ledger only with more bad luck than a few hundred seeds have. So the judge holds each validator to Tendermint's
 rules from the votes on the wire. Drawing all kinds of fault, the eleven planted bugs were first caught at seeds 2 to 56.
 A twelfth, taking one peer's word for a copied state, was not caught in 80 seeds and was left out: a liar and a lost disk
-together are over a third of four, so a node seldom copies beside a liar. `catchup` has its own tests of that.
+together are over a third of four, so a node seldom copies beside a liar. Planted in `catchup`, it fails `TestOneFaultyPeerChangesNothing`.
 
 ## Found by the seeds
 

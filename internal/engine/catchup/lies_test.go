@@ -202,3 +202,31 @@ func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
 	openbug.Shows(t, "A validator that missed a rotation needs over a third of all nodes",
 		nodes[0].attempt(rotationHeight+1))
 }
+
+// All ten are validators by now, and node 0 knows only of the first four.
+func TestThreeOfTenValidatorsSupplyNoFalseState(t *testing.T) {
+	c := newChain()
+	forged := *c
+	forged.flavour, forged.forkAfter = 1, rotationHeight-2
+	nodes := newLedger(t, c, 10)
+	for _, liar := range nodes[1:4] {
+		liar.chain = &forged
+	}
+	advance(100, nodes[1:5]...)
+	sound, err := nodes[4].record(100)
+	must(t, err)
+	for _, cutOff := range nodes[4:] {
+		cutOff.stop()
+	}
+	nodes[0].config.Validators = 4
+	nodes[0].restart()
+	must(t, nodes[0].Level(t.Context(), 100))
+	taken, err := nodes[0].record(100)
+	must(t, err)
+	var wrong error
+	if commitmentOf(taken) != commitmentOf(sound) {
+		wrong = errors.New("node 0 took the state that the three made up")
+	}
+	openbug.Shows(t, "A network file that lacks a rotation to a larger set lets three nodes supply a false state",
+		wrong)
+}

@@ -30,8 +30,8 @@ import (
 
 const (
 	redialAfter = 250 * time.Millisecond
-	// greetWithin is long, since a handshake that is given up has to be paid for again, by nodes that are short of CPU.
-	greetWithin = 20 * time.Second
+	// greetedAtOnce is how many peers a node that is short of CPU can shake hands with in maxSilence.
+	greetedAtOnce = 12
 	// spareConnections is how many strangers may be shaking hands at once.
 	spareConnections = 64
 )
@@ -134,6 +134,11 @@ func (l tunedListener) Accept() (net.Conn, error) {
 	return socket.Tune(conn), nil
 }
 
+// greetWithin grows with the ledger, since a handshake that is given up has to be paid for again.
+func (m *mesh) greetWithin() time.Duration {
+	return maxSilence * time.Duration(max(1, len(m.Peers)/greetedAtOnce))
+}
+
 func rest(ctx context.Context) {
 	select {
 	case <-time.After(redialAfter):
@@ -171,7 +176,7 @@ func (m *mesh) answer(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	conn := tls.Server(raw, m.server)
-	if conn.SetDeadline(time.Now().Add(greetWithin)) != nil || conn.Handshake() != nil {
+	if conn.SetDeadline(time.Now().Add(m.greetWithin())) != nil || conn.Handshake() != nil {
 		return
 	}
 	key, _ := identity.PeerKey(new(conn.ConnectionState()))
@@ -190,7 +195,7 @@ var ErrOtherSettings = errors.New("it has other first validators, block_ms, bloc
 
 // greet swaps settings, and returns the lane that the other end named.
 func (m *mesh) greet(conn *tls.Conn, lane int) (int, error) {
-	if err := conn.SetDeadline(time.Now().Add(greetWithin)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(m.greetWithin())); err != nil {
 		return 0, err
 	}
 	if _, err := conn.Write(append([]byte{byte(lane)}, m.Settings[:]...)); err != nil {
