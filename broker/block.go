@@ -32,6 +32,9 @@ type Env struct {
 	// Height counts from 1.
 	Height uint64
 	Time   time.Time
+	// Clock, if set, is the ledger's clock, which may fall and must be the same on all nodes. Time is then that of
+	// View.BlockTime.
+	Clock time.Time
 	// Interval is the usual time between blocks, which turns rates into amounts.
 	Interval time.Duration
 	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
@@ -87,10 +90,11 @@ type Output struct {
 type Block struct {
 	state
 	*scratch
-	store  kv.Store
-	env    Env
-	nowMs  int64
-	agenda agenda
+	store kv.Store
+	env   Env
+	// nowMs is the block's time. clockMs is for deadlines and trust roots, and is less only while the ledger is ahead.
+	nowMs, clockMs int64
+	agenda         agenda
 	// quotas are in the order of EncodeLimits.
 	quotas   []quota
 	skipping skipping
@@ -124,6 +128,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
 	}
 	block.adoptVersions()
+	block.readClock()
 	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
 	block.readOrders()
 	block.agenda = block.readAgenda()

@@ -78,7 +78,7 @@ func (b *Block) waited(p *pair) time.Duration {
 
 func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) ruling {
 	switch {
-	case b.nowMs > call.DeadlineMs:
+	case b.clockMs > call.DeadlineMs:
 		return ruling{reason: contract.Expired}
 	case m.doom == contract.Cancelled:
 		return ruling{reason: contract.Cancelled}
@@ -98,7 +98,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	failed := h.run(func() (err error) {
 		result, err = service.handlers.Execute(h, contract.Call{
 			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
-			Deadline: time.UnixMilli(call.DeadlineMs).UTC(), Waited: b.waited(p),
+			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p),
 		})
 		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
 			oversized = true

@@ -72,7 +72,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 		return ErrTooLarge
 	}
 	receiver := b.rewound(r, delivery.Seal.Head.Segment)
-	receiver.NowMs = b.nowMs
+	receiver.NowMs = b.clockMs
 	checked, err := receiver.Check(b.broker.config.Verifier, delivery)
 	if err != nil && !errors.Is(err, route.ErrFork) {
 		return err

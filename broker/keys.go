@@ -48,6 +48,7 @@ var (
 	registryKey     = []byte("R")
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
+	clockKey        = []byte("C")
 	ownKeyKey       = []byte("E")
 )
 

@@ -143,12 +143,12 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	if timeout == 0 {
 		timeout = txn.DefaultTimeout
 	}
-	deadlineMs := b.nowMs + timeout.Milliseconds()
+	deadlineMs := b.clockMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
 	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent()})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
-		Deadline: time.UnixMilli(deadlineMs).UTC(),
+		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
 	}, event.Result{}
 }
 
@@ -175,7 +175,8 @@ func (b *Block) save(s *send) {
 	b.numberPair(p, index-1)
 	record := callRecord{
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
-		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: s.message.DeadlineMs, ahead: index - 1 - p.received,
+		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
+		ahead: index - 1 - p.received,
 	}
 	b.addCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record)

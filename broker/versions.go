@@ -28,6 +28,7 @@ const (
 	sameKindRules  = 3 // refuses a rotation to another kind of trust root
 	placelessRules = 3 // words a contract's error without its place in the source
 	firstVoteRules = 4 // counts a vote with an oversized result as a vote of its own
+	twoTimesRules  = 4 // judges deadlines by the clock while block time is ahead of it
 )
 
 // RetryRules is the first version under which the retries of Limited work leave most of its allowance to pairs that

@@ -96,7 +96,7 @@ func (b *Block) vote(op *txn.Op) event.Result {
 	case op.Index == 0 || op.Index > p.received:
 		return refuse(event.NotFound, "call %d has not arrived", op.Index)
 	case !w.Admits(shift):
-		if !p.late && p.done < p.received && b.nowMs > p.cutoffMs {
+		if !p.late && p.done < p.received && b.clockMs > p.cutoffMs {
 			p.late = true
 			b.touch(p)
 		}
@@ -160,11 +160,11 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 		// It was not offered in this round.
 	default:
 		p.round++
-		p.cutoffMs = max(p.cutoffMs, b.nowMs)
+		p.cutoffMs = max(p.cutoffMs, b.clockMs)
 		if reason == contract.Expired && (m.voted || p.late) && service != nil {
 			first := max(firstMarginBlocks*b.env.Interval, leastMargin)
 			p.marginMs = min(max(2*p.marginMs, first.Milliseconds()), service.StallLimit().Milliseconds())
-			p.cutoffMs, p.late = max(p.cutoffMs, b.nowMs+p.marginMs), false
+			p.cutoffMs, p.late = max(p.cutoffMs, b.clockMs+p.marginMs), false
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/steady"
 )
 
 // clock is the ledger's time, from this machine's clock and its peers'.
@@ -14,6 +15,7 @@ type clock struct {
 	nodes int
 	// started has a monotonic reading, so peers' clocks are remembered through any step of this one.
 	started time.Time
+	steady  steady.Clock
 
 	mu sync.Mutex
 	// skew is added to the machine's clock, by tests alone.
@@ -32,11 +34,11 @@ func (c *clock) setSkew(skew time.Duration) {
 	c.skew = skew
 }
 
-// own is this machine's clock, which is what peers are told.
+// own is this machine's clock without its brief jumps, which is what peers are told.
 func (c *clock) own() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Now().Add(c.skew).Round(0)
+	return c.steady.At(time.Now()).Add(c.skew)
 }
 
 // hear takes a reading of a peer's clock that arrived at a moment.

@@ -61,7 +61,7 @@ type Ledger struct {
 	Name   string
 	Broker *broker.Broker
 	State  kv.Memory
-	// Env is that of the last block. A test may change its capacity and move its time on.
+	// Env is that of the last block. A test may change its capacity and move its time on, or set its clock.
 	Env broker.Env
 	// Keys sign the blocks. A test adds the new validators' before it rotates.
 	Keys []ed25519.PrivateKey
@@ -166,7 +166,12 @@ func (l *Ledger) Sign(label string, ops ...txn.Op) []byte {
 func (l *Ledger) Step(transactions ...[]byte) Block {
 	l.t.Helper()
 	l.Env.Height++
-	l.Env.Time = l.Env.Time.Add(l.Env.Interval)
+	if l.Env.Clock.IsZero() {
+		l.Env.Time = l.Env.Time.Add(l.Env.Interval)
+	} else {
+		l.Env.Clock = l.Env.Clock.Add(l.Env.Interval)
+		l.Env.Time = l.View().BlockTime(l.Env.Time.UnixMilli(), l.Env.Clock)
+	}
 	root := l.View().Registry().Root
 	var written []string
 	making := l.Broker.Begin(noting{l.State, &written}, l.Env)

@@ -1,0 +1,109 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// leaveAhead gives a ledger one block whose clock is eight hours ahead.
+func leaveAhead(l *brokertest.Ledger) {
+	right := l.Env.Time
+	l.Env.Clock = right.Add(8 * time.Hour)
+	l.Step()
+	l.Env.Clock = right
+	l.Step()
+}
+
+func (f *fixture) timed(timeout time.Duration, lane uint8, payloads ...string) []txn.Op {
+	ops := f.calls(lane, payloads...)
+	for i := range ops {
+		ops[i].Timeout = timeout
+	}
+	return ops
+}
+
+func TestR24ADestinationThatIsAheadKeepsDeadlinesAndStallLimits(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	leaveAhead(f.b)
+	f.stalling = true
+	f.a.Do(append(f.timed(10*time.Second, 0, "ok", "stall"), f.timed(time.Hour, 1, "stall")...)...)
+	f.b.Receive(f.a)
+	decided := func(after int) (counts [2]uint64) {
+		for range after {
+			f.b.Step()
+		}
+		return [2]uint64{f.pair(f.b, 0).Inbound, f.pair(f.b, 1).Inbound}
+	}
+	f.equal(decided(9), [2]uint64{1, 0})
+	f.equal(decided(1), [2]uint64{2, 0})
+	f.equal(decided(19), [2]uint64{2, 0})
+	f.equal(decided(3), [2]uint64{2, 1})
+	f.a.Receive(f.b)
+	reasons := map[contract.Reason]int{}
+	for _, outcome := range f.a.Outcomes() {
+		reasons[outcome.Reason]++
+	}
+	f.equal(reasons, map[contract.Reason]int{contract.Executed: 1, contract.Expired: 1, contract.Stalled: 1})
+}
+
+func TestR24ASourceThatIsAheadGivesNoMoreThanTheTimeout(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	leaveAhead(f.a)
+	late := f.timed(10*time.Second, 0, "ok")
+	f.a.Do(append(late, f.timed(time.Minute, 0, "ok")...)...)
+	status := f.a.Lookup("app", late[0].Key)
+	f.equal(status.DeadlineUnixMs-status.SavedUnixMs, int64(10_000))
+	for range 15 {
+		f.b.Step()
+	}
+	f.roundTrip()
+	f.reasons(contract.Expired, contract.Executed)
+}
+
+func TestR24AWorkerOfALedgerThatIsAheadIsOfferedCallsAfterARoundEnds(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	leaveAhead(f.b)
+	f.a.Do(append(f.jobs(0, 1, 3*time.Second), f.jobs(0, 1, time.Minute)...)...)
+	f.b.Receive(f.a)
+	for range 4 {
+		f.b.Step()
+	}
+	f.codes(f.b.Do(f.yeses(f.newShift(1), 0, 0)...), event.Done)
+	f.a.Receive(f.b)
+	f.reasons(contract.Expired, contract.Executed)
+}
+
+func TestR24BlockTimeRisesUntilTheClockCatchesUp(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	leaveAhead(f.b)
+	f.b.Env.Interval = 32 * time.Second
+	for blocks := 0; f.b.Env.Time.After(f.b.Env.Clock); blocks++ {
+		before := f.b.Env.Time
+		f.b.Step()
+		if rise := f.b.Env.Time.Sub(before); rise < 30*time.Second || blocks > 8*3600/2 {
+			t.Fatalf("block time rose by %v after %d blocks", rise, blocks)
+		}
+	}
+	f.equal(f.b.Step().Written, []string(nil))
+}
+
+// A proposer's clock may be off by a few seconds, and a clock that was behind jumps ahead when it is put right.
+func TestR24AClockThatGoesBackAndForthPushesNoLedgerAhead(t *testing.T) {
+	for back, most := range map[time.Duration]time.Duration{3 * time.Second: 0, 8 * time.Hour: time.Minute} {
+		f := newFixture(t, brokertest.Terms())
+		f.b.Env.Clock = f.b.Env.Time
+		f.b.Step()
+		for _, by := range []time.Duration{-back, back} {
+			f.b.Env.Clock = f.b.Env.Clock.Add(by)
+			f.b.Step()
+		}
+		if lead := f.b.Env.Time.Sub(f.b.Env.Clock); lead > most {
+			t.Errorf("a clock that was %v behind has left the ledger %v ahead", back, lead)
+		}
+	}
+}
