@@ -129,7 +129,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	}
 	block.adoptVersions()
 	block.readClock()
-	block.quotas = readQuotas(env.Limits, len(block.settings.Services))
+	block.quotas = readQuotas(env.Limits, len(block.settings.Services), block.settings.versions.Rules)
 	block.readOrders()
 	block.agenda = block.readAgenda()
 	block.retries.lead = block.retriesLead()

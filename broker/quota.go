@@ -29,6 +29,40 @@ func EncodeLimits(runs []uint64, orders ...byte) []byte {
 	return append(codec.AppendUints(nil, runs...), orders...)
 }
 
+// A Pool is time that several kinds of work share in a block, from rules 4.
+type Pool uint8
+
+// The pools. Work that has never been timed has its own, so that slow work cannot keep it from its trial.
+const (
+	SlowQueued Pool = iota
+	SlowSends
+	Untimed
+)
+
+// A pooled limit has its runs in its lowest bits, then its pool, and then what one run costs of poolSize.
+const (
+	runBits, poolBits = 32, 2
+	poolSize          = 1 << 16
+)
+
+// Pooled is a limit for EncodeLimits whose work also stops once a pool is spent. A pool holds so many such runs.
+// Before rules 4 it would be a far higher limit, so it must not be used then.
+func Pooled(runs uint64, pool Pool, inPool uint64) uint64 {
+	cost := max(1, poolSize/max(1, inPool))
+	return (cost<<poolBits|uint64(pool))<<runBits | min(runs, 1<<runBits-1)
+}
+
+// PoolsLimits reports whether a version of the rules takes Pooled limits.
+func PoolsLimits(rules uint32) bool { return rules >= poolRules }
+
+// RunsOf is the most runs that a limit allows under a version of the rules.
+func RunsOf(limit uint64, rules uint32) uint64 {
+	if PoolsLimits(rules) {
+		return limit & (1<<runBits - 1)
+	}
+	return limit
+}
+
 // DecodeLimits accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
 func DecodeLimits(encoded []byte, services int) []uint64 {
 	runs, _ := splitLimits(encoded, services)
@@ -44,16 +78,43 @@ func splitLimits(encoded []byte, services int) (runs []uint64, orders []byte) {
 }
 
 // quota is one limit in this block, if it is not zero, and the runs so far.
-type quota struct{ most, used uint64 }
+type quota struct {
+	most, used uint64
+	// Each run adds cost to what its pool has spent.
+	cost  uint64
+	spent *uint64
+}
 
-func readQuotas(limits []byte, services int) (quotas []quota) {
+func (q *quota) charge() { q.used, *q.spent = q.used+1, *q.spent+q.cost }
+
+func readQuotas(limits []byte, services int, rules uint32) (quotas []quota) {
 	if len(limits) == 0 {
 		return nil
 	}
-	for _, most := range DecodeLimits(limits, services) {
-		quotas = append(quotas, quota{most: most})
+	spent := new([1 << poolBits]uint64)
+	for _, limit := range DecodeLimits(limits, services) {
+		q := quota{most: RunsOf(limit, rules), spent: &spent[limit>>runBits%(1<<poolBits)]}
+		if PoolsLimits(rules) {
+			q.cost = min(limit>>(runBits+poolBits), poolSize)
+		}
+		quotas = append(quotas, q)
 	}
 	return quotas
+}
+
+// servedLast puts the pairs of pooled work that has had a run behind the others, so that services take turns at a
+// pool however many pairs each has.
+func (b *Block) servedLast(waiting []*pair) []*pair {
+	var served []*pair
+	unserved := waiting[:0]
+	for _, p := range waiting {
+		if q := b.quotaOf(p.queuedWork()); q != nil && q.cost > 0 && q.used > 0 {
+			served = append(served, p)
+		} else {
+			unserved = append(unserved, p)
+		}
+	}
+	return append(unserved, served...)
 }
 
 // queuedWork is that of the service at this ledger's end of the pair.
@@ -74,7 +135,7 @@ func (b *Block) allowance(work Work) Allowance {
 	switch q := b.quotaOf(work); {
 	case q == nil || q.most == 0:
 		return Unlimited
-	case q.used < q.most:
+	case q.used < q.most && (q.cost == 0 || *q.spent < poolSize):
 		return Limited
 	}
 	return Spent

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
@@ -54,4 +55,29 @@ func TestR9ASendOverItsLimitIsRefusedAndMayBeSentAgain(t *testing.T) {
 	f.equal(results[2].RetryAfter > 0, true)
 	f.codes(f.a.Do(ops...), event.Known, event.Known, event.Saved, event.Known)
 	f.runs(f.a, "lock1 lock2 lock3")
+}
+
+func TestR9ServicesTakeTurnsAtAPoolHoweverManyPairsEachHas(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	var ops []txn.Op
+	for lane := range uint8(20) {
+		ops = append(ops, f.calls(lane, "ok")...)
+	}
+	others := f.calls(0, many("ok", 20)...)
+	for i := range others {
+		others[i].Peer.Service = "other"
+	}
+	quick := f.calls(0, "ok", "ok")
+	for i := range quick {
+		quick[i].Peer.Service = "echo"
+	}
+	f.a.Do(slices.Concat(ops, others, quick)...)
+	// The services are app, echo, other and worker. One run of either slow one takes all their time.
+	whole := broker.Pooled(1, broker.SlowQueued, 1)
+	f.b.Env.Limits = broker.EncodeLimits([]uint64{whole, 0, whole})
+	f.equal(f.b.Receive(f.a).Stats.Decided, 1+len(quick))
+	for range 5 {
+		f.equal(f.b.Step().Stats.Decided, 1)
+	}
+	f.runs(f.b, "run1 run1 run1")
 }

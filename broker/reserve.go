@@ -19,7 +19,9 @@ const (
 	leastReserveParts = 1024
 	// One that answers may hold this many times what it held then.
 	creditGrowth = 4
-	// A peer that is silent for this long has no callee that answers, and gets its whole window.
+	// Those that have shown nothing leave this part to those that have.
+	provenReserveParts = 4
+	// Before roomRules, a peer that is silent for this long gets its whole window.
 	silence = 30 * time.Second
 )
 
@@ -63,10 +65,19 @@ func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
 // barredFromReserve takes a shared window's use with a new call of some size, and its limits. It explains why
 // the call may not have the window's reserve, or returns "".
 func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string {
-	callee := p.callee
+	callee, keepsRoom := p.callee, b.settings.versions.Rules >= roomRules
 	barred := func(use, limit, held, credit uint64) bool {
-		reserve := limit / reserveParts
-		return use > limit-reserve && held > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
+		switch reserve := limit / reserveParts; {
+		case use <= limit-reserve:
+			return false
+		case keepsRoom && callee.credit.calls == 0 && use > limit-reserve/provenReserveParts:
+			return true
+		// Its callee answers, but each answer would keep its place. A handler may be the one that they wait for.
+		case keepsRoom && p.held() && !b.handler.queued:
+			return true
+		default:
+			return callee.calls > 0 && held > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
+		}
 	}
 	unit := "calls"
 	if !barred(use.calls, limit.calls, callee.calls+1, callee.credit.calls) {
@@ -75,7 +86,7 @@ func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string
 			return ""
 		}
 	}
-	if callee.calls == 0 || b.silent(p.routes) {
+	if !keepsRoom && b.silent(p.routes) {
 		return ""
 	}
 	return fmt.Sprintf("is near its limit of unsettled %s, and %s has its share of the rest", unit, p.name.To)

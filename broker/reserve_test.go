@@ -17,10 +17,12 @@ const (
 	routeBytes = 1024 * largeCall
 )
 
-func narrowRoute(t *testing.T) *fixture {
+func narrowRoute(t *testing.T) *fixture { return narrowRouteUnder(t, broker.NewestRules) }
+
+func narrowRouteUnder(t *testing.T, rules uint32) *fixture {
 	terms := brokertest.Terms()
 	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = largeCall, routeBytes/4, routeBytes
-	return newFixture(t, terms)
+	return newFixtureUnder(t, terms, rules)
 }
 
 // flood makes large calls from one of a's services to one of b's, on a few lanes.
@@ -70,7 +72,7 @@ func TestR8StuckCalleesLeaveAHealthyOneItsShare(t *testing.T) {
 }
 
 func TestR8ASilentPeerGetsItsWholeWindow(t *testing.T) {
-	f := narrowRoute(t)
+	f := narrowRouteUnder(t, 3)
 	fill := func() int {
 		return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
 	}
@@ -79,4 +81,55 @@ func TestR8ASilentPeerGetsItsWholeWindow(t *testing.T) {
 		f.a.Step()
 	}
 	f.equal(fill(), 1024/8)
+}
+
+// deadWorker gives b a service that never answers.
+func (f *fixture) deadWorker(name string) {
+	dead := registry.Service{Name: name, Contract: broker.Worker, Callers: []string{"*"}, StallLimitMs: 3_600_000}
+	f.admin(f.b, registry.Change{SetService: &dead})
+}
+
+func TestR8APeerThatAcksNothingLeavesTheReserveAsItIs(t *testing.T) {
+	f := narrowRoute(t)
+	f.deadWorker("dead")
+	raised := *f.b.View().Registry().Peer("a")
+	raised.Accept.PairBytes, raised.Accept.RouteBytes = 10*raised.Accept.PairBytes, 10*routeBytes
+	f.admin(f.b, registry.Change{SetPeer: &raised})
+	f.a.Do(f.flood("app", "dead", 600)...)
+	for range 40 {
+		f.roundTrip()
+	}
+	f.equal(saved(f.a.Do(f.flood("app", "dead", 600)...)), 0)
+	f.equal(saved(f.a.Do(f.flood("app", "echo", 1)...)), 1)
+}
+
+func TestR8StuckCallbacksHoldUpOnlyTheirOwnPairs(t *testing.T) {
+	f := narrowRoute(t)
+	f.failing = true
+	for range 12 {
+		f.a.Do(append(f.flood("app", "echo", 200), f.flood("other", "echo", 200)...)...)
+		f.roundTrip()
+	}
+	f.equal(saved(f.a.Do(f.flood("app", "echo", 1)...)), 0)
+	otherLane := f.flood("app", "echo", 1)
+	otherLane[0].Lane = 9
+	f.equal(saved(f.a.Do(otherLane...)), 1)
+	f.equal(saved(f.a.Do(f.flood("echo", "echo", 400)...)), 400)
+}
+
+func TestR8AnyNumberOfStuckCalleesLeaveRoomForOneThatAnswers(t *testing.T) {
+	f := narrowRoute(t)
+	for i := range 100 {
+		f.deadWorker(fmt.Sprint("dead", i))
+	}
+	f.a.Do(f.flood("app", "dead0", 600)...)
+	f.equal(saved(f.a.Do(f.flood("app", "echo", 1)...)), 1)
+	f.roundTrip()
+	for i := range 100 {
+		f.a.Do(f.flood("app", fmt.Sprint("dead", i), 1)...)
+	}
+	for range 3 {
+		f.equal(saved(f.a.Do(f.flood("app", "echo", 4)...)), 4)
+		f.roundTrip()
+	}
 }

@@ -29,6 +29,9 @@ const (
 	placelessRules = 3 // words a contract's error without its place in the source
 	firstVoteRules = 4 // counts a vote with an oversized result as a vote of its own
 	twoTimesRules  = 4 // judges deadlines by the clock while block time is ahead of it
+	roomRules      = 4 // keeps room in each window for handlers' calls and for callees that answer, whatever is stuck
+	poolRules      = 4 // has slow services share a block's time, however many they are
+	debtRules      = 4 // carries what a route seals beyond the intake rate over to its next blocks
 )
 
 // RetryRules is the first version under which the retries of Limited work leave most of its allowance to pairs that

@@ -58,7 +58,7 @@ func (h *handlerContext) watched(handler func() error) *failure {
 		return skipped
 	}
 	if q := b.quotaOf(Work{h.service, !h.queued}); q != nil {
-		q.used++
+		q.charge()
 	}
 	watcher := b.broker.watcher
 	if watcher == nil {

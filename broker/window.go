@@ -68,29 +68,48 @@ func (s *state) windows(p *pair) [4]*usage {
 	return [4]*usage{&p.usage, &p.caller.usage, &p.callee.usage, &p.routes.outbound}
 }
 
-// fullWindow names a window with no room for a call of this size, or returns "". Outcomes that wait
-// do not count against a handler, since it may be the one that they wait for.
+// handlerParts gives handlers one part in so many of each window. Otherwise apps on two ledgers could fill both
+// windows with calls whose handlers each need a place in the other.
+const handlerParts = 16
+
+// demand is what a window would hold with a new call of some size, as that call must count it.
+func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, fromHandler bool) usage {
+	use := usage{calls: window.calls + 1, bytes: window.bytes + size}
+	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
+	if fromHandler {
+		return use
+	}
+	// The peer has let go of those calls, so they need hold up only their own caller.
+	own, keepsRoom := window == &p.usage || window == &p.caller.usage, b.settings.versions.Rules >= roomRules
+	if own || !keepsRoom {
+		use.calls, use.bytes = use.calls+window.outcomes, use.bytes+window.resultBytes
+	}
+	// The largest call must still fit an empty window.
+	if keepsRoom && use.calls > 1 {
+		use.calls, use.bytes = use.calls+limit.calls/handlerParts, use.bytes+limit.bytes/handlerParts
+	}
+	return use
+}
+
+// fullWindow names a window with no room for a call of this size, or returns "".
 func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 	terms := &p.routes.peer.Send
 	maxCalls := [4]uint64{terms.PairCalls, terms.RouteCalls / 2, terms.RouteCalls / 2, terms.RouteCalls}
 	maxBytes := [4]uint64{terms.PairBytes, terms.RouteBytes / 2, terms.RouteBytes / 2, terms.RouteBytes}
 	names := [4]string{"the pair", "the caller's half of the route", "the callee's half of the route", "the route"}
 	for i, window := range b.windows(p) {
-		calls, bytes := window.calls+1, window.bytes+size
-		if !fromHandler {
-			calls, bytes = calls+window.outcomes, bytes+window.resultBytes
-		}
-		if calls > maxCalls[i] {
+		limit := usage{calls: maxCalls[i], bytes: maxBytes[i]}
+		use := b.demand(p, window, size, limit, fromHandler)
+		if use.calls > maxCalls[i] {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i],
 				p.routes.peer.Name, maxCalls[i])
 		}
-		if bytes > maxBytes[i] {
+		if use.bytes > maxBytes[i] {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i],
 				p.routes.peer.Name, maxBytes[i])
 		}
 		if window == &p.caller.usage || window == &p.routes.outbound {
-			if why := b.barredFromReserve(p, size, usage{calls: calls, bytes: bytes},
-				usage{calls: maxCalls[i], bytes: maxBytes[i]}); why != "" {
+			if why := b.barredFromReserve(p, size, use, limit); why != "" {
 				return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
 			}
 		}

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -185,4 +187,57 @@ func TestR5CallsBehindAStallTakeNoRoomFromOtherPairs(t *testing.T) {
 	}
 	f.stalling = false
 	f.equal([]int{f.b.Step().Stats.Decided, room()}, []int{100, 50})
+}
+
+// Each call's Execute sends its caller a call, and an outage has let both ledgers' apps fill their windows.
+func TestR8HandlersThatCallBackDoNotDeadlock(t *testing.T) {
+	for name, lanes := range map[string]int{"the pair's window": 1, "the caller's half": 8} {
+		t.Run(name, func(t *testing.T) {
+			terms := brokertest.Terms()
+			terms.PairCalls, terms.RouteCalls = 160, 640
+			f, backlog := newFixture(t, terms), 0
+			for range 40 {
+				for from, to := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
+					ops := f.calls(0, many("ok+back", 16)...)
+					for i := range ops {
+						ops[i].Peer.Ledger, ops[i].Lane = to, uint8(i%lanes)
+					}
+					backlog += saved(from.Do(ops...))
+				}
+			}
+			f.equal(backlog >= 300, true)
+			// That is less than the stall limit.
+			for range 28 {
+				f.roundTrip()
+			}
+			outcomes := append(f.a.Outcomes(), f.b.Outcomes()...)
+			rolledBack := func(o event.Outcome) bool { return o.Reason != contract.Executed }
+			f.equal([]any{len(outcomes), slices.ContainsFunc(outcomes, rolledBack)}, []any{2 * backlog, false})
+		})
+	}
+}
+
+func TestR9ARouteRepaysWhatItSealsBeyondTheIntakeRate(t *testing.T) {
+	for name, slow := range map[string]func(*registry.Terms){
+		"bytes":    func(terms *registry.Terms) { terms.IntakeBytes = 10_100 },
+		"messages": func(terms *registry.Terms) { terms.IntakeMessages = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			terms := brokertest.Terms()
+			slow(&terms)
+			f := newFixture(t, terms)
+			// The rate has room for one call in ten blocks.
+			f.a.Env.Interval = 100 * time.Millisecond
+			f.a.Do(f.calls(0, many(strings.Repeat("x", 10_000), 30)...)...)
+			for range 44 {
+				f.a.Step()
+			}
+			f.equal(f.pair(f.a, 0).Unsealed, uint64(25))
+			f.a.Do(f.calls(1, "ok")...)
+			for range 20 {
+				f.a.Step()
+			}
+			f.equal(f.pair(f.a, 1).Unsealed, uint64(0))
+		})
+	}
 }

@@ -44,7 +44,7 @@ func (b *Block) workReady() {
 		}
 		return r.ready.len() > 0
 	})
-	for _, p := range putOff {
+	for _, p := range b.servedLast(putOff) {
 		b.makeReady(p)
 	}
 }

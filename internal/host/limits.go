@@ -19,6 +19,8 @@ const (
 	provingRuns = 8
 	// A block overruns if a service's limit would let it take this many of the slow services' shares.
 	overrunShares = 4
+	// mostPooledServices have pooled limits that fit a proposal, beside its orders.
+	mostPooledServices = 2048
 )
 
 // timing is the recent runs of one kind of work, up to the block at height.
@@ -149,10 +151,10 @@ func (h *Host) Limits() []byte {
 		return nil
 	}
 	height := latest.block.GetHeight()
-	return h.handlers.limits(latest.roles.registry.Services, height, h.Orders(height+1)...)
+	return h.handlers.limits(latest.roles.registry, height, h.Orders(height+1)...)
 }
 
-func (h *handlers) limits(services []registry.Service, height uint64, orders ...byte) []byte {
+func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	busy := map[bool]uint64{}
@@ -161,6 +163,11 @@ func (h *handlers) limits(services []registry.Service, height uint64, orders ...
 			busy[work.Send]++
 		}
 	}
+	services := r.Services
+	limit := broker.Pooled
+	if !broker.PoolsLimits(r.Versions.Rules) || len(services) > mostPooledServices {
+		limit = func(runs uint64, _ broker.Pool, _ uint64) uint64 { return runs }
+	}
 	most := make([]uint64, 2*len(services))
 	for i := range most {
 		service := services[i%len(services)]
@@ -168,9 +175,13 @@ func (h *handlers) limits(services []registry.Service, height uint64, orders ...
 		switch t := h.timings[work]; {
 		case neverSlow(&service) || h.share == 0:
 		case t == nil && !work.Send:
-			most[i] = trialRuns
+			most[i] = limit(trialRuns, broker.Untimed, trialRuns)
 		case t != nil && t.slow():
-			most[i] = max(1, t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took)/max(1, busy[work.Send]))
+			inShare, pool := t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took), broker.SlowQueued
+			if work.Send {
+				pool = broker.SlowSends
+			}
+			most[i] = limit(max(1, inShare/max(1, busy[work.Send])), pool, inShare)
 		}
 	}
 	return broker.EncodeLimits(most, orders...)
@@ -184,11 +195,11 @@ func (h *Host) Overrun(height uint64, limits []byte, tolerated, lasted time.Dura
 	if latest == nil {
 		return nil
 	}
-	return h.handlers.overrun(latest.roles.registry.Services, height, limits, tolerated, lasted)
+	return h.handlers.overrun(latest.roles.registry, height, limits, tolerated, lasted)
 }
 
 func (h *handlers) overrun(
-	services []registry.Service, height uint64, limits []byte, tolerated, lasted time.Duration,
+	r *registry.Registry, height uint64, limits []byte, tolerated, lasted time.Duration,
 ) (names []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -213,7 +224,9 @@ func (h *handlers) overrun(
 	if took == 0 || took < tolerated || mostlyElsewhere {
 		return nil
 	}
-	for i, most := range broker.DecodeLimits(limits, len(services)) {
+	services := r.Services
+	for i, limit := range broker.DecodeLimits(limits, len(services)) {
+		most := broker.RunsOf(limit, r.Versions.Rules)
 		work := broker.Work{Service: services[i%len(services)].Name, Send: i >= len(services)}
 		t := h.timings[work]
 		long := longOf(t)

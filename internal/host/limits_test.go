@@ -10,7 +10,9 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-var timedServices = []registry.Service{{Name: "echo", Contract: registry.Echo}, {Name: "one"}, {Name: "two"}}
+var timedServices = &registry.Registry{
+	Services: []registry.Service{{Name: "echo", Contract: registry.Echo}, {Name: "one"}, {Name: "two"}},
+}
 
 // timed is the handlers of a ledger with blocks of a second.
 type timed struct {
@@ -152,4 +154,23 @@ func TestASlowSendWithOneCallInEachBlockIsLimited(t *testing.T) {
 		h.ran(height+1, "two", "Send", 1, 125*time.Millisecond)
 	}
 	h.expect(provingRuns, "one is always slow, and two is paused in each block", 0, trialRuns, trialRuns, 0, 2)
+}
+
+// R9
+func TestSlowServicesShareAPoolFromRules4(t *testing.T) {
+	h, pooling := newTimed(t), *timedServices
+	pooling.Versions.Rules = 4
+	h.ran(1, "one", "Execute", 2, 400*time.Millisecond)
+	h.ran(1, "one", "Send", 20, 25*time.Millisecond)
+	want := broker.EncodeLimits([]uint64{
+		0, broker.Pooled(1, broker.SlowQueued, 1), broker.Pooled(trialRuns, broker.Untimed, trialRuns),
+		0, broker.Pooled(10, broker.SlowSends, 10),
+	})
+	if got := h.limits(&pooling, 1); !bytes.Equal(got, want) {
+		t.Errorf("the limits are %v, want %v", got, want)
+	}
+	h.ran(2, "one", "Execute", 2, 400*time.Millisecond)
+	if got := h.overrun(&pooling, 2, want, 750*time.Millisecond, 0); got != nil {
+		t.Errorf("%v is blamed, though its limit could be no lower", got)
+	}
 }

@@ -26,6 +26,8 @@ type Publication struct {
 	roles *roles
 	// key is the ledger's encryption key.
 	key broker.OwnKey
+	// clockMs is the time by which the block judged trust roots.
+	clockMs int64
 	// heads has the bare head of every route that has a segment.
 	heads  map[string]*ledgerv1.Head
 	pushes []push
@@ -83,7 +85,7 @@ func (h *Host) newPublication(final Final) *Publication {
 	} else {
 		p.roles = newRoles(current)
 	}
-	p.key = view.OwnKey()
+	p.key, p.clockMs = view.OwnKey(), view.ClockMs(final.Block.GetTimeUnixMs())
 	return p
 }
 
@@ -190,10 +192,10 @@ func (c *chain) advance(p *Publication) (last, expired *Publication) {
 	return c.latest.Swap(p), expired
 }
 
-// timeMs is the time of the last published block, or zero.
+// timeMs is the clock of the last published block, or zero.
 func (c *chain) timeMs() int64 {
 	if latest := c.latest.Load(); latest != nil {
-		return latest.block.GetTimeUnixMs()
+		return latest.clockMs
 	}
 	return 0
 }

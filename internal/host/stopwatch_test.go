@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // watched is a host with blocks of 20 ms, whose handlers are timed by the real clocks.
@@ -19,7 +18,7 @@ func watched(t *testing.T) (h *Host, run func(service string, handler func())) {
 		share: 10 * time.Millisecond, timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now()},
 		logger: slog.New(slog.DiscardHandler), process: Stuck{Tell: func(string) {}},
 	}}
-	h.chain.latest.Store(&Publication{roles: &roles{registry: &registry.Registry{Services: timedServices}}})
+	h.chain.latest.Store(&Publication{roles: &roles{registry: timedServices}})
 	return h, func(service string, handler func()) {
 		h.handlers.Started(broker.Run{Height: 1, Service: service, Handler: "Execute"})
 		defer h.handlers.Ended()

@@ -118,17 +118,18 @@ func (x *execution) begin(c *content) error {
 		}
 		x.parts, x.txs = len(c.parts), len(c.txs)
 	}
-	x.time = blockTime(c.stamp, x.last)
+	x.time = blockTime(x.broker.View(x.draft), c.stamp, x.last)
 	x.block = x.broker.Begin(x.draft, broker.Env{
-		Height: height, Time: x.time, Interval: x.cfg.Interval, Steps: x.cfg.BlockSteps, Bytes: x.cfg.BlockBytes,
-		Proposal: c.choices, Limits: c.limits, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers,
+		Height: height, Time: x.time, Clock: c.stamp, Interval: x.cfg.Interval, Steps: x.cfg.BlockSteps,
+		Bytes: x.cfg.BlockBytes, Proposal: c.choices, Limits: c.limits,
+		AfterRun: x.afterRun, AfterHandlers: x.afterHandlers,
 	})
 	return nil
 }
 
-// blockTime is a block's stamp, unless that is no later than the block before.
-func blockTime(stamp time.Time, before *ledgerv1.Block) time.Time {
-	return time.UnixMilli(max(stamp.UnixMilli(), before.GetTimeUnixMs()+1))
+// blockTime is a block's stamp, unless that is no later than the block before, whose state is given (R24).
+func blockTime(state *broker.View, stamp time.Time, before *ledgerv1.Block) time.Time {
+	return state.BlockTime(before.GetTimeUnixMs()+1, stamp)
 }
 
 // apply runs the deliveries first whatever the proposer's order, so that they keep their claim on the block (R9).

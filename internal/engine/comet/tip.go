@@ -74,7 +74,10 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 		tip.Heads[peer] = math.MaxUint64
 	}
 	decision := recent.decision(int64(tip.Height))
-	tip.TimeMs = blockTime(decision.stamp, last).UnixMilli()
+	// The time of a ledger that is ahead depends on each block in between.
+	if lastMs := last.GetTimeUnixMs(); view.ClockMs(lastMs) == lastMs {
+		tip.TimeMs = blockTime(view, decision.stamp, last).UnixMilli()
+	}
 	for _, raw := range recent.content(decision.height, decision.id).bodies {
 		if tx, invalid := txn.Parse(txn.Target{Network: network, Ledger: ledger}, raw); invalid == nil {
 			tip.Successors = append(tip.Successors, rotationsIn(tx)...)

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/engine/steady"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/storage/store"
@@ -41,6 +42,7 @@ type chain struct {
 	lastSteps        int
 	halted, dropping bool
 	skew             time.Duration
+	steady           steady.Clock
 
 	waiting *queue
 	// writing is held to write the oldest block ahead, and to discard blocks.
