@@ -12,7 +12,7 @@ import (
 // prepareEnd follows each Work.
 func (b *Block) prepareEnd() {
 	for _, r := range b.routes {
-		if r.draft == nil || !b.takesAll(r) {
+		if r.draft == nil || !b.takesAll(r, b.env.Interval) {
 			continue
 		}
 		for i := range r.draft.segments {

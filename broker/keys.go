@@ -14,6 +14,7 @@ const (
 	tagApp      = 'a' // service, key: a contract's own state
 	tagBody     = 'b' // peer, segment: its messages, until acked
 	tagCall     = 'c' // pair, index: the source's records of a run of open calls
+	tagDebt     = 'd' // peer: the time that its last segments still cost at the intake rate
 	tagEvidence = 'e' // peer, height: the delivery that froze the peer
 	tagPardon   = 'f' // peer: what its last thaw forgave
 	tagHeld     = 'h' // peer, position: a pair whose head cannot move

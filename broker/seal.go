@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -16,8 +18,9 @@ type Sealed struct {
 // seal cuts the route's segments for this block.
 func (b *Block) seal(r *peerRoutes, out *Output) {
 	terms := &r.peer.Send
-	b.admitToRoute(r)
-	if r.unsealed.len() > 0 {
+	debt := b.debtOf(r)
+	b.admitToRoute(r, b.env.Interval-debt)
+	if inDebt := b.carryDebt(r, debt); inDebt || r.unsealed.len() > 0 {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	if b.rotation != nil {
@@ -38,23 +41,26 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 	}
 }
 
-// intakeOf is what the peer takes in one block.
-func (b *Block) intakeOf(r *peerRoutes) (messages, bytes uint64) {
-	intervalMs := uint64(b.env.Interval.Milliseconds())
-	return max(1, r.peer.Send.IntakeMessages*intervalMs/1000), max(1, r.peer.Send.IntakeBytes*intervalMs/1000)
+// intakeOf is what the peer takes in the part of a block's interval that is left once any debt is paid.
+func (b *Block) intakeOf(r *peerRoutes, left time.Duration) (messages, bytes uint64) {
+	if inDebt := left < b.env.Interval; inDebt && left <= 0 {
+		return 0, 0
+	}
+	leftMs := uint64(left.Milliseconds())
+	return max(1, r.peer.Send.IntakeMessages*leftMs/1000), max(1, r.peer.Send.IntakeBytes*leftMs/1000)
 }
 
 // takesAll reports whether the route can seal all of the block's messages so far.
-func (b *Block) takesAll(r *peerRoutes) bool {
-	maxMessages, maxBytes := b.intakeOf(r)
+func (b *Block) takesAll(r *peerRoutes, left time.Duration) bool {
+	maxMessages, maxBytes := b.intakeOf(r, left)
 	return r.unsealed.len() == 0 && r.draft.messages <= maxMessages && r.draft.size <= maxBytes
 }
 
 // admitToRoute leaves the messages to seal in the route's draft. A route is first in, first out from here on, so it
 // takes no more than the peer's intake rate, and when that is too little each pair gets a turn (R9).
-func (b *Block) admitToRoute(r *peerRoutes) {
+func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 	d := b.draftOf(r)
-	if b.takesAll(r) {
+	if b.takesAll(r, left) {
 		if d.segmentBytes != r.peer.Send.SegmentBytes {
 			b.takeBack(r, d.add)
 		}
@@ -67,7 +73,7 @@ func (b *Block) admitToRoute(r *peerRoutes) {
 		}
 		o.pair.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
 	})
-	maxMessages, maxBytes := b.intakeOf(r)
+	maxMessages, maxBytes := b.intakeOf(r, left)
 	for r.unsealed.len() > 0 && d.messages < maxMessages && d.size < maxBytes {
 		p := b.pairByID(b.pop(&r.unsealed))
 		stored := codec.NewReader(b.pop(&p.outbox))

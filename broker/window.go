@@ -75,20 +75,29 @@ const handlerParts = 16
 // demand is what a window would hold with a new call of some size, as that call must count it.
 func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, fromHandler bool) usage {
 	use := usage{calls: window.calls + 1, bytes: window.bytes + size}
-	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
-	if fromHandler {
-		return use
-	}
-	// The peer has let go of those calls, so they need hold up only their own caller.
-	own, keepsRoom := window == &p.usage || window == &p.caller.usage, b.settings.versions.Rules >= roomRules
-	if own || !keepsRoom {
+	keepsRoom := b.settings.versions.Rules >= roomRules
+	// Outcomes that wait do not count against a handler, since it may be the one that they wait for. The peer has let
+	// go of those calls, so they need hold up only their own caller.
+	if own := window == &p.usage || window == &p.caller.usage; !fromHandler && (own || !keepsRoom) {
 		use.calls, use.bytes = use.calls+window.outcomes, use.bytes+window.resultBytes
 	}
+	// Many pairs' handlers may send on one pair, and must not fill it for the handler that its own calls wait for.
+	mayFill := fromHandler && (window != &p.usage || b.handler.stepping.nearlyFull())
 	// The largest call must still fit an empty window.
-	if keepsRoom && use.calls > 1 {
+	if keepsRoom && !mayFill && use.calls > 1 {
 		use.calls, use.bytes = use.calls+limit.calls/handlerParts, use.bytes+limit.bytes/handlerParts
 	}
 	return use
+}
+
+// nearlyFull reports whether the pair is an incoming one, on which its source may be waiting for room.
+func (p *pair) nearlyFull() bool {
+	if p.source {
+		return false
+	}
+	terms, use := &p.routes.peer.Accept, p.window()
+	return use.calls >= terms.PairCalls-2*terms.PairCalls/handlerParts ||
+		use.bytes+terms.PayloadBytes > terms.PairBytes-terms.PairBytes/handlerParts
 }
 
 // fullWindow names a window with no room for a call of this size, or returns "".

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -148,7 +150,7 @@ func TestSettledCallsLeaveOnlyTheirHistory(t *testing.T) {
 	f.equal(len(f.a.Outcomes()), 3)
 	for _, l := range []*brokertest.Ledger{f.a, f.b} {
 		for key := range l.State {
-			if strings.ContainsRune("Abhimoquw", rune(key[0])) {
+			if strings.ContainsRune("Abdhimoquw", rune(key[0])) {
 				t.Errorf("%s still has %q", l.Name, key)
 			}
 		}
@@ -240,4 +242,36 @@ func TestR9ARouteRepaysWhatItSealsBeyondTheIntakeRate(t *testing.T) {
 			f.equal(f.pair(f.a, 1).Unsealed, uint64(0))
 		})
 	}
+}
+
+// Each Execute needs two places in the other window, and its receipt frees one.
+func TestR8HandlersThatCallBackTwiceDoNotDeadlock(t *testing.T) {
+	twice := contract.Contract{Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+		for range len(call.Payload) {
+			if _, err := ctx.Send(contract.Request{To: call.From}); err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	}}
+	terms, services := brokertest.Terms(), map[string]contract.Contract{"app": twice}
+	terms.PairCalls, terms.RouteCalls = 160, 640
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
+	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
+	for i, l := range ledgers {
+		ops := f.calls(0, many("xx", 160)...)
+		for j := range ops {
+			ops[j].Peer.Ledger = ledgers[1-i].Name
+		}
+		f.equal(saved(l.Do(ops...)), 150)
+	}
+	for range 29 {
+		f.roundTrip()
+	}
+	var wrong error
+	if left := 150 - min(150, f.pair(f.b, 0).Inbound); left > 0 {
+		wrong = fmt.Errorf("%d of the app's 150 calls wait for the stall limit", left)
+	}
+	openbug.Shows(t, "Handlers that each make several calls back can block one another", wrong)
 }

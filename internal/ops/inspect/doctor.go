@@ -175,6 +175,7 @@ func (v *visit) ledger(l *Ledger) {
 	for _, name := range l.Retiring {
 		v.add(retiring(l, name))
 	}
+	v.ahead(l)
 	v.validators(l)
 	v.Findings = append(v.Findings, l.Troubles...)
 }

@@ -44,6 +44,9 @@ func TestDoctor(t *testing.T) {
 			stop(s)
 			s.Routes[0].Destination.Frozen = "fork"
 		}, "frozen route a -> b"},
+		"a ledger is ahead": {func(s *inspect.Snapshot, _ uint64) {
+			s.Ledgers[0].Time, s.Ledgers[1].Time = s.Taken.Add(time.Minute), s.Taken.Add(8*time.Hour)
+		}, "ledger ahead b"},
 		"not a peer": {func(s *inspect.Snapshot, _ uint64) {
 			s.Routes[0].Destination = nil
 		}, "unregistered peer a -> b"},

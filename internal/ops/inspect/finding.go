@@ -17,6 +17,7 @@ const (
 	UnreachableLedger Kind = "unreachable ledger"
 	StuckHandler      Kind = "stuck handler"
 	HaltedLedger      Kind = "halted ledger"
+	LedgerAhead       Kind = "ledger ahead"
 	FrozenRoute       Kind = "frozen route"
 	SuspendedRoute    Kind = "suspended route"
 	RetiringMember    Kind = "retiring member"
@@ -44,8 +45,9 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
-	SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair, UnansweredRoute,
-	FullRoute, LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot, ExpiringCertificate,
+	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair,
+	UnansweredRoute, FullRoute, LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
+	ExpiringCertificate,
 }
 
 // Finding is one problem, with what to do about it.
