@@ -45,6 +45,12 @@ var stories = map[string]story{
 		t.PayloadBytes, t.PairCalls, t.PairBytes, t.RouteCalls, t.RouteBytes = 1000, 4, 1500, 12, 4000
 	}},
 	"intake rate": {intakeRate, func(t *registry.Terms) { t.IntakeMessages = 10 }},
+
+	"crowded windows": {crowdedWindows, func(t *registry.Terms) { t.PairCalls, t.RouteCalls = 64, 400 }},
+	"large calls":     {largeCalls, func(t *registry.Terms) { t.IntakeBytes = 1000 }},
+	"pooled limits":   {play: pooledLimits},
+	"oversized votes": {play: oversizedVotes},
+	"clock falls":     {play: clockFalls},
 }
 
 func (w *world) pass(d time.Duration) {

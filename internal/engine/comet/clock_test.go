@@ -7,6 +7,7 @@ import (
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -73,5 +74,31 @@ func TestAProposerWithASlowClockSavesNoCallAtAStaleTime(t *testing.T) {
 			t.Fatalf("a call sent at %d was saved at %d", sent.UnixMilli(), saved)
 		}
 		c.skew(slow, 0)
+	}
+}
+
+// R24
+func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
+		cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
+	})
+	timeOfACall := func() time.Time {
+		height := c.save(0)
+		return time.UnixMilli(c.blocks(0, height, height)[0].GetTimeUnixMs())
+	}
+	for _, skew := range []time.Duration{8 * time.Hour, 0} {
+		for _, node := range c.all() {
+			c.skew(node, skew)
+		}
+		c.until("the ledger is ahead", func() bool { return time.Until(timeOfACall()) > 7*time.Hour })
+	}
+	// Without the rule each block would add one millisecond.
+	first, blocks := timeOfACall(), c.save(0)
+	c.until("block time has moved on", func() bool { return timeOfACall().Sub(first) > 2*time.Second })
+	if made := c.save(0) - blocks; made >= 2000 {
+		t.Errorf("that took %d blocks", made)
+	}
+	for _, node := range c.all() {
+		c.audit(node, blocks)
 	}
 }

@@ -3,12 +3,16 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -229,5 +233,35 @@ func TestRotationWithoutTheKeysIsRefused(t *testing.T) {
 	if result.Code != event.Rejected || !strings.Contains(result.Detail, "2 of the 4") ||
 		!attests(f.Genesis.Root, advance(t, c)) {
 		t.Fatalf("got %+v", result)
+	}
+}
+
+// R24
+func TestALedgerThatWasLeftAheadExecutesCallsAndMovesOn(t *testing.T) {
+	f := newFixture(t)
+	bank := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "bank"}, brokertest.Spec{Name: "port"})[0]
+	f.Genesis.Peers[0].Root, f.Genesis.Services[0].Callers = bank.View().Registry().Root, []string{"*"}
+	f.Genesis.Versions.Rules = broker.NewestRules
+	c, now := f.mustOpen(), time.Now()
+	defer func() { must(t, c.close()) }()
+	c.skew = 8 * time.Hour
+	ahead := advance(t, c).GetTimeUnixMs()
+	c.skew = 0
+	c.cut(now)
+	finalize(t, c)
+
+	bank.Env.Time = now
+	bank.Do(txn.Op{Kind: txn.Send, Service: "echo", Key: "k", Peer: contract.Address{Ledger: "port", Service: "app"}})
+	c.host.Offer(bank.Delivery("port", 1, 1), "")
+	c.cut(now.Add(16 * time.Second))
+	record := finalize(t, c)
+	var reasons []contract.Reason
+	for verdict, err := range event.Verdicts(record.GetVerdicts()) {
+		must(t, err)
+		reasons = append(reasons, verdict.Reason)
+	}
+	if rise := record.GetTimeUnixMs() - ahead; !slices.Equal(reasons, []contract.Reason{contract.Executed}) ||
+		rise != 15_000 {
+		t.Errorf("16 s later the verdicts are %v, and block time has risen by %d ms", reasons, rise)
 	}
 }
