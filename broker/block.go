@@ -107,8 +107,9 @@ type Block struct {
 	freezes   []route.Freeze
 	// rehearsal means that the block has no time, and is never made.
 	rehearsal bool
-	// produced counts the bytes of the results and payloads that handlers made.
-	produced int
+	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
+	// of the writes and logs of Send handlers.
+	produced, sendsWrote int
 	// worked counts the steps of queued work that were taken before End.
 	worked int
 	// brokerKeys counts the keys given to handlers' sends.

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -168,4 +170,21 @@ func TestR15AFreezeRefusesAppsForGoodAndHoldsHandlers(t *testing.T) {
 	f.thaw(0)
 	f.roundTrip()
 	f.reasons(contract.Executed)
+}
+
+// The false history's clock jumps ahead after the evidence, so its later seals look like those of a second restore.
+func TestR15NoSealFromBeforeAThawFreezesAgain(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	evidence, afterJump := f.otherHistory(f.b.Env.Time, 1)[0], f.otherHistory(f.b.Env.Time.Add(time.Hour), 1)[0]
+	f.freezes(evidence)
+	f.thaw(0)
+	f.pardoned(evidence)
+	f.b.Step(afterJump)
+	var wrong error
+	if _, frozen, _ := f.b.View().Receiver("a"); frozen {
+		wrong = errors.New("a seal that was made before the thaw has frozen the peer again")
+	}
+	openbug.Shows(t, "A false history whose clock jumped ahead can freeze a mended peer again", wrong)
 }

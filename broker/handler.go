@@ -22,6 +22,8 @@ const (
 	MaxWrittenBytes = limit.HandlerBytes
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
+	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
+	writeParts = 8
 )
 
 // handlerContext implements contract.Context. It holds a run's effects back until the run has
@@ -119,6 +121,12 @@ func (h *handlerContext) commit() {
 	// An engine's digest may follow the order of writes, and a handler that ranges over a map must not change that.
 	if len(h.writes) > 1 && b.settings.versions.Rules >= sortingRules {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
+	}
+	logged := len(b.events.Logs) - h.logsFrom
+	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
+		b.sendsWrote += size
+	} else if b.settings.versions.Rules >= boundRules {
+		b.produced += size
 	}
 	for _, w := range h.writes {
 		if key := b.keys.named(tagApp, h.service, w.key); len(w.value) == 0 {

@@ -7,6 +7,8 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Promise 3: both ends record the same call and the same result.
@@ -63,4 +65,48 @@ func TestAHandlerReadsItsLastWriteHoweverManyItMakes(t *testing.T) {
 	f.a.Do(f.calls(0, "first", "second")...)
 	f.equal(len(seen), 120)
 	f.equal(seen, want)
+}
+
+// twoLedgers gives the service "app" of a and b these handlers.
+func twoLedgers(t *testing.T, terms registry.Terms, app contract.Contract) *fixture {
+	services := map[string]contract.Contract{"app": app}
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
+	return &fixture{T: t, a: ledgers[0], b: ledgers[1]}
+}
+
+func TestR9HandlersWritesAndLogsCountTowardTheirBlock(t *testing.T) {
+	write := func(ctx contract.Context) {
+		ctx.Set("large", make([]byte, 4000))
+		ctx.Log(make([]byte, 500))
+	}
+	f := twoLedgers(t, brokertest.Terms(), contract.Contract{
+		Send:    func(ctx contract.Context, _ contract.Call) error { write(ctx); return nil },
+		Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) { write(ctx); return nil, nil },
+	})
+	f.a.Env.Bytes, f.b.Env.Bytes = 3000, 2000
+	results := f.a.Do(f.calls(0, many("", 4)...)...)
+	f.codes(results, event.Saved, event.Saved, event.Saved, event.Full)
+	f.equal(results[3].RetryAfter > 0, true)
+	f.equal([]int{f.b.Receive(f.a).Stats.Decided, f.b.Step().Stats.Decided}, []int{2, 1})
+}
+
+func TestR9ASendThatFansOutLeavesInboxesTheirClaim(t *testing.T) {
+	f := twoLedgers(t, brokertest.Terms(), contract.Contract{Send: func(ctx contract.Context, call contract.Call) error {
+		for range 19 {
+			if _, err := ctx.Send(contract.Request{To: call.To}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+	incoming := f.calls(0, many("", 100)...)
+	for i := range incoming {
+		incoming[i].Service, incoming[i].Peer = "echo", contract.Address{Ledger: "a", Service: "echo"}
+	}
+	f.b.Do(incoming...)
+	f.a.Env.Steps = 200
+	block := f.a.Step(append(f.b.Pending(f.a), f.a.Sign("gateway", f.calls(0, many("", 25)...)...))...)
+	// Each of the twenty refusals takes a step too.
+	f.equal([]int{saved(block.Results), block.Stats.Decided}, []int{5, 80})
 }

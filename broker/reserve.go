@@ -66,23 +66,20 @@ func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
 // the call may not have the window's reserve, or returns "".
 func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string {
 	callee, keepsRoom := p.callee, b.settings.versions.Rules >= roomRules
-	barred := func(use, limit, held, credit uint64) bool {
+	barred := func(use, limit, size, held, credit uint64) bool {
 		switch reserve := limit / reserveParts; {
 		case use <= limit-reserve:
 			return false
-		case keepsRoom && callee.credit.calls == 0 && use > limit-reserve/provenReserveParts:
-			return true
-		// Its callee answers, but each answer would keep its place. A handler may be the one that they wait for.
-		case keepsRoom && p.held() && !b.handler.queued:
+		case keepsRoom && callee.credit.calls == 0 && use-size >= limit-reserve/provenReserveParts:
 			return true
 		default:
-			return callee.calls > 0 && held > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
+			return callee.calls > 0 && held+size > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
 		}
 	}
 	unit := "calls"
-	if !barred(use.calls, limit.calls, callee.calls+1, callee.credit.calls) {
+	if !barred(use.calls, limit.calls, 1, callee.calls, callee.credit.calls) {
 		unit = "bytes"
-		if !barred(use.bytes, limit.bytes, callee.bytes+size, callee.credit.bytes) {
+		if !barred(use.bytes, limit.bytes, size, callee.bytes, callee.credit.bytes) {
 			return ""
 		}
 	}
@@ -90,6 +87,22 @@ func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string
 		return ""
 	}
 	return fmt.Sprintf("is near its limit of unsettled %s, and %s has its share of the rest", unit, p.name.To)
+}
+
+// barredByOutcomes is the same for an app whose callee answers, but whose answers would keep their places because its
+// callbacks are stuck. Such a pair leaves the reserve to the others, and such a caller leaves it to other callers.
+func (b *Block) barredByOutcomes(p *pair, window *usage, use, limit usage) string {
+	reserve := usage{calls: limit.calls / reserveParts, bytes: limit.bytes / reserveParts}
+	inReserve := use.calls > limit.calls-reserve.calls || use.bytes > limit.bytes-reserve.bytes
+	if b.settings.versions.Rules < roomRules || window == &p.usage || !inReserve {
+		return ""
+	}
+	callerIsStuck := p.caller.outcomes > reserve.calls/mostReserveParts ||
+		p.caller.resultBytes > reserve.bytes/mostReserveParts
+	if p.held() || window != &p.caller.usage && callerIsStuck {
+		return fmt.Sprintf("is near its limit, and outcomes of %s are waiting for their handler", p.name.From)
+	}
+	return ""
 }
 
 // silent reports whether calls have long waited for the peer to say anything. A peer whose window is

@@ -107,14 +107,17 @@ func TestR8StuckCallbacksHoldUpOnlyTheirOwnPairs(t *testing.T) {
 	f := narrowRoute(t)
 	f.failing = true
 	for range 12 {
-		f.a.Do(append(f.flood("app", "echo", 200), f.flood("other", "echo", 200)...)...)
+		f.a.Do(f.flood("app", "echo", 200)...)
 		f.roundTrip()
 	}
 	f.equal(saved(f.a.Do(f.flood("app", "echo", 1)...)), 0)
 	otherLane := f.flood("app", "echo", 1)
-	otherLane[0].Lane = 9
+	otherLane[0].Lane, otherLane[0].Peer.Service = 9, "other"
 	f.equal(saved(f.a.Do(otherLane...)), 1)
-	f.equal(saved(f.a.Do(f.flood("echo", "echo", 400)...)), 400)
+	for range 3 {
+		f.equal(saved(f.a.Do(f.flood("echo", "echo", 16)...)), 16)
+		f.roundTrip()
+	}
 }
 
 func TestR8AnyNumberOfStuckCalleesLeaveRoomForOneThatAnswers(t *testing.T) {

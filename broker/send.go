@@ -59,11 +59,8 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
-	if service.handlers.Send != nil && b.allowance(Work{op.Service, true}) == Spent {
-		return event.Result{
-			Code: event.Full, RetryAfter: b.retryAfter(),
-			Detail: "the service's Send handler is slow, and has had its share of this block",
-		}
+	if why := b.noRunForSend(service); why != "" {
+		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 	}
 	h := b.open(op.Service, false)
 	call, refusal := h.reserve(op, t)
@@ -83,6 +80,19 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 		return result
 	}
 	return event.Result{Code: event.Saved, Place: event.Place{Index: call.Index}}
+}
+
+// noRunForSend explains why the block has no more runs for a service's Send handler, or returns "" (R9).
+func (b *Block) noRunForSend(s *service) string {
+	switch {
+	case s.handlers.Send == nil:
+	case b.allowance(Work{s.Name, true}) == Spent:
+		return "the service's Send handler is slow, and has had its share of this block"
+	// A batch has room for its own operations, so only what their handlers add can use that up.
+	case b.settings.versions.Rules >= boundRules && (b.Room() == 0 || b.sendsWrote >= b.env.Bytes):
+		return "the calls and writes of Send handlers have filled this block"
+	}
+	return ""
 }
 
 func (b *Block) retryAfter() time.Duration {

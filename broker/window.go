@@ -74,20 +74,17 @@ const handlerParts = 16
 
 // demand is what a window would hold with a new call of some size, as that call must count it.
 func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, fromHandler bool) usage {
-	use := usage{calls: window.calls + 1, bytes: window.bytes + size}
-	keepsRoom := b.settings.versions.Rules >= roomRules
-	// Outcomes that wait do not count against a handler, since it may be the one that they wait for. The peer has let
-	// go of those calls, so they need hold up only their own caller.
-	if own := window == &p.usage || window == &p.caller.usage; !fromHandler && (own || !keepsRoom) {
-		use.calls, use.bytes = use.calls+window.outcomes, use.bytes+window.resultBytes
-	}
+	needs := usage{calls: 1, bytes: size}
 	// Many pairs' handlers may send on one pair, and must not fill it for the handler that its own calls wait for.
 	mayFill := fromHandler && (window != &p.usage || b.handler.stepping.nearlyFull())
-	// The largest call must still fit an empty window.
-	if keepsRoom && !mayFill && use.calls > 1 {
-		use.calls, use.bytes = use.calls+limit.calls/handlerParts, use.bytes+limit.bytes/handlerParts
+	if b.settings.versions.Rules >= roomRules && !mayFill {
+		needs = usage{calls: limit.calls/handlerParts + 1, bytes: max(size, limit.bytes/handlerParts)}
 	}
-	return use
+	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
+	if !fromHandler {
+		needs.calls, needs.bytes = needs.calls+window.outcomes, needs.bytes+window.resultBytes
+	}
+	return usage{calls: window.calls + needs.calls, bytes: window.bytes + needs.bytes}
 }
 
 // nearlyFull reports whether the pair is an incoming one, on which its source may be waiting for room.
@@ -117,10 +114,15 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled bytes", names[i],
 				p.routes.peer.Name, maxBytes[i])
 		}
+		var why string
 		if window == &p.caller.usage || window == &p.routes.outbound {
-			if why := b.barredFromReserve(p, size, use, limit); why != "" {
-				return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
-			}
+			why = b.barredFromReserve(p, size, use, limit)
+		}
+		if why == "" && !fromHandler {
+			why = b.barredByOutcomes(p, window, use, limit)
+		}
+		if why != "" {
+			return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
 		}
 	}
 	if fromHandler {

@@ -254,15 +254,13 @@ func TestR8HandlersThatCallBackTwiceDoNotDeadlock(t *testing.T) {
 		}
 		return nil, nil
 	}}
-	terms, services := brokertest.Terms(), map[string]contract.Contract{"app": twice}
+	terms := brokertest.Terms()
 	terms.PairCalls, terms.RouteCalls = 160, 640
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
-		brokertest.Spec{Name: "b", Services: services})
-	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
-	for i, l := range ledgers {
+	f := twoLedgers(t, terms, twice)
+	for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
 		ops := f.calls(0, many("xx", 160)...)
 		for j := range ops {
-			ops[j].Peer.Ledger = ledgers[1-i].Name
+			ops[j].Peer.Ledger = peer
 		}
 		f.equal(saved(l.Do(ops...)), 150)
 	}

@@ -1,6 +1,7 @@
 package runaway_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -74,4 +76,34 @@ func TestAQueryEndsItsNodeTwiceAtMostWhateverItsInputs(t *testing.T) {
 	o.Stop(nodes(o)[0].Name)
 	o.Start()
 	o.Eventually("query customs/desk behave", "answered")
+}
+
+func TestAQueryThatOverflowsItsStackLeavesItsNodeRunning(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("query customs/desk overflow-at-once --wait 2s", 1)
+	// The query's caller may give up before the node has either died or answered.
+	var wrong error
+	until(o, "its node", func() string {
+		if ending(nodes(o)[0]) == "ended" {
+			wrong = errors.New("the node has ended")
+			return "settled"
+		}
+		_, stderr, _ := o.Try("query", "customs/desk", "overflow-at-once", "--wait", "2s")
+		if strings.Contains(stderr, "overflowed its stack") {
+			return "settled"
+		}
+		return ""
+	}, "settled")
+	openbug.Shows(t, "A Query that overflows its stack ends its node", wrong)
+}
+
+func TestEndlessQueriesLeaveTheirServiceItsOthers(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("query customs/desk hang-1", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-2", 1, "has not returned for this input")
+	var wrong error
+	if _, stderr, code := o.Try("query", "customs/desk", "behave"); code != 0 {
+		wrong = errors.New(stderr)
+	}
+	openbug.Shows(t, "Two endless queries stop their service's others", wrong)
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -208,4 +209,16 @@ func until(o *testnet.Operator, what string, read func() string, want string) {
 			o.Fatalf("%s never said %q", what, want)
 		}
 	}
+}
+
+func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {
+	o := running(t, "sim")
+	send(o, "hang")
+	o.Eventually("doctor", culprit)
+	var wrong error
+	if _, stderr, code := o.Try("call", "port/echo", "customs/echo", "x", "--wait", "3s"); code != 0 {
+		wrong = fmt.Errorf("a call to another service: %s", stderr)
+	}
+	obey(o, "Execute port/echo customs/desk 2")
+	openbug.Shows(t, "A handler that hangs stops its whole ledger", wrong)
 }

@@ -57,8 +57,8 @@ var mutants = []mutant{
 	{"ack never travels alone", "broker/seal.go", "b.cut(r, new(openSegment), out)", "_ = out", ""},
 	{"unsealed messages make no block due", "broker/state.go", " || len(a.sealing) > 0", "", ""},
 	{
-		"deadline is judged a block late", "broker/decide.go", "b.nowMs > call.DeadlineMs",
-		"b.nowMs-100 > call.DeadlineMs", "",
+		"deadline is judged a block late", "broker/decide.go", "b.clockMs > call.DeadlineMs",
+		"b.clockMs-100 > call.DeadlineMs", "",
 	},
 	{"stall has no limit", "broker/decide.go", "b.waited(p) < service.StallLimit()", "true", ""},
 	{"votes are never void", "broker/worker.go", "p.round++", "_ = p", "W3"},
