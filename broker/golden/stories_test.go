@@ -50,6 +50,7 @@ var stories = map[string]story{
 	"large calls":     {largeCalls, func(t *registry.Terms) { t.IntakeBytes = 1000 }},
 	"pooled limits":   {play: pooledLimits},
 	"oversized votes": {play: oversizedVotes},
+	"closed members":  {play: closedMembers},
 	"clock falls":     {play: clockFalls},
 }
 

@@ -1,0 +1,8 @@
+# A false history whose clock jumped ahead can freeze a mended peer again
+
+This is open, and [the thaw's design](thaw.md) named it. If the false history's clock jumped forward after the evidence, its later seals are dated after the thaw, and one of them freezes the peer again.
+
+Such a seal is byte for byte what the peer would make if it were put back to the same backup once more, after the thaw, and that must freeze it. So no rule of the destination can tell them apart. Pardoning seals that
+are dated in the future would only put the second freeze off until their date.
+
+Nothing of the seal takes effect, and a second thaw pardons it. New validators, with `peer trust`, void the false history altogether. `TestR15NoSealFromBeforeAThawFreezesAgain` shows it.
