@@ -92,14 +92,15 @@ func TestR9HandlersWritesAndLogsCountTowardTheirBlock(t *testing.T) {
 }
 
 func TestR9ASendThatFansOutLeavesInboxesTheirClaim(t *testing.T) {
-	f := twoLedgers(t, brokertest.Terms(), contract.Contract{Send: func(ctx contract.Context, call contract.Call) error {
+	fanOut := func(ctx contract.Context, call contract.Call) error {
 		for range 19 {
 			if _, err := ctx.Send(contract.Request{To: call.To}); err != nil {
 				return err
 			}
 		}
 		return nil
-	}})
+	}
+	f := twoLedgers(t, brokertest.Terms(), contract.Contract{Send: fanOut})
 	incoming := f.calls(0, many("", 100)...)
 	for i := range incoming {
 		incoming[i].Service, incoming[i].Peer = "echo", contract.Address{Ledger: "a", Service: "echo"}

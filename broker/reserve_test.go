@@ -95,7 +95,11 @@ func TestR8APeerThatAcksNothingLeavesTheReserveAsItIs(t *testing.T) {
 	raised := *f.b.View().Registry().Peer("a")
 	raised.Accept.PairBytes, raised.Accept.RouteBytes = 10*raised.Accept.PairBytes, 10*routeBytes
 	f.admin(f.b, registry.Change{SetPeer: &raised})
-	f.a.Do(f.flood("app", "dead", 600)...)
+	// The last of these are too few to be acked on their own.
+	for _, count := range []int{400, 600} {
+		f.a.Do(f.flood("app", "dead", count)...)
+		f.roundTrip()
+	}
 	for range 40 {
 		f.roundTrip()
 	}

@@ -92,13 +92,14 @@ func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
 		}
 		c.until("the ledger is ahead", func() bool { return time.Until(timeOfACall()) > 7*time.Hour })
 	}
-	// Without the rule each block would add one millisecond.
-	first, blocks := timeOfACall(), c.save(0)
-	c.until("block time has moved on", func() bool { return timeOfACall().Sub(first) > 2*time.Second })
-	if made := c.save(0) - blocks; made >= 2000 {
-		t.Errorf("that took %d blocks", made)
+	// By the second call a block has had the clock that fell. Without the rule each would then add a millisecond.
+	c.save(0)
+	blocks := c.blocks(0, c.save(0), c.save(0))
+	first, last := blocks[0], blocks[len(blocks)-1]
+	if rise := last.GetTimeUnixMs() - first.GetTimeUnixMs(); rise < int64(10*(len(blocks)-1)) {
+		t.Errorf("block time rose by %d ms from block %d to %d", rise, first.GetHeight(), last.GetHeight())
 	}
 	for _, node := range c.all() {
-		c.audit(node, blocks)
+		c.audit(node, last.GetHeight())
 	}
 }
