@@ -107,7 +107,7 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 		return ErrTooLarge
 	}
 	receiver := b.receiver(r)
-	receiver.Key, receiver.NowMs = b.peerKey(r), b.nowMs
+	receiver.Key, receiver.NowMs = b.peerKey(r), b.clockMs
 	key, err := receiver.CheckKey(b.broker.config.Verifier, tx.Announcement)
 	if err == nil {
 		b.setPeerKey(r, key)

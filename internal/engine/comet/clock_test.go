@@ -82,24 +82,26 @@ func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
 	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
 		cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
 	})
-	timeOfACall := func() time.Time {
-		height := c.save(0)
-		return time.UnixMilli(c.blocks(0, height, height)[0].GetTimeUnixMs())
+	height := c.save(0)
+	rise := func(blocks uint64) int64 {
+		span := c.blocks(0, height, height+blocks)
+		height += blocks
+		return span[blocks].GetTimeUnixMs() - span[0].GetTimeUnixMs()
 	}
-	for _, skew := range []time.Duration{8 * time.Hour, 0} {
+	setClocks := func(skew time.Duration) {
 		for _, node := range c.all() {
 			c.skew(node, skew)
 		}
-		c.until("the ledger is ahead", func() bool { return time.Until(timeOfACall()) > 7*time.Hour })
 	}
-	// By the second call a block has had the clock that fell. Without the rule each would then add a millisecond.
-	c.save(0)
-	blocks := c.blocks(0, c.save(0), c.save(0))
-	first, last := blocks[0], blocks[len(blocks)-1]
-	if rise := last.GetTimeUnixMs() - first.GetTimeUnixMs(); rise < int64(10*(len(blocks)-1)) {
-		t.Errorf("block time rose by %d ms from block %d to %d", rise, first.GetHeight(), last.GetHeight())
+	setClocks(8 * time.Hour)
+	c.until("block time jumps", func() bool { return rise(1) > (7 * time.Hour).Milliseconds() })
+	setClocks(0)
+	c.until("a block has the clock that fell", func() bool { return rise(1) == 1 })
+	// Without the rule each block would go on adding a millisecond.
+	if got := rise(10); got < 500 {
+		t.Errorf("block time rose by %d ms in ten blocks of 100 ms", got)
 	}
 	for _, node := range c.all() {
-		c.audit(node, last.GetHeight())
+		c.audit(node, height)
 	}
 }
