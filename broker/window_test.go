@@ -1,12 +1,16 @@
 package broker_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -146,7 +150,7 @@ func TestSettledCallsLeaveOnlyTheirHistory(t *testing.T) {
 	f.equal(len(f.a.Outcomes()), 3)
 	for _, l := range []*brokertest.Ledger{f.a, f.b} {
 		for key := range l.State {
-			if strings.ContainsRune("Abhimoquw", rune(key[0])) {
+			if strings.ContainsRune("Abdhimoquw", rune(key[0])) {
 				t.Errorf("%s still has %q", l.Name, key)
 			}
 		}
@@ -185,4 +189,87 @@ func TestR5CallsBehindAStallTakeNoRoomFromOtherPairs(t *testing.T) {
 	}
 	f.stalling = false
 	f.equal([]int{f.b.Step().Stats.Decided, room()}, []int{100, 50})
+}
+
+// Each call's Execute sends its caller a call, and an outage has let both ledgers' apps fill their windows.
+func TestR8HandlersThatCallBackDoNotDeadlock(t *testing.T) {
+	for name, lanes := range map[string]int{"the pair's window": 1, "the caller's half": 8} {
+		t.Run(name, func(t *testing.T) {
+			terms := brokertest.Terms()
+			terms.PairCalls, terms.RouteCalls = 160, 640
+			f, backlog := newFixture(t, terms), 0
+			for range 40 {
+				for from, to := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
+					ops := f.calls(0, many("ok+back", 16)...)
+					for i := range ops {
+						ops[i].Peer.Ledger, ops[i].Lane = to, uint8(i%lanes)
+					}
+					backlog += saved(from.Do(ops...))
+				}
+			}
+			f.equal(backlog >= 300, true)
+			// That is less than the stall limit.
+			for range 28 {
+				f.roundTrip()
+			}
+			outcomes := append(f.a.Outcomes(), f.b.Outcomes()...)
+			rolledBack := func(o event.Outcome) bool { return o.Reason != contract.Executed }
+			f.equal([]any{len(outcomes), slices.ContainsFunc(outcomes, rolledBack)}, []any{2 * backlog, false})
+		})
+	}
+}
+
+func TestR9ARouteRepaysWhatItSealsBeyondTheIntakeRate(t *testing.T) {
+	for name, slow := range map[string]func(*registry.Terms){
+		"bytes":    func(terms *registry.Terms) { terms.IntakeBytes = 10_100 },
+		"messages": func(terms *registry.Terms) { terms.IntakeMessages = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			terms := brokertest.Terms()
+			slow(&terms)
+			f := newFixture(t, terms)
+			// The rate has room for one call in ten blocks.
+			f.a.Env.Interval = 100 * time.Millisecond
+			f.a.Do(f.calls(0, many(strings.Repeat("x", 10_000), 30)...)...)
+			for range 44 {
+				f.a.Step()
+			}
+			f.equal(f.pair(f.a, 0).Unsealed, uint64(25))
+			f.a.Do(f.calls(1, "ok")...)
+			for range 20 {
+				f.a.Step()
+			}
+			f.equal(f.pair(f.a, 1).Unsealed, uint64(0))
+		})
+	}
+}
+
+// Each Execute needs two places in the other window, and its receipt frees one.
+func TestR8HandlersThatCallBackTwiceDoNotDeadlock(t *testing.T) {
+	twice := contract.Contract{Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+		for range len(call.Payload) {
+			if _, err := ctx.Send(contract.Request{To: call.From}); err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	}}
+	terms := brokertest.Terms()
+	terms.PairCalls, terms.RouteCalls = 160, 640
+	f := twoLedgers(t, terms, twice)
+	for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
+		ops := f.calls(0, many("xx", 160)...)
+		for j := range ops {
+			ops[j].Peer.Ledger = peer
+		}
+		f.equal(saved(l.Do(ops...)), 150)
+	}
+	for range 29 {
+		f.roundTrip()
+	}
+	var wrong error
+	if left := 150 - min(150, f.pair(f.b, 0).Inbound); left > 0 {
+		wrong = fmt.Errorf("%d of the app's 150 calls wait for the stall limit", left)
+	}
+	openbug.Shows(t, "Handlers that each make several calls back can block one another", wrong)
 }

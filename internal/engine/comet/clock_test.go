@@ -7,6 +7,7 @@ import (
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/api/ferry/sim/v1/simv1connect"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -73,5 +74,34 @@ func TestAProposerWithASlowClockSavesNoCallAtAStaleTime(t *testing.T) {
 			t.Fatalf("a call sent at %d was saved at %d", sent.UnixMilli(), saved)
 		}
 		c.skew(slow, 0)
+	}
+}
+
+// R24
+func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
+		cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
+	})
+	height := c.save(0)
+	rise := func(blocks uint64) int64 {
+		span := c.blocks(0, height, height+blocks)
+		height += blocks
+		return span[blocks].GetTimeUnixMs() - span[0].GetTimeUnixMs()
+	}
+	setClocks := func(skew time.Duration) {
+		for _, node := range c.all() {
+			c.skew(node, skew)
+		}
+	}
+	setClocks(8 * time.Hour)
+	c.until("block time jumps", func() bool { return rise(1) > (7 * time.Hour).Milliseconds() })
+	setClocks(0)
+	c.until("a block has the clock that fell", func() bool { return rise(1) == 1 })
+	// Without the rule each block would go on adding a millisecond.
+	if got := rise(10); got < 500 {
+		t.Errorf("block time rose by %d ms in ten blocks of 100 ms", got)
+	}
+	for _, node := range c.all() {
+		c.audit(node, height)
 	}
 }
