@@ -19,12 +19,7 @@ func (s service) Find(_ context.Context, request *ledgerv1.FindRequest) (*ledger
 	}
 	height := s.chain.latest.Load().block.GetHeight()
 	request.To = min(request.GetTo(), height)
-	response, err := s.history.Find(request)
-	if err != nil {
-		s.config.Logger.Error("cannot read the index of the history", "error", err)
-		return nil, connect.Errorf(connect.CodeInternal, "this node of ledger %s cannot read its index",
-			s.config.Ledger)
-	}
+	response := s.history.Find(request)
 	response.Height = height
 	return response, nil
 }

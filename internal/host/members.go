@@ -47,6 +47,7 @@ func (s memberService) Exchange(
 			}
 		}
 		if request.GetRoots() {
+			response.Archive = &memberv1.Archive{Place: s.config.History.Place, Versioned: s.config.History.Versioned}
 			response.Roots = map[string][]byte{s.config.Ledger: current.Root.Encode()}
 			for _, peer := range current.Peers {
 				receiver, _, _ := r.Receiver(peer.Name)

@@ -96,6 +96,7 @@ func (n *Network) addArchives(file table, shared string) error {
 			continue
 		}
 		place += "/" + ledger["name"].(string)
+		ledger["archive_versioned"] = true // so that reads must go to the archive
 		if ledger["archive"] = place; strings.Contains(place, "://") {
 			continue
 		}

@@ -60,7 +60,7 @@ func (n *Network) Part(name string) *Network {
 	part := &Network{Name: n.Name}
 	if found := n.Ledger(name); found != nil {
 		l := *found
-		l.Rotations, l.FormerGateways, l.Services, l.Tokens = nil, nil, nil, nil
+		l.Rotations, l.FormerGateways, l.Services, l.Tokens, l.ArchiveVersioned = nil, nil, nil, nil, false
 		l.Nodes, l.Gateways = slices.Clone(l.Nodes), nil
 		for i := range l.Nodes {
 			l.Nodes[i].Chain = nil

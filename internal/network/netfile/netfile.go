@@ -54,6 +54,9 @@ type Ledger struct {
 	KeyWindowS int64 `toml:"key_window_s,omitempty"`
 	// Archive is the directory or the URL of the bucket to which old blocks move. If empty, they stay on the nodes.
 	Archive string `toml:"archive,omitempty"`
+	// ArchiveVersioned says that the archive keeps whatever a node overwrites or deletes. Only then do the nodes of a
+	// ledger that has several let go of their own copies.
+	ArchiveVersioned bool `toml:"archive_versioned,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
 	Seed int64 `toml:"seed"`
 	// GenesisUnixMS is the block time of height 0.

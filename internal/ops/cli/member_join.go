@@ -139,6 +139,9 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll) error 
 	for _, reason := range unfit {
 		fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot verify the proofs of %v\n", reason)
 	}
+	if err := directory.LearnArchive(cmd.Context(), network.Ledger(roll.Ledger)); err != nil {
+		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same `archive`")
+	}
 	_, err := create(path, network, roll)
 	return err
 }

@@ -15,8 +15,10 @@ import (
 
 // historyOf says where a node keeps its index, and opens its ledger's archive if there is one.
 func historyOf(p *process) (history.Config, error) {
+	data := p.Layout.NodeData(p.Name)
 	config := history.Config{
-		IndexDir: filepath.Join(p.Layout.NodeData(p.Name), "index"), Rank: p.Index,
+		IndexDir: filepath.Join(data, "index"), PinDir: filepath.Join(data, "pins"), Rank: p.Index,
+		Place: p.Ledger.Archive, Versioned: p.Ledger.ArchiveVersioned,
 		Siblings: keyringOf(p).Siblings, Key: p.PrivateKey, Follows: catchup.Follows,
 	}
 	if p.Ledger.Archive == "" {

@@ -34,7 +34,7 @@ type bucket interface {
 
 func openBucket(location string) (bucket, error) {
 	if !strings.Contains(location, "://") {
-		return directory(location), nil
+		return openDirectory(location), nil
 	}
 	address, err := url.Parse(location)
 	if err != nil {
@@ -45,7 +45,7 @@ func openBucket(location string) (bucket, error) {
 
 // get reads at most so many bytes of an object, into memory that is allocated once.
 func get(ctx context.Context, from bucket, name string, mostBytes int64) ([]byte, error) {
-	object, size, err := from.open(ctx, name)
+	object, size, err := openWatched(ctx, from, name)
 	if err != nil {
 		return nil, err
 	}

@@ -9,16 +9,75 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// directory is a bucket of files. It is never created here: one that is absent may be on a disk that
-// is not mounted.
-type directory string
+// mostFileOperations bounds the threads that a file system which hangs can keep.
+const mostFileOperations = 32
 
-func (d directory) put(_ context.Context, name string, content []byte) error {
-	root, err := os.OpenRoot(string(d))
+// directories has each by its path, so that all its users share that bound.
+var directories sync.Map
+
+// directory is a bucket of files. It is never created here: one that is absent may be on a disk that
+// is not mounted. Nothing interrupts a call to a file system, so each runs on a goroutine that its caller can abandon.
+type directory struct {
+	path  string
+	turns chan struct{}
+}
+
+func openDirectory(path string) directory {
+	d, _ := directories.LoadOrStore(path, directory{path, make(chan struct{}, mostFileOperations)})
+	return d.(directory)
+}
+
+// run returns the first result that an operation reports, or the end of ctx. The operation keeps its turn until it ends.
+func (d directory) run(ctx context.Context, operation func(report chan<- error)) error {
+	select {
+	case d.turns <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer func() { <-d.turns }()
+		operation(result)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (d directory) put(ctx context.Context, name string, content []byte) error {
+	return d.run(ctx, func(report chan<- error) { report <- d.write(name, content) })
+}
+
+func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	object, feed := io.Pipe()
+	var size int64
+	err := d.run(ctx, func(report chan<- error) {
+		file, length, err := d.openFile(name)
+		size = length
+		if report <- err; err != nil {
+			return
+		}
+		defer file.Close()
+		defer context.AfterFunc(ctx, func() { feed.CloseWithError(context.Cause(ctx)) })()
+		_, err = io.Copy(feed, file)
+		feed.CloseWithError(err)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return object, size, nil
+}
+
+func (d directory) write(name string, content []byte) error {
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return err
 	}
@@ -40,13 +99,13 @@ func (d directory) put(_ context.Context, name string, content []byte) error {
 	}
 	for dir := name; err == nil && dir != "."; {
 		dir = path.Dir(dir)
-		err = identity.SyncDir(filepath.Join(string(d), dir))
+		err = identity.SyncDir(filepath.Join(d.path, dir))
 	}
 	return err
 }
 
-func (d directory) open(_ context.Context, name string) (io.ReadCloser, int64, error) {
-	root, err := os.OpenRoot(string(d))
+func (d directory) openFile(name string) (*os.File, int64, error) {
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return nil, 0, err
 	}

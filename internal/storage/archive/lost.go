@@ -65,7 +65,7 @@ func (a *Archive) confirm(ctx context.Context, name string, p part, mostBytes in
 
 // stream passes at most so many bytes of an object on.
 func stream(ctx context.Context, from bucket, name string, mostBytes int64, to io.Writer) (int64, error) {
-	passing, _, err := from.open(ctx, name)
+	passing, _, err := openWatched(ctx, from, name)
 	if err != nil {
 		return 0, err
 	}

@@ -42,6 +42,8 @@ type archiver struct {
 	// gathered says that the node has sought the proofs in the blocks which it never had.
 	gathered  bool
 	forgotten uint64
+	// accounted counts the spans that a node which deletes nothing has, or cannot fetch.
+	accounted uint64
 	// again wakes the archiver while it waits for others, since there may be no further block to do so.
 	again *time.Timer
 }
@@ -65,6 +67,7 @@ func newArchiver(h *History) *archiver {
 // run archives every span that is ready, and frees the disk behind them.
 func (a *archiver) run(ctx context.Context) error {
 	var failure error
+	before := a.archived.Load()
 	for lastOf(a.archived.Load()) <= a.latest.Load().GetHeight() {
 		span := a.archived.Load()
 		if err := a.secure(ctx, span); err != nil {
@@ -75,6 +78,9 @@ func (a *archiver) run(ctx context.Context) error {
 		if a.gathered && a.lostFrom.Load() == 0 {
 			_ = a.free(ctx) // A backlog leaves the disk as it goes. A failure shows below.
 		}
+	}
+	if a.archived.Load() > before {
+		_ = a.pins.flush() // The table logs its own failure, and nothing is freed before a sync.
 	}
 	wake.Raise(a.pinnedMore)
 	return errors.Join(a.unlessWaiting(failure), a.unlessWaiting(a.free(ctx)))
@@ -109,7 +115,7 @@ func (a *archiver) secure(ctx context.Context, span uint64) error {
 	a.gathered = a.gathered && unreachable != nil
 	delete(a.attempts, span)
 	defer wake.Raise(a.published)
-	return a.index.pin(span, manifest)
+	return a.pins.pin(span, manifest)
 }
 
 // store finds a span in the archive, or writes it there, and pins it. The node must have its blocks.
@@ -128,7 +134,7 @@ func (a *archiver) store(ctx context.Context, span uint64) error {
 	}
 	a.wrote = absent
 	delete(a.attempts, span)
-	return a.index.pin(span, manifest)
+	return a.pins.pin(span, manifest)
 }
 
 // find returns the first true manifest of a span, or ErrMissing.

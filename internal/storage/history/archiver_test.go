@@ -191,14 +191,14 @@ func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
 
 func TestAnArchiveMovesWhileItGrows(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	old, next, d, index := filepath.Join(t.TempDir(), "old"), t.TempDir(), &disk{blocks: blocks}, t.TempDir()
+	old, next, d, pins := filepath.Join(t.TempDir(), "old"), t.TempDir(), &disk{blocks: blocks}, t.TempDir()
 	must(t, os.Mkdir(old, 0o700))
-	n := start(t, Config{IndexDir: index, Archive: openArchive(t, old)}, d)
+	n := start(t, Config{PinDir: pins, Archive: openArchive(t, old)}, d)
 	awaitForgotten(t, n, d)
 	n.stop()
 
 	must(t, os.Rename(old, old+".down"))
-	n = start(t, Config{IndexDir: index, Archive: openArchive(t, next)}, d)
+	n = start(t, Config{PinDir: pins, Archive: openArchive(t, next)}, d)
 	if _, err := n.Block(t.Context(), 1); !errors.Is(err, ErrOutOfReach) {
 		t.Errorf("a block that is yet to move gave %v", err)
 	}
@@ -211,13 +211,13 @@ func TestAnArchiveMovesWhileItGrows(t *testing.T) {
 
 func TestAfterArchiving(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	dir, d, config := t.TempDir(), &disk{blocks: blocks}, Config{IndexDir: t.TempDir()}
+	dir, d, config := t.TempDir(), &disk{blocks: blocks}, Config{PinDir: t.TempDir()}
 	config.Archive, config.Needed = openArchive(t, dir), func() ([]uint64, error) { return []uint64{3}, nil }
 	n := start(t, config, d)
 	awaitForgotten(t, n, d)
 	n.stop()
 
-	if _, err := Open(Config{IndexDir: config.IndexDir}, d, slog.Default(), nil); err == nil {
+	if _, err := Open(Config{PinDir: config.PinDir}, d, slog.Default(), nil); err == nil {
 		t.Error("a node started without the archive that has its blocks")
 	}
 	config.Archive = openArchive(t, dir)

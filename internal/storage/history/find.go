@@ -10,8 +10,27 @@ import (
 const mostHeights = 1024
 
 // Find answers a request whose heights are in order and not past the last block. Blocks that are not
-// indexed yet are all named, so a slow or lost index costs time and never hides a call.
-func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, error) {
+// indexed are all named, so a slow, lost or damaged index costs time and never hides a call.
+func (h *History) Find(request *ledgerv1.FindRequest) *ledgerv1.FindResponse {
+	heights, err := h.firstHeights(request)
+	if err != nil {
+		heights = consecutive(request.GetFrom()) // The table has logged its damage.
+	}
+	through := min(heights[mostHeights-1], request.GetTo())
+	return &ledgerv1.FindResponse{
+		Heights: slices.DeleteFunc(heights, func(height uint64) bool { return height > through }), Through: through,
+	}
+}
+
+func consecutive(from uint64) (heights []uint64) {
+	for i := range uint64(mostHeights) {
+		heights = append(heights, from+i)
+	}
+	return heights
+}
+
+// firstHeights returns mostHeights blocks that may answer a request, whatever its end.
+func (h *History) firstHeights(request *ledgerv1.FindRequest) ([]uint64, error) {
 	questions := map[topic]bool{}
 	for _, service := range request.GetServices() {
 		questions[topic{request.GetIncoming(), request.GetRolledBack(), service, request.GetPeer()}] = true
@@ -28,10 +47,15 @@ func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, e
 	}
 	from = max(from, request.GetFrom())
 
-	heights := appendHeights(nil, span, blocks, from)
-	unindexed := max(from, firstOf(span)+uint64(length))
-	for height := range uint64(mostHeights) {
-		heights = append(heights, unindexed+height)
+	heights := append(appendHeights(nil, span, blocks, from), consecutive(max(from, firstOf(span)+uint64(length)))...)
+	unread, err := h.index.numbers(unreadKind)
+	if err != nil {
+		return nil, err
+	}
+	for height := range unread {
+		if height >= from {
+			heights = append(heights, height)
+		}
 	}
 	for question := range questions {
 		more, err := h.index.answers(question, from, mostHeights)
@@ -42,10 +66,7 @@ func (h *History) Find(request *ledgerv1.FindRequest) (*ledgerv1.FindResponse, e
 		slices.Sort(heights)
 		heights = slices.Compact(heights)[:mostHeights]
 	}
-	through := min(heights[mostHeights-1], request.GetTo())
-	return &ledgerv1.FindResponse{
-		Heights: slices.DeleteFunc(heights, func(height uint64) bool { return height > through }), Through: through,
-	}, nil
+	return heights, nil
 }
 
 // openAnswers returns the open span's number and length, and those of its blocks that answer any question.

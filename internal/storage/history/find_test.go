@@ -39,10 +39,7 @@ func checkFind(t *testing.T, n *node, blocks []*ledgerv1.Block, topics [][]topic
 			}
 		}
 		for request.From <= request.To {
-			response, err := n.Find(request)
-			if err != nil {
-				t.Fatal(err)
-			}
+			response := n.Find(request)
 			got, request.From = append(got, response.Heights...), response.Through+1
 		}
 		if !slices.Equal(got, want) {
@@ -75,9 +72,9 @@ func TestFindNamesExactlyTheBlocksThatAnswer(t *testing.T) {
 func TestBlocksThatAreNotIndexedAreAllNamed(t *testing.T) {
 	blocks, _ := drawChain(200)
 	n := start(t, Config{}, &disk{blocks: blocks, forgotten: 10})
-	response, err := n.Find(&ledgerv1.FindRequest{From: 198, To: 200, Services: []string{"none"}, SinceUnixMs: 1 << 40})
-	if err != nil || !slices.Equal(response.Heights, []uint64{198, 199, 200}) {
-		t.Errorf("got %v, %v", response, err)
+	response := n.Find(&ledgerv1.FindRequest{From: 198, To: 200, Services: []string{"none"}, SinceUnixMs: 1 << 40})
+	if !slices.Equal(response.Heights, []uint64{198, 199, 200}) {
+		t.Errorf("got %v", response)
 	}
 }
 
@@ -97,8 +94,7 @@ func BenchmarkFind(b *testing.B) {
 				must(b, n.closeSpan(whole))
 			}
 			for b.Loop() {
-				_, err := n.Find(&ledgerv1.FindRequest{From: 1, To: spans * SpanBlocks, Services: []string{"quiet"}})
-				must(b, err)
+				n.Find(&ledgerv1.FindRequest{From: 1, To: spans * SpanBlocks, Services: []string{"quiet"}})
 			}
 		})
 	}

@@ -29,6 +29,9 @@ func (a *archiver) free(ctx context.Context) error {
 		}
 		a.gathered = true
 	}
+	if len(a.links) > 0 && !a.config.Versioned {
+		return a.coverDropped(ctx, height)
+	}
 	freeable, err := a.local.Cover(height)
 	if err != nil || freeable <= a.forgotten {
 		return err
@@ -50,12 +53,38 @@ func (a *archiver) free(ctx context.Context) error {
 	return nil
 }
 
+// coverDropped takes the place of freeing where any node could destroy the archive's copy. The node deletes nothing,
+// and fetches every block that it lacks, but for those up to a height that its siblings have let go of too.
+func (a *archiver) coverDropped(ctx context.Context, height uint64) error {
+	for ; lastOf(a.accounted) <= height; a.accounted++ {
+		if a.holdsWhole(a.accounted) {
+			continue
+		}
+		lacking := 0
+		for answer := range a.askSpan(ctx, a.accounted) {
+			if !answer.GetHeld() {
+				lacking++
+			}
+			if lacking == a.witnesses() {
+				break
+			}
+		}
+		if lacking < a.witnesses() {
+			return errWait
+		}
+		if _, err := a.local.Cover(lastOf(a.accounted)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // confirm succeeds once the archive has every block of a span that the node is about to delete.
 func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	if !a.holds(firstOf(span)) && !a.holds(min(lastOf(span), freeable)) {
 		return nil
 	}
-	manifest, err := a.index.pinned(span)
+	manifest, err := a.pins.pinned(span)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,12 @@
 //
 // Invariants:
 //   - No block waits for the index or the archive.
-//   - A block leaves the node only just after the node has read it back from the archive.
+//   - A block leaves the node only just after the node has read it back from the archive, and only if no
+//     other node could then destroy it.
 //   - An archived block is read only by a pinned manifest: one that the node compared with its own blocks, or that
-//     more of its siblings vouch for than may lie. Only if too few are left to vouch do attestations alone decide.
+//     more of its siblings vouch for than may lie. If too few are left to vouch, it must lead to the node's own blocks.
 //   - The proofs that the ledger still needs stay on the node.
-//   - The index can be deleted. It is made again from the blocks, the siblings and the archive.
+//   - The index can be deleted. It is made again from the blocks and the pins.
 //
 // See journal/history.md.
 package history
@@ -54,10 +55,14 @@ type Local interface {
 
 // Config says where a node's history is.
 type Config struct {
-	// IndexDir holds the index, which lives in memory if it is empty.
-	IndexDir string
+	// IndexDir holds the index, and PinDir the pins. Each lives in memory if its name is empty.
+	IndexDir, PinDir string
 	// Archive is nil if every block is to stay on the node.
 	Archive *archive.Archive
+	// Place is how the network file names the archive.
+	Place string
+	// Versioned says that the archive keeps what is overwritten. A node with siblings otherwise keeps every block.
+	Versioned bool
 	// Rank is the node's place among the ledger's nodes, from 0. They take turns to write in that order.
 	Rank int
 	// Siblings are the ledger's other nodes, which know this one by Key.
@@ -84,6 +89,8 @@ type History struct {
 	archive *archive.Archive
 	logger  *slog.Logger
 	index   index
+	pins    pins
+	lineage lineage
 	// links lead to the siblings.
 	links []*rpc.Client
 
@@ -96,6 +103,8 @@ type History struct {
 	// moving means that some objects may be only in the archive's former place.
 	moving  atomic.Bool
 	tending tending
+	// unmovedFrom, unless 0, starts a span that is whole neither in the archive nor in its former place.
+	unmovedFrom atomic.Uint64
 	// wanted has the heights that Keep waits for.
 	wanted sync.Map
 
@@ -112,16 +121,21 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	if err != nil {
 		return nil, fmt.Errorf("open the index of the history: %w", err)
 	}
+	pinned, err := openPins(config, logger)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the pins of the history: %w", err), x.db.Close())
+	}
 	if config.Needed == nil {
 		config.Needed = func() ([]uint64, error) { return nil, nil }
 	}
 	h := &History{
-		config: config, local: local, archive: config.Archive, logger: logger, index: x, open: newSummary(),
+		config: config, local: local, archive: config.Archive, logger: logger, index: x, pins: pinned,
+		open: newSummary(), lineage: newLineage(),
 		published: wake.NewSignal(), indexedMore: wake.NewSignal(), pinnedMore: wake.NewSignal(),
 		wantedMore: wake.NewSignal(),
 	}
 	if err := errors.Join(h.resume(), h.register(metrics), h.dialSiblings()); err != nil {
-		return nil, errors.Join(err, x.db.Close())
+		return nil, errors.Join(err, x.db.Close(), pinned.db.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h.stop = stop
@@ -129,17 +143,18 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	if h.archive != nil {
 		a := newArchiver(h)
 		h.workers.Go(func() { h.work(ctx, h.indexedMore, "cannot archive, so blocks stay on this node", a.run) })
-		h.workers.Go(func() { h.work(ctx, h.pinnedMore, "cannot make the archive whole", h.tend) })
-		h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
+		h.workers.Go(func() { h.work(ctx, h.pinnedMore, "cannot make the archive whole", newArchiver(h).tend) })
 	}
+	h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	return h, nil
 }
 
 func (h *History) resume() error {
+	errInherited := h.pins.inherit(h.index)
 	indexed, errIndexed := h.index.count(indexedKind)
-	archived, errArchived := h.index.count(archivedKind)
-	if err := errors.Join(errIndexed, errArchived); err != nil {
-		return fmt.Errorf("read the index of the history, which may be deleted: %w", err)
+	archived, errArchived := h.pins.count(archivedKind)
+	if err := errors.Join(errInherited, errIndexed, errArchived); err != nil {
+		return fmt.Errorf("read the index and the pins of the history: %w", err)
 	}
 	if archived > 0 && h.archive == nil {
 		return fmt.Errorf("blocks up to %d were moved to an archive, and the network file names none: put the "+
@@ -166,7 +181,7 @@ func (h *History) Close() {
 	for _, link := range h.links {
 		link.Close()
 	}
-	if err := errors.Join(h.index.sync(), h.index.db.Close()); err != nil {
+	if err := errors.Join(h.pins.close(), h.index.close()); err != nil {
 		h.logger.Warn("cannot close the index of the history", "error", err)
 	}
 }

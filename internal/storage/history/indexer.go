@@ -29,6 +29,8 @@ func (h *History) indexPublished(ctx context.Context) error {
 		switch {
 		case err == nil:
 			err = h.extendSpan(block)
+		case errors.Is(err, store.ErrCorrupt):
+			err = h.passOver(next, err)
 		case h.archive != nil && errors.Is(err, store.ErrNoBlock):
 			var whole *summary
 			if whole, err = h.archivedSummary(ctx, h.indexed); err == nil {
@@ -42,6 +44,21 @@ func (h *History) indexPublished(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// passOver indexes a damaged block as one that may answer any question, at the latest time that it can have.
+func (h *History) passOver(height uint64, damage error) error {
+	h.logger.Error("an old block is damaged on this node", "height", height, "error", damage)
+	later := h.latest.Load()
+	for next := height + 1; next < later.GetHeight(); next++ {
+		if block, err := h.local.Block(next); err == nil {
+			later = block
+		}
+	}
+	if err := h.index.set(key(unreadKind, nil, height), nil); err != nil {
+		return err
+	}
+	return h.extendSpan(&ledgerv1.Block{Height: height, TimeUnixMs: later.GetTimeUnixMs()})
 }
 
 func (h *History) extendSpan(block *ledgerv1.Block) error {

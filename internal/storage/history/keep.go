@@ -23,7 +23,7 @@ var errFetching = errors.New("is being fetched")
 // the node lacks the proof it fails, and has it fetched for a later call.
 func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 	block, err := h.ownProof(height)
-	if h.archive != nil && errors.Is(err, store.ErrNoBlock) {
+	if h.archive != nil && errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt) {
 		h.want(height)
 		return nil, fmt.Errorf("the proof of block %d %w", height, errFetching)
 	}
@@ -32,15 +32,20 @@ func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 
 func (h *History) ownProof(height uint64) (*ledgerv1.Block, error) {
 	block, absent := h.local.Block(height)
-	if !errors.Is(absent, store.ErrNoBlock) {
+	if !lacks(absent) {
 		return block, absent
 	}
-	encoded, err := h.index.get(key(keptKind, nil, height))
+	encoded, err := h.pins.get(key(keptKind, nil, height))
 	if encoded == nil {
 		return nil, cmp.Or(err, absent)
 	}
 	block = new(ledgerv1.Block)
 	return block, proto.Unmarshal(encoded, block)
+}
+
+// lacks reports whether the error of a local read says that the node has no sound copy.
+func lacks(err error) bool {
+	return errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt)
 }
 
 func proofOf(block *ledgerv1.Block) *ledgerv1.Block {
@@ -54,14 +59,14 @@ func (h *History) keep(block *ledgerv1.Block) error {
 	if err != nil {
 		return err
 	}
-	return h.index.set(key(keptKind, nil, block.GetHeight()), encoded)
+	return h.pins.set(key(keptKind, nil, block.GetHeight()), encoded)
 }
 
 // keepNeeded keeps the proofs that the ledger needs of the blocks up to a height, and deletes those that it no
 // longer needs. They and all pins are on the disk when it returns, but for proofs that no sibling gives now.
 func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 	needed, errNeeded := h.config.Needed()
-	kept, errKept := h.index.numbers(keptKind)
+	kept, errKept := h.pins.numbers(keptKind)
 	if err := errors.Join(errNeeded, errKept); err != nil {
 		return err
 	}
@@ -75,7 +80,7 @@ func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 			continue
 		}
 		block, err := h.local.Block(height)
-		if errors.Is(err, store.ErrNoBlock) {
+		if lacks(err) {
 			siblingsAnswer = siblingsAnswer && h.keepVouched(ctx, height) == nil
 			if !siblingsAnswer {
 				h.want(height)
@@ -89,7 +94,7 @@ func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 			return err
 		}
 	}
-	return h.index.settle(keptKind, maps.Keys(kept))
+	return h.pins.settle(keptKind, maps.Keys(kept))
 }
 
 // keepVouched keeps a proof whose statements enough siblings agree on.
@@ -132,5 +137,5 @@ func (h *History) fetchWanted(ctx context.Context) (failure error) {
 		}
 		h.wanted.Delete(height)
 	}
-	return cmp.Or(failure, h.index.flush())
+	return cmp.Or(failure, h.pins.flush())
 }

@@ -26,6 +26,6 @@ func (h *History) register(metrics prometheus.Registerer) error {
 				if h.moving.Load() {
 					return 0
 				}
-				return cmp.Or(h.lostFrom.Load(), h.archived.Load()*SpanBlocks+1) - 1
+				return cmp.Or(h.unmovedFrom.Load(), h.lostFrom.Load(), h.archived.Load()*SpanBlocks+1) - 1
 			}))
 }

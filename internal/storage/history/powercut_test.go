@@ -55,7 +55,7 @@ func cutsWhileArchiving(t *testing.T, dir string, blocks []*ledgerv1.Block) (cut
 		}
 	}
 	watched := disktest.Before(index, func(string) error { cut(true); return nil })
-	config := Config{IndexDir: "index", Archive: openArchive(t, dir), fs: watched}
+	config := Config{IndexDir: "index", PinDir: "pins", Archive: openArchive(t, dir), fs: watched}
 	n := startOn(t, config, watchedDisk{d, func() { cut(false) }, func() { cut(true) }}, blocks[len(blocks)-1])
 	awaitForgotten(t, n, d)
 	n.stop()
@@ -83,7 +83,8 @@ func TestPowerCutAtEachStepOfArchiving(t *testing.T) {
 			}
 			d := &disk{blocks: blocks, forgotten: cut.forgotten}
 			// It is told of no block at first, so that it cannot archive anything before it is examined.
-			n := startOn(t, Config{IndexDir: "index", Archive: openArchive(t, left), fs: cut.index}, d, nil)
+			config := Config{IndexDir: "index", PinDir: "pins", Archive: openArchive(t, left), fs: cut.index}
+			n := startOn(t, config, d, nil)
 			if checked := n.archived.Load() * SpanBlocks; checked < cut.forgotten {
 				t.Fatalf("it let go of %d blocks, and has the digests of %d", cut.forgotten, checked)
 			}

@@ -4,19 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
+	"connectrpc.com/connect/v2"
+
+	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// readPatience bounds the reading of one block from the archive.
-const readPatience = 30 * time.Second
-
 var (
 	// ErrLost means that a block has left the node, and the archive lacks it or has it damaged.
 	ErrLost = errors.New("lost from the archive")
+	// ErrDamaged means that a block is damaged on the node's disk, and that no sibling and no archive has it.
+	ErrDamaged = errors.New("damaged on the node's disk, and has no other copy")
 	// ErrOutOfReach means that a block is not on the node, and the archive does not answer.
 	ErrOutOfReach = errors.New("in an archive that cannot be read now")
 	// ErrArchived means that a block is not on the node, and the reader will not wait for the archive.
@@ -33,18 +34,21 @@ func WithoutArchive(ctx context.Context) context.Context {
 // Block returns the record of a published block, from the node's disk or else from the archive.
 func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	block, localErr := h.local.Block(height)
+	if errors.Is(localErr, store.ErrCorrupt) {
+		return h.otherCopy(ctx, height, localErr)
+	}
 	if h.archive == nil || height == 0 || !errors.Is(localErr, store.ErrNoBlock) {
 		return block, localErr
 	}
 	if ctx.Value(withoutArchive{}) != nil {
 		return nil, ErrArchived
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
 	block, err := h.archivedBlock(ctx, height)
 	switch {
 	case errors.Is(err, errWait):
 		return nil, localErr // Another node has the block.
+	case archive.IsLoss(err) && h.isHeldElsewhere(ctx, height):
+		return nil, localErr
 	case archive.IsLoss(err) && !h.moving.Load():
 		return nil, fmt.Errorf("block %d is %w: %w", height, ErrLost, err)
 	case err != nil:
@@ -53,9 +57,48 @@ func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, er
 	return block, nil
 }
 
+// otherCopy reads from the archive a block that is damaged here. While a sibling may have it, the failure stays this
+// node's own, so that the reader turns to another.
+func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*ledgerv1.Block, error) {
+	if spanOf(height) < h.archived.Load() {
+		if ctx.Value(withoutArchive{}) != nil {
+			return nil, ErrArchived
+		}
+		if block, err := h.archivedBlock(ctx, height); err == nil {
+			return block, nil
+		} else if !archive.IsLoss(err) || h.moving.Load() {
+			return nil, errors.Join(damage, err)
+		}
+	}
+	lacking := 0
+	for range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*struct{}, error) {
+		if _, err := s.Proof(ctx, &historyv1.ProofRequest{Height: height}); connect.CodeOf(err) != connect.CodeNotFound {
+			return nil, err
+		}
+		return &struct{}{}, nil
+	}) {
+		lacking++
+	}
+	if lacking < len(h.links) {
+		return nil, damage
+	}
+	return nil, fmt.Errorf("block %d is %w: %w", height, ErrDamaged, damage)
+}
+
+// isHeldElsewhere reports whether a sound sibling has a block on its own disk.
+func (h *History) isHeldElsewhere(ctx context.Context, height uint64) bool {
+	holders := 0
+	for answer := range h.askSpan(ctx, spanOf(height)) {
+		if answer.GetHeld() {
+			holders++
+		}
+	}
+	return holders >= h.witnesses()
+}
+
 func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	span := spanOf(height)
-	manifest, err := h.index.pinned(span)
+	manifest, err := h.pins.pinned(span)
 	pinned := err == nil
 	if errors.Is(err, errUnpinned) {
 		manifest, err = h.vouched(ctx, span, true)
@@ -74,7 +117,7 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 
 // archivedSummary stands in for the blocks of a span that the node does not have.
 func (h *History) archivedSummary(ctx context.Context, span uint64) (*summary, error) {
-	manifest, err := h.index.pinned(span)
+	manifest, err := h.pins.pinned(span)
 	if err == nil && len(manifest.Note) == 0 {
 		manifest.Note, err = h.summarize(ctx, span, manifest, h.verify)
 	}

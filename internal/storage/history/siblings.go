@@ -96,13 +96,13 @@ func (s service) Span(ctx context.Context, request *historyv1.SpanRequest) (*his
 	}
 	// The blocks are looked at first, since they are deleted only after the manifest is pinned.
 	held := s.holdsWhole(request.GetSpan())
-	manifest, err := s.index.pinned(request.GetSpan())
+	manifest, err := s.pins.pinned(request.GetSpan())
 	if s.archive == nil || errors.Is(err, errUnpinned) {
-		return &historyv1.SpanResponse{Unarchived: held}, nil
+		return &historyv1.SpanResponse{Held: held}, nil
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err.Error())
 	}
-	return &historyv1.SpanResponse{Manifest: s.archive.WithKey(manifest).Encode()}, nil
+	return &historyv1.SpanResponse{Manifest: s.archive.WithKey(manifest).Encode(), Held: held}, nil
 }
 
 func (s service) Proof(ctx context.Context, request *historyv1.ProofRequest) (*historyv1.ProofResponse, error) {

@@ -35,6 +35,8 @@ type group struct {
 	needed    atomic.Pointer[[]uint64]
 	// secret is given to the nodes that start from now on.
 	secret string
+	// unversioned says that any node could destroy what the archive has.
+	unversioned bool
 }
 
 func newGroup(t *testing.T) *group {
@@ -65,8 +67,13 @@ func (g *group) archiveOf(rank int) *archive.Archive {
 // start runs a node that lacks the blocks up to a height.
 func (g *group) start(rank int, forgotten uint64) (*node, *disk) {
 	d := &disk{blocks: g.blocks, forgotten: forgotten}
-	n := start(g.t, Config{
-		IndexDir: g.t.TempDir(), Archive: g.archiveOf(rank), Rank: rank, Key: g.keys[rank], Verify: verifyUnspoiled,
+	return g.startOn(rank, d), d
+}
+
+func (g *group) startOn(rank int, d Local) *node {
+	n := startOn(g.t, Config{
+		PinDir: g.t.TempDir(), Archive: g.archiveOf(rank), Rank: rank, Key: g.keys[rank], Verify: verifyUnspoiled,
+		Versioned: !g.unversioned,
 		Siblings: slices.Delete(slices.Clone(g.places), rank, rank+1),
 		Needed:   func() ([]uint64, error) { return slices.Clone(*g.needed.Load()), nil },
 		Follows: func(previous, block *ledgerv1.Block) error {
@@ -75,7 +82,7 @@ func (g *group) start(rank int, forgotten uint64) (*node, *disk) {
 			}
 			return nil
 		},
-	}, d)
+	}, d, g.blocks[chainBlocks])
 	server := connect.NewServer()
 	n.Register(server)
 	ctx, stop := context.WithCancel(context.Background())
@@ -84,7 +91,7 @@ func (g *group) start(rank int, forgotten uint64) (*node, *disk) {
 		_ = rpcserver.Serve(ctx, g.listeners[rank], server, rpcserver.ServerConfig{Key: g.keys[rank]})
 	})
 	g.t.Cleanup(func() { stop(); serving.Wait() })
-	return n, d
+	return n
 }
 
 // startThree returns once three nodes have archived all that they can.
@@ -113,9 +120,9 @@ func TestP3AnEmptyNodeBelievesNeitherTheArchiveNorOneSibling(t *testing.T) {
 				nodes := g.startThree()
 				if copies == "two true copies" {
 					second := forgeFirstSpan(t, g.archiveOf(1), g.blocks, func([]*ledgerv1.Block, *summary) {})
-					must(t, nodes[1].index.pin(0, second))
+					must(t, nodes[1].pins.pin(0, second))
 				}
-				must(t, nodes[0].index.pin(0, forgeFirstSpan(t, g.archiveOf(0), g.blocks, forge)))
+				must(t, nodes[0].pins.pin(0, forgeFirstSpan(t, g.archiveOf(0), g.blocks, forge)))
 				empty, _ := g.start(3, 2*SpanBlocks)
 				g.checkServes(empty)
 			})
@@ -192,7 +199,7 @@ func TestSparesThatNeverRanDoNotShutOutAnEmptyNode(t *testing.T) {
 	spare := g.places[3]
 	must(t, g.listeners[3].Close())
 	g.checkServes(start(t, Config{
-		Archive: g.archiveOf(3), Key: g.keys[3], Witnesses: 3,
+		Archive: g.archiveOf(3), Key: g.keys[3], Witnesses: 3, Versioned: true,
 		Siblings: slices.Concat(g.places[:3], slices.Repeat([]ledger.Node{spare}, 6)),
 	}, &disk{blocks: g.blocks, forgotten: 2 * SpanBlocks}))
 }
@@ -208,7 +215,7 @@ func TestAProofIsKeptOnlyWhileItIsNeeded(t *testing.T) {
 	needed.Store(SpanBlocks + 1)
 	n.Published(blocks[chainBlocks])
 	awaitForgotten(t, n, d)
-	if kept, err := n.index.numbers(keptKind); len(kept) != 1 || !kept[SpanBlocks+1] {
+	if kept, err := n.pins.numbers(keptKind); len(kept) != 1 || !kept[SpanBlocks+1] {
 		t.Errorf("it keeps the proofs of %v: %v", kept, err)
 	}
 }
@@ -237,13 +244,13 @@ func TestAnyPresentNodesKeyOpensWhatTheFoundersArchived(t *testing.T) {
 	g.checkServes(heir)
 	heir.stop()
 
-	// The heir's index outlives the founders, and then its own key changes too.
-	key, index, d := identity.NewKey(), heir.config.IndexDir, &disk{blocks: g.blocks, forgotten: forgettable}
+	// The heir's pins outlive the founders, and then its own key changes too.
+	key, pins, d := identity.NewKey(), heir.config.PinDir, &disk{blocks: g.blocks, forgotten: forgettable}
 	alone, err := archive.Open(archive.Config{
 		Dir: g.dir, Network: "harbour", Ledger: "port", Key: key, Nodes: []identity.PublicKey{identity.Public(key)},
 	})
 	must(t, err)
-	n := start(t, Config{IndexDir: index, Archive: alone}, d)
+	n := start(t, Config{PinDir: pins, Archive: alone}, d)
 	until(t, "the last span has a manifest for the new key", func() bool {
 		manifests, err := offered(t.Context(), alone, chainBlocks/SpanBlocks-1)
 		return err == nil && len(manifests) > 0

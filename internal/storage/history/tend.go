@@ -4,8 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
+
+	"tidewater.example/ferry/internal/storage/archive"
 )
 
 // tending is a pass over the pinned spans, which starts again whenever the archive moves or the ledger's nodes change.
@@ -15,11 +16,15 @@ type tending struct {
 	Formers           []string
 	// Spans counts those that are done.
 	Spans uint64
+
+	// passed counts those that were tried, and lost are those of them that are whole in no place.
+	passed uint64
+	lost   []uint64
 }
 
 func (h *History) resumeTending() error {
 	t := &h.tending
-	stored, err := h.index.get(key(tendingKind, nil, 0))
+	stored, err := h.pins.get(key(tendingKind, nil, 0))
 	if stored != nil {
 		err = json.Unmarshal(stored, t)
 	}
@@ -33,8 +38,16 @@ func (h *History) resumeTending() error {
 		})
 		*t = tending{Location: location, Readers: readers, Formers: formers}
 	}
+	t.passed = t.Spans
 	h.moving.Store(len(t.Formers) > 0)
-	return h.saveTending()
+	if err := h.saveTending(); err != nil {
+		return err
+	}
+	// A crash must not take the archive's place, nor what the pins have inherited. A full disk need not stop the start.
+	if err := h.pins.sync(); err != nil {
+		h.logger.Warn("cannot record where the archive is", "error", err)
+	}
+	return nil
 }
 
 func (h *History) saveTending() error {
@@ -42,38 +55,58 @@ func (h *History) saveTending() error {
 	if err != nil {
 		return err
 	}
-	return h.index.set(key(tendingKind, nil, 0), encoded)
+	return h.pins.set(key(tendingKind, nil, 0), encoded)
 }
 
-func (h *History) tend(ctx context.Context) error {
-	t := &h.tending
-	for t.Spans < h.archived.Load() {
-		if err := h.tendSpan(ctx, t.Spans); err != nil {
-			return spanError(t.Spans, err)
+// tend needs an archiver of its own. A span that is lost holds up no other, but the move is not over until it is back.
+func (a *archiver) tend(ctx context.Context) error {
+	t := &a.tending
+	for ; t.passed < a.archived.Load(); t.passed++ {
+		if err := a.tendSpan(ctx, t.passed); archive.IsLoss(err) {
+			a.logger.Error("some blocks are whole neither in the archive nor in its former place: restore their "+
+				"objects to either", "reason", spanError(t.passed, err))
+			t.lost = append(t.lost, t.passed)
+		} else if err != nil {
+			return spanError(t.passed, err)
 		}
-		t.Spans++
-		if err := h.saveTending(); err != nil {
-			return err
+		if len(t.lost) == 0 {
+			t.Spans = t.passed + 1
+			if err := a.saveTending(); err != nil {
+				return err
+			}
 		}
 	}
-	if len(t.Formers) > 0 {
-		h.logger.Info("the archive has moved, and this node needs its former place no more", "former", t.Formers)
-		t.Formers = nil
-		h.moving.Store(false)
-		return errors.Join(h.saveTending(), h.index.flush())
+	a.moving.Store(false)
+	for ; len(t.lost) > 0; t.lost = t.lost[1:] {
+		a.unmovedFrom.Store(firstOf(slices.Min(t.lost)))
+		span := t.lost[0]
+		if err := a.tendSpan(ctx, span); err != nil {
+			t.lost = append(t.lost[1:], span) // The next attempt starts with another.
+			return spanError(span, err)
+		}
 	}
-	return nil
+	a.unmovedFrom.Store(0)
+	if len(t.Formers) == 0 {
+		return nil
+	}
+	a.logger.Info("the archive has moved, and this node needs its former place no more", "former", t.Formers)
+	t.Formers, t.Spans = nil, t.passed
+	return errors.Join(a.saveTending(), a.pins.flush())
 }
 
-func (h *History) tendSpan(ctx context.Context, span uint64) error {
-	manifest, err := h.index.pinned(span)
-	if err != nil {
+func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
+	manifest, err := a.pins.pinned(span)
+	if err == nil && len(a.tending.Formers) > 0 {
+		err = a.archive.Bring(ctx, manifest, a.tending.Formers)
+	}
+	switch {
+	case err == nil:
+		return a.archive.Publish(ctx, manifest)
+	case !archive.IsLoss(err):
 		return err
+	case a.holdsWhole(span) && a.store(ctx, span) == nil:
+		return nil
 	}
-	for _, location := range h.tending.Formers {
-		if err := h.archive.Bring(ctx, manifest, location); err != nil {
-			return fmt.Errorf("copy what is missing from %s: %w", location, err)
-		}
-	}
-	return h.archive.Publish(ctx, manifest)
+	a.repin(ctx, span, manifest) // A new copy is checked at the next attempt.
+	return err
 }

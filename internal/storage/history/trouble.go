@@ -9,7 +9,7 @@ import (
 // troublePause spaces Pebble's attempts. It is well under retryAfter, so trouble that lasts is seen without a gap.
 const troublePause = retryAfter / 10
 
-// trouble is the index's latest failure in the background. Pebble tells nobody who waits for a flush, and tries again
+// trouble is a table's latest failure in the background. Pebble tells nobody who waits for a flush, and tries again
 // at once and for ever.
 type trouble struct {
 	logger *slog.Logger
@@ -27,9 +27,15 @@ func (t *trouble) note(err error) {
 	t.last, t.at = err, time.Now()
 	if time.Since(t.warnedAt) > warnEvery {
 		t.warnedAt = t.at
-		t.logger.Error("the index of the history is failing: if its disk is sound and has room, stop the node and "+
-			"delete it, and it is made again", "error", err)
+		t.logger.Error("a table of the history is failing: if its disk is sound and has room, restart the node, "+
+			"which makes a damaged one again", "error", err)
 	}
+}
+
+func (t *trouble) clear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last = nil
 }
 
 // err returns nil unless Pebble has just failed.

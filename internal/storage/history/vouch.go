@@ -29,7 +29,7 @@ func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none 
 		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
 		if err == nil {
 			pins = append(pins, pin)
-		} else if answer.GetUnarchived() {
+		} else if answer.GetHeld() {
 			unarchived++
 		}
 		if err == nil && h.isAgreed(pin, pins, true) {
@@ -47,8 +47,8 @@ func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none 
 		return h.agreeByContent(ctx, span, pins)
 	case unarchived > 0:
 		return none, errWait
-	case mayRead && answered == len(h.links):
-		return h.believeArchive(ctx, span, pins)
+	case mayRead && answered > len(h.links)-h.witnesses():
+		return h.believeArchive(ctx, span)
 	}
 	return none, fmt.Errorf("%d other nodes must vouch for them, and %d answered", h.witnesses(), answered)
 }
@@ -90,27 +90,27 @@ func (h *History) agreeByContent(
 	return none, failures
 }
 
-// believeArchive is for a span that no set of nodes can vouch for: the node is alone, or their indexes are gone.
-func (h *History) believeArchive(
-	ctx context.Context, span uint64, pins []archive.Manifest,
-) (none archive.Manifest, err error) {
-	copies, err := offered(ctx, h.archive, span)
+// believeArchive is for a span that no set of nodes can vouch for: the node is alone, or their pins are gone.
+func (h *History) believeArchive(ctx context.Context, span uint64) (none archive.Manifest, err error) {
+	copies, err := h.ancestors(ctx, span)
 	if err != nil {
 		return none, err
 	}
-	// A later copy was written because the first is wrong.
-	slices.Reverse(copies)
 	failure := archive.ErrMissing
-	for _, manifest := range append(pins, copies...) {
+	for _, manifest := range copies {
 		if len(h.links) == 0 {
-			return manifest, nil // Nobody else can have written it.
+			return manifest, nil // Only this ledger's one node can have written it.
 		}
 		manifest.Note, failure = h.prove(ctx, span, manifest)
 		if failure == nil {
 			return manifest, nil
 		}
 	}
-	return none, fmt.Errorf("the manifest of blocks %d to %d: %w", firstOf(span), lastOf(span), failure)
+	return none, manifestError(span, failure)
+}
+
+func manifestError(span uint64, err error) error {
+	return fmt.Errorf("the manifest of blocks %d to %d: %w", firstOf(span), lastOf(span), err)
 }
 
 // prove checks a span by its attestations, and that it continues the span before. It returns the manifest's note.
@@ -155,7 +155,7 @@ func (h *History) summarize(
 // repin takes another copy of a span in place of a lost one, if the other nodes have written one.
 func (h *History) repin(ctx context.Context, span uint64, lost archive.Manifest) bool {
 	manifest, err := h.vouched(ctx, span, false)
-	return err == nil && !h.archive.SameParts(manifest, lost) && h.index.pin(span, manifest) == nil
+	return err == nil && !h.archive.SameParts(manifest, lost) && h.pins.pin(span, manifest) == nil
 }
 
 func (h *History) verify(block *ledgerv1.Block) error {

@@ -73,8 +73,8 @@ type SpanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The manifest by which the node reads the span, with its key. Empty if it has none.
 	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// It has no manifest, but has the blocks.
-	Unarchived    bool `protobuf:"varint,2,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
+	// It has all the blocks on its own disk.
+	Held          bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,9 +116,9 @@ func (x *SpanResponse) GetManifest() []byte {
 	return nil
 }
 
-func (x *SpanResponse) GetUnarchived() bool {
+func (x *SpanResponse) GetHeld() bool {
 	if x != nil {
-		return x.Unarchived
+		return x.Held
 	}
 	return false
 }
@@ -217,12 +217,10 @@ const file_ferry_history_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1eferry/history/v1/history.proto\x12\x10ferry.history.v1\x1a\x1cferry/ledger/v1/ledger.proto\"!\n" +
 	"\vSpanRequest\x12\x12\n" +
-	"\x04span\x18\x01 \x01(\x04R\x04span\"J\n" +
+	"\x04span\x18\x01 \x01(\x04R\x04span\">\n" +
 	"\fSpanResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x1e\n" +
-	"\n" +
-	"unarchived\x18\x02 \x01(\bR\n" +
-	"unarchived\"&\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\"&\n" +
 	"\fProofRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"=\n" +
 	"\rProofResponse\x12,\n" +

@@ -30,7 +30,7 @@ type ExchangeRequest struct {
 	Held []uint64 `protobuf:"fixed64,1,rep,packed,name=held,proto3" json:"held,omitempty"`
 	// Records for the mempool.
 	Offers [][]byte `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
-	// Also answer with the trust roots.
+	// Also answer with the trust roots and the archive.
 	Roots bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
 	// The member that asks whether its route has drained.
 	Retiring string `protobuf:"bytes,4,opt,name=retiring,proto3" json:"retiring,omitempty"`
@@ -118,7 +118,9 @@ type ExchangeResponse struct {
 	// a caller that holds the peer's record key.
 	Drained bool `protobuf:"varint,5,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The terms that the ledger accepts from the sender, by their names in the network file.
-	Accepts       map[string]int64 `protobuf:"bytes,6,rep,name=accepts,proto3" json:"accepts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Accepts map[string]int64 `protobuf:"bytes,6,rep,name=accepts,proto3" json:"accepts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// What this node runs with, which no record says for certain.
+	Archive       *Archive `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,66 @@ func (x *ExchangeResponse) GetAccepts() map[string]int64 {
 	return nil
 }
 
+func (x *ExchangeResponse) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// Archive has a ledger's `archive` and `archive_versioned`, as a network file does.
+type Archive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Versioned     bool                   `protobuf:"varint,2,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Archive) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Archive) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
+}
+
 type OpenPairsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -206,7 +268,7 @@ type OpenPairsRequest struct {
 
 func (x *OpenPairsRequest) Reset() {
 	*x = OpenPairsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +280,7 @@ func (x *OpenPairsRequest) String() string {
 func (*OpenPairsRequest) ProtoMessage() {}
 
 func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +293,7 @@ func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsRequest.ProtoReflect.Descriptor instead.
 func (*OpenPairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{2}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenPairsRequest) GetPeer() string {
@@ -259,7 +321,7 @@ type OpenPairsResponse struct {
 
 func (x *OpenPairsResponse) Reset() {
 	*x = OpenPairsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +333,7 @@ func (x *OpenPairsResponse) String() string {
 func (*OpenPairsResponse) ProtoMessage() {}
 
 func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +346,7 @@ func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsResponse.ProtoReflect.Descriptor instead.
 func (*OpenPairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{3}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenPairsResponse) GetPairs() []*v1.PairStatus {
@@ -311,7 +373,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +385,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +398,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SkipRequest) GetOrder() []byte {
@@ -354,7 +416,7 @@ type SkipResponse struct {
 
 func (x *SkipResponse) Reset() {
 	*x = SkipResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +428,7 @@ func (x *SkipResponse) String() string {
 func (*SkipResponse) ProtoMessage() {}
 
 func (x *SkipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +441,7 @@ func (x *SkipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipResponse.ProtoReflect.Descriptor instead.
 func (*SkipResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
 }
 
 type ValidatorsRequest struct {
@@ -390,7 +452,7 @@ type ValidatorsRequest struct {
 
 func (x *ValidatorsRequest) Reset() {
 	*x = ValidatorsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +464,7 @@ func (x *ValidatorsRequest) String() string {
 func (*ValidatorsRequest) ProtoMessage() {}
 
 func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +477,7 @@ func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
 }
 
 type ValidatorsResponse struct {
@@ -431,7 +493,7 @@ type ValidatorsResponse struct {
 
 func (x *ValidatorsResponse) Reset() {
 	*x = ValidatorsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +505,7 @@ func (x *ValidatorsResponse) String() string {
 func (*ValidatorsResponse) ProtoMessage() {}
 
 func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +518,7 @@ func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*ValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ValidatorsResponse) GetKeys() [][]byte {
@@ -490,21 +552,25 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
 	"\x05roots\x18\x03 \x01(\bR\x05roots\x12\x1a\n" +
 	"\bretiring\x18\x04 \x01(\tR\bretiring\x12\x16\n" +
-	"\x06sender\x18\x05 \x01(\tR\x06sender\"\xfc\x02\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\"\xb0\x03\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
 	"\x05roots\x18\x03 \x03(\v2,.ferry.member.v1.ExchangeResponse.RootsEntryR\x05roots\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12H\n" +
-	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x1a8\n" +
+	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x122\n" +
+	"\aarchive\x18\a \x01(\v2\x18.ferry.member.v1.ArchiveR\aarchive\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
 	"\fAcceptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"=\n" +
+	"\aArchive\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12\x1c\n" +
+	"\tversioned\x18\x02 \x01(\bR\tversioned\"<\n" +
 	"\x10OpenPairsRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"S\n" +
@@ -538,37 +604,39 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 	return file_ferry_member_v1_member_proto_rawDescData
 }
 
-var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ferry_member_v1_member_proto_goTypes = []any{
 	(*ExchangeRequest)(nil),    // 0: ferry.member.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),   // 1: ferry.member.v1.ExchangeResponse
-	(*OpenPairsRequest)(nil),   // 2: ferry.member.v1.OpenPairsRequest
-	(*OpenPairsResponse)(nil),  // 3: ferry.member.v1.OpenPairsResponse
-	(*SkipRequest)(nil),        // 4: ferry.member.v1.SkipRequest
-	(*SkipResponse)(nil),       // 5: ferry.member.v1.SkipResponse
-	(*ValidatorsRequest)(nil),  // 6: ferry.member.v1.ValidatorsRequest
-	(*ValidatorsResponse)(nil), // 7: ferry.member.v1.ValidatorsResponse
-	nil,                        // 8: ferry.member.v1.ExchangeResponse.RootsEntry
-	nil,                        // 9: ferry.member.v1.ExchangeResponse.AcceptsEntry
-	(*v1.PairStatus)(nil),      // 10: ferry.v1.PairStatus
+	(*Archive)(nil),            // 2: ferry.member.v1.Archive
+	(*OpenPairsRequest)(nil),   // 3: ferry.member.v1.OpenPairsRequest
+	(*OpenPairsResponse)(nil),  // 4: ferry.member.v1.OpenPairsResponse
+	(*SkipRequest)(nil),        // 5: ferry.member.v1.SkipRequest
+	(*SkipResponse)(nil),       // 6: ferry.member.v1.SkipResponse
+	(*ValidatorsRequest)(nil),  // 7: ferry.member.v1.ValidatorsRequest
+	(*ValidatorsResponse)(nil), // 8: ferry.member.v1.ValidatorsResponse
+	nil,                        // 9: ferry.member.v1.ExchangeResponse.RootsEntry
+	nil,                        // 10: ferry.member.v1.ExchangeResponse.AcceptsEntry
+	(*v1.PairStatus)(nil),      // 11: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	8,  // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	9,  // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
-	10, // 2: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 3: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
-	2,  // 4: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	6,  // 5: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	4,  // 6: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
-	1,  // 7: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	3,  // 8: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	7,  // 9: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	5,  // 10: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	9,  // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	10, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
+	2,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
+	11, // 3: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 4: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
+	3,  // 5: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
+	7,  // 6: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	5,  // 7: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	1,  // 8: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	4,  // 9: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	8,  // 10: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	6,  // 11: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ferry_member_v1_member_proto_init() }
@@ -582,7 +650,7 @@ func file_ferry_member_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

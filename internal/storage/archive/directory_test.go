@@ -1,0 +1,81 @@
+//go:build unix
+
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Opening a named pipe hangs as a dead network file system does.
+func TestCallersAbandonADirectoryThatHangs(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "object")
+	must(t, syscall.Mkfifo(path, 0o600))
+	d := openDirectory(filepath.Dir(path))
+	ctx, giveUp := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	for range 3 * mostFileOperations {
+		callers.Go(func() {
+			if _, err := get(ctx, d, "object", mostObjectBytes); !errors.Is(err, context.Canceled) {
+				t.Errorf("a read gave %v", err)
+			}
+		})
+	}
+	for len(d.turns) < mostFileOperations {
+		time.Sleep(time.Millisecond)
+	}
+	giveUp()
+	callers.Wait()
+	if err := d.put(ctx, "other", nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("a write gave %v", err)
+	}
+
+	server, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	must(t, errors.Join(os.Remove(path), server.Close()))
+	must(t, d.put(t.Context(), "other", []byte("after")))
+	if content, err := get(t.Context(), d, "other", mostObjectBytes); string(content) != "after" {
+		t.Errorf("once it answers again, it gives %q: %v", content, err)
+	}
+}
+
+// dripping gives a byte of each object after every pause.
+type dripping struct {
+	bucket
+	pause time.Duration
+}
+
+func (d dripping) open(ctx context.Context, _ string) (io.ReadCloser, int64, error) {
+	object, feed := io.Pipe()
+	go func() {
+		defer func() { feed.CloseWithError(context.Cause(ctx)) }()
+		for range 10 {
+			select {
+			case <-time.After(d.pause):
+				_, _ = feed.Write([]byte{1})
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return object, -1, nil
+}
+
+func TestOnlySilenceEndsARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if content, err := get(t.Context(), dripping{pause: silenceLimit / 2}, "", 100); err != nil || len(content) != 10 {
+			t.Errorf("a slow read gave %v: %v", content, err)
+		}
+		if _, err := get(t.Context(), dripping{pause: 2 * silenceLimit}, "", 100); !errors.Is(err, errSilent) {
+			t.Errorf("a silent read gave %v", err)
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+)
+
+// errForeign is a loss: the archive has these heights, but of another history.
+var errForeign = fmt.Errorf("its blocks do not lead to this node's own, so %w", archive.ErrMissing)
+
+// lineage is a walk back through the archive from the node's own blocks, each of which commits to the one before.
+// Attestations cannot tell this history from that of an earlier ledger or a drill with the same keys.
+type lineage struct {
+	// turn is held to use the rest.
+	turn chan struct{}
+	// copies has, by span, the manifests whose blocks lead to the node's own.
+	copies map[uint64][]archive.Manifest
+	// heirs has the first block of each copy of the earliest of those spans. At least one is true.
+	heirs []*ledgerv1.Block
+}
+
+func newLineage() lineage {
+	return lineage{turn: make(chan struct{}, 1), copies: map[uint64][]archive.Manifest{}}
+}
+
+// ancestors returns the copies of a span whose statements are this history's. A call that fails keeps its progress.
+func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifest, error) {
+	if h.config.Follows == nil {
+		return h.copiesOf(ctx, span)
+	}
+	l := &h.lineage
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for l.copies[span] == nil {
+		if l.heirs == nil || l.heirs[0].GetHeight() <= lastOf(span) {
+			own, err := h.firstOwnAfter(span)
+			if err != nil {
+				return nil, err
+			}
+			l.heirs = []*ledgerv1.Block{own}
+		}
+		if err := h.stepBack(ctx, spanOf(l.heirs[0].GetHeight())-1); err != nil {
+			return nil, err
+		}
+	}
+	return l.copies[span], nil
+}
+
+// firstOwnAfter returns the first block on the node's disk that starts a later span.
+func (h *History) firstOwnAfter(span uint64) (*ledgerv1.Block, error) {
+	for span++; firstOf(span) <= h.latest.Load().GetHeight(); span++ {
+		if block, err := h.local.Block(firstOf(span)); !lacks(err) {
+			return block, err
+		}
+	}
+	return nil, errors.New("this node has no later block to check them by")
+}
+
+func (h *History) stepBack(ctx context.Context, span uint64) error {
+	copies, err := h.copiesOf(ctx, span)
+	if err != nil {
+		return err
+	}
+	var sound []archive.Manifest
+	var heirs []*ledgerv1.Block
+	failure := archive.ErrMissing
+	for _, manifest := range copies {
+		first, err := h.leadsOn(ctx, span, manifest)
+		if err == nil {
+			sound, heirs = append(sound, manifest), append(heirs, first)
+		} else if failure = err; !archive.IsLoss(err) {
+			return err
+		}
+	}
+	if sound == nil {
+		return manifestError(span, failure)
+	}
+	h.lineage.copies[span], h.lineage.heirs = sound, heirs
+	return nil
+}
+
+// leadsOn returns the first block of a copy whose blocks follow each other, and are followed by an heir.
+func (h *History) leadsOn(ctx context.Context, span uint64, manifest archive.Manifest) (*ledgerv1.Block, error) {
+	next := h.lineage.heirs
+	for height := lastOf(span); height >= firstOf(span); height-- {
+		block, err := h.archive.Block(ctx, manifest.Allowing(mostCopiedBlockBytes), height)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(next, func(heir *ledgerv1.Block) bool { return h.config.Follows(block, heir) == nil }) {
+			return nil, errForeign
+		}
+		next = []*ledgerv1.Block{block}
+	}
+	return next[0], nil
+}
+
+// copiesOf lists the siblings' pins of a span and the archive's manifests, the latest first, since a later one was
+// written because the first is wrong.
+func (h *History) copiesOf(ctx context.Context, span uint64) ([]archive.Manifest, error) {
+	copies, err := offered(ctx, h.archive, span)
+	if err != nil {
+		return nil, err
+	}
+	for answer := range h.askSpan(ctx, span) {
+		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
+		if err == nil && !slices.ContainsFunc(copies, func(m archive.Manifest) bool { return h.archive.SameParts(m, pin) }) {
+			copies = append(copies, pin)
+		}
+	}
+	slices.Reverse(copies)
+	return copies, nil
+}
