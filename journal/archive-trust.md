@@ -24,7 +24,7 @@ None of these was timed. They were compared by what they let a liar do.
 
 The third was chosen, since it reads nothing from the archive. If the pins differ, the node reads the copies and takes one whose
 content f+1 share. A node that rejects the archive's manifest tries its siblings' pins before it writes, so that they seldom differ.
-The first option remains for when every sibling says that it cannot help, as after all indexes were deleted.
+When the siblings cannot help, the first two options are used together: see [pins](pins.md).
 
 The second release pinned no summaries. So a node that returns reads those spans once to index them, in the background.
 

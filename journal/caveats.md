@@ -28,7 +28,6 @@ store's own type, and missed CometBFT's wrapper.
 in place of 30 s. At first the wait for a wanted height was repeated under the pin too, which held one test up for those two minutes.
 *Stays:* a copy begins again if its own node restarts, or so many peers that too few have that state. See [catching-up](catching-up.md).
 
-**Overwritten archive objects: not fixed.** Whoever may write a bucket or a directory may overwrite it, whatever Ferry's code does.
-Conditional writes bind only honest nodes, which must overwrite in order to repair. A check that deleted no block unless the bucket keeps versions
-was built and tested, and dropped: it would fill the disks of members whose buckets have none, does nothing for a directory, and a node whose
-credentials allow it can delete versions. Only the store can enforce this, with versions and Object Lock.
+**Overwritten archive objects: fixed later.** Whoever may write a bucket or a directory may overwrite it, whatever Ferry's code does.
+A check that deleted no block unless the bucket keeps versions was first dropped for its cost in disk. Nodes now [pay that cost](pins.md) by default.
+Only the store can make it safe to delete, with versions and Object Lock.

@@ -32,7 +32,7 @@ func openDirectory(path string) directory {
 	return d.(directory)
 }
 
-// run returns the first result that an operation reports, or the end of ctx. The operation keeps its turn until it ends.
+// run returns the first result that an operation reports, or the end of ctx. An operation keeps its turn to its end.
 func (d directory) run(ctx context.Context, operation func(report chan<- error)) error {
 	select {
 	case d.turns <- struct{}{}:

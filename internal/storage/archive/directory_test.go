@@ -71,7 +71,8 @@ func (d dripping) open(ctx context.Context, _ string) (io.ReadCloser, int64, err
 
 func TestOnlySilenceEndsARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if content, err := get(t.Context(), dripping{pause: silenceLimit / 2}, "", 100); err != nil || len(content) != 10 {
+		content, err := get(t.Context(), dripping{pause: silenceLimit / 2}, "", 100)
+		if err != nil || len(content) != 10 {
 			t.Errorf("a slow read gave %v: %v", content, err)
 		}
 		if _, err := get(t.Context(), dripping{pause: 2 * silenceLimit}, "", 100); !errors.Is(err, errSilent) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
@@ -56,27 +57,30 @@ func (a *archiver) free(ctx context.Context) error {
 // coverDropped takes the place of freeing where any node could destroy the archive's copy. The node deletes nothing,
 // and fetches every block that it lacks, but for those up to a height that its siblings have let go of too.
 func (a *archiver) coverDropped(ctx context.Context, height uint64) error {
-	for ; lastOf(a.accounted) <= height; a.accounted++ {
-		if a.holdsWhole(a.accounted) {
-			continue
-		}
-		lacking := 0
-		for answer := range a.askSpan(ctx, a.accounted) {
-			if !answer.GetHeld() {
-				lacking++
-			}
-			if lacking == a.witnesses() {
-				break
-			}
-		}
-		if lacking < a.witnesses() {
-			return errWait
-		}
-		if _, err := a.local.Cover(lastOf(a.accounted)); err != nil {
-			return err
-		}
+	spans := height / SpanBlocks
+	for a.accounted < spans && a.holdsWhole(a.accounted) {
+		a.accounted++
 	}
-	return nil
+	if a.accounted == spans {
+		return nil
+	}
+	if !a.isDropped(ctx, a.accounted) {
+		return errWait
+	}
+	// Nodes let go of their oldest blocks first.
+	next := a.accounted + 1
+	next += uint64(sort.Search(int(spans-next), func(i int) bool { return !a.isDropped(ctx, next+uint64(i)) }))
+	if _, err := a.local.Cover(next * SpanBlocks); err != nil {
+		return err
+	}
+	a.accounted = next
+	return a.coverDropped(ctx, height)
+}
+
+// isDropped reports whether a sound sibling lacks a span, and none is known to have it.
+func (a *archiver) isDropped(ctx context.Context, span uint64) bool {
+	holding, lacking := a.countHolders(ctx, span)
+	return holding < a.witnesses() && lacking >= a.witnesses()
 }
 
 // confirm succeeds once the archive has every block of a span that the node is about to delete.

@@ -6,17 +6,14 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // awaitAccounted returns once a node has done all that it will about the spans that could be freed.
 func awaitAccounted(t *testing.T, n *node) {
 	t.Helper()
 	until(t, "all is archived", func() bool { return n.archived.Load() == chainBlocks/SpanBlocks })
-	n.stop()
-	a := newArchiver(n.History)
-	defer a.again.Stop()
-	a.gathered = true
-	must(t, a.free(t.Context()))
+	must(t, newArchiver(n.History).free(t.Context()))
 }
 
 func TestNodesKeepWhatOneOfThemCouldDestroy(t *testing.T) {
@@ -59,4 +56,23 @@ func TestANodeThatKeepsAllFetchesWhatItsSiblingsStillHave(t *testing.T) {
 	if _, err := empty.Block(t.Context(), firstOf(1)); !errors.Is(err, store.ErrNoBlock) {
 		t.Errorf("a block that its siblings have gave %v", err)
 	}
+}
+
+func TestBlocksThatAnEarlierReleaseDroppedSurviveAFaultyNode(t *testing.T) {
+	g := newGroup(t)
+	d := &disk{blocks: g.blocks}
+	awaitForgotten(t, start(t, Config{Archive: g.archiveOf(0)}, d), d)
+	g.unversioned = true
+	var n *node
+	for rank := range 4 {
+		n, _ = g.start(rank, forgettable)
+	}
+	n.awaitIndex(t)
+	must(t, os.WriteFile(objects(g.dir, "blocks")[0], []byte("junk"), 0o600))
+	manifest, err := n.pins.pinned(0)
+	must(t, err)
+	_, err = n.archive.Lost(t.Context(), manifest, 1, 1) // This empties the cache.
+	must(t, err)
+	_, err = n.Block(t.Context(), 1)
+	openbug.Shows(t, "Blocks that an earlier release let go of are only in the archive", err)
 }

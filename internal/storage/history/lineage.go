@@ -113,7 +113,8 @@ func (h *History) copiesOf(ctx context.Context, span uint64) ([]archive.Manifest
 	}
 	for answer := range h.askSpan(ctx, span) {
 		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
-		if err == nil && !slices.ContainsFunc(copies, func(m archive.Manifest) bool { return h.archive.SameParts(m, pin) }) {
+		same := func(m archive.Manifest) bool { return h.archive.SameParts(m, pin) }
+		if err == nil && !slices.ContainsFunc(copies, same) {
 			copies = append(copies, pin)
 		}
 	}

@@ -61,22 +61,40 @@ func TestDeletingTheIndexLosesNoKeyProofOrPlace(t *testing.T) {
 }
 
 func TestADamagedIndexHidesNoCallAndIsMadeAgain(t *testing.T) {
-	blocks, topics := drawChain(chainBlocks)
+	blocks, topics := drawChain(100 * SpanBlocks)
 	config, d := Config{IndexDir: t.TempDir()}, &disk{blocks: blocks}
 	n := start(t, config, d)
 	n.awaitIndex(t)
+	must(t, n.index.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	n.stop()
+	// The middle of a large table has answers, which no start reads.
 	tables, _ := filepath.Glob(filepath.Join(config.IndexDir, "*.sst"))
 	for _, path := range tables {
 		content, err := os.ReadFile(path)
 		must(t, err)
-		content[10] ^= 1
-		must(t, os.WriteFile(path, content, 0o600))
+		if len(content) > 20<<10 {
+			content[len(content)/2] ^= 1
+			must(t, os.WriteFile(path, content, 0o600))
+		}
 	}
 	n = start(t, config, d)
-	if found := n.Find(&ledgerv1.FindRequest{From: 1, To: chainBlocks}); len(found.GetHeights()) < SpanBlocks {
-		t.Errorf("it names only the blocks %v", found.GetHeights())
+	for height, its := range topics[:10*SpanBlocks] {
+		for _, topic := range its {
+			for _, q := range topic.questions() {
+				found := n.Find(&ledgerv1.FindRequest{
+					From: uint64(height), To: uint64(height), Incoming: q.incoming, RolledBack: q.rolledBack,
+					Services: []string{q.service}, Peer: q.peer,
+				})
+				if len(found.GetHeights()) != 1 {
+					t.Fatalf("asked for %v, it leaves out block %d", q, height)
+				}
+			}
+		}
+		if len(n.warnings) > 0 {
+			break
+		}
 	}
+	n.awaitLog(t, "is failing")
 	n.stop()
 	n = start(t, config, d)
 	n.awaitIndex(t)

@@ -72,7 +72,8 @@ func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*
 	}
 	lacking := 0
 	for range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*struct{}, error) {
-		if _, err := s.Proof(ctx, &historyv1.ProofRequest{Height: height}); connect.CodeOf(err) != connect.CodeNotFound {
+		_, err := s.Proof(ctx, &historyv1.ProofRequest{Height: height})
+		if connect.CodeOf(err) != connect.CodeNotFound {
 			return nil, err
 		}
 		return &struct{}{}, nil
@@ -87,13 +88,8 @@ func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*
 
 // isHeldElsewhere reports whether a sound sibling has a block on its own disk.
 func (h *History) isHeldElsewhere(ctx context.Context, height uint64) bool {
-	holders := 0
-	for answer := range h.askSpan(ctx, spanOf(height)) {
-		if answer.GetHeld() {
-			holders++
-		}
-	}
-	return holders >= h.witnesses()
+	holding, _ := h.countHolders(ctx, spanOf(height))
+	return holding >= h.witnesses()
 }
 
 func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {

@@ -75,6 +75,18 @@ func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq[*historyv1.
 	})
 }
 
+// countHolders counts the siblings that say that they have a whole span on their disks, and those that deny it.
+func (h *History) countHolders(ctx context.Context, span uint64) (holding, lacking int) {
+	for answer := range h.askSpan(ctx, span) {
+		if answer.GetHeld() {
+			holding++
+		} else {
+			lacking++
+		}
+	}
+	return holding, lacking
+}
+
 // Register adds the HistoryService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
 func (h *History) Register(server *connect.Server) {
 	historyv1connect.RegisterHistoryServiceHandler(server, service{h})

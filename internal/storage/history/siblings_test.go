@@ -74,8 +74,8 @@ func (g *group) startOn(rank int, d Local) *node {
 	n := startOn(g.t, Config{
 		PinDir: g.t.TempDir(), Archive: g.archiveOf(rank), Rank: rank, Key: g.keys[rank], Verify: verifyUnspoiled,
 		Versioned: !g.unversioned,
-		Siblings: slices.Delete(slices.Clone(g.places), rank, rank+1),
-		Needed:   func() ([]uint64, error) { return slices.Clone(*g.needed.Load()), nil },
+		Siblings:  slices.Delete(slices.Clone(g.places), rank, rank+1),
+		Needed:    func() ([]uint64, error) { return slices.Clone(*g.needed.Load()), nil },
 		Follows: func(previous, block *ledgerv1.Block) error {
 			if previous.GetHeight()+1 != block.Height || !alike(block, g.blocks[block.Height]) {
 				return errors.New("not what was stated")

@@ -1,0 +1,9 @@
+# One faulty node could destroy the only copy of old blocks
+
+It was a known limit, which an independent tester, a model, reproduced: after all nodes had dropped a span, one overwrote its objects, and look-ups gave `HISTORY_LOST`.
+
+Nodes with siblings now delete nothing unless `archive_versioned` is set ([why](pins.md)). One that comes back empty fetches every block but those that its siblings
+dropped too. My first rule for that counted only the siblings that lack a span, so several new nodes would have talked each other out of fetching it.
+
+By default such a ledger's disks grow as if it had no archive. Blocks that an earlier release dropped are not brought back, and stay only in the archive: the store cannot take blocks before its first (`TestBlocksThatAnEarlierReleaseDroppedSurviveAFaultyNode`, an expected failure).
+`TestNodesKeepWhatOneOfThemCouldDestroy` and `TestANodeThatKeepsAllFetchesWhatItsSiblingsStillHave` show it.
