@@ -75,6 +75,18 @@ func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq[*historyv1.
 	})
 }
 
+// countHolders counts the siblings that say that they have a whole span on their disks, and those that deny it.
+func (h *History) countHolders(ctx context.Context, span uint64) (holding, lacking int) {
+	for answer := range h.askSpan(ctx, span) {
+		if answer.GetHeld() {
+			holding++
+		} else {
+			lacking++
+		}
+	}
+	return holding, lacking
+}
+
 // Register adds the HistoryService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
 func (h *History) Register(server *connect.Server) {
 	historyv1connect.RegisterHistoryServiceHandler(server, service{h})
@@ -96,13 +108,13 @@ func (s service) Span(ctx context.Context, request *historyv1.SpanRequest) (*his
 	}
 	// The blocks are looked at first, since they are deleted only after the manifest is pinned.
 	held := s.holdsWhole(request.GetSpan())
-	manifest, err := s.index.pinned(request.GetSpan())
+	manifest, err := s.pins.pinned(request.GetSpan())
 	if s.archive == nil || errors.Is(err, errUnpinned) {
-		return &historyv1.SpanResponse{Unarchived: held}, nil
+		return &historyv1.SpanResponse{Held: held}, nil
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err.Error())
 	}
-	return &historyv1.SpanResponse{Manifest: s.archive.WithKey(manifest).Encode()}, nil
+	return &historyv1.SpanResponse{Manifest: s.archive.WithKey(manifest).Encode(), Held: held}, nil
 }
 
 func (s service) Proof(ctx context.Context, request *historyv1.ProofRequest) (*historyv1.ProofResponse, error) {
