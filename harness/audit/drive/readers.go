@@ -54,14 +54,20 @@ func (l *ledger) rereadAll(ctx context.Context) {
 	})
 }
 
-// reread reads the ledger's books from their start, and then its streams through a height.
+// reread reads the ledger's books from their start, and then its streams through a height and their last entry.
 func (l *ledger) reread(ctx context.Context, view *history.View, height func() uint64) {
 	view.Books = newBooks()
 	for service, book := range view.Books {
 		l.unfinished("reading the book of "+l.service(service),
 			insist(ctx, func() error { return l.readBook(ctx, service, book) }))
 	}
+	// A call whose outcome was left unread would seem to hold its place in a window beside the book's later calls.
 	through := height()
+	for _, book := range view.Books {
+		if len(book.Entries) > 0 {
+			through = max(through, book.Entries[len(book.Entries)-1].Height)
+		}
+	}
 	for stream, open := range map[*history.Stream]source{
 		&view.Outcomes: outcomes, &view.Verdicts: verdicts, &view.Sales: sales,
 	} {

@@ -229,6 +229,8 @@ func (l *ledger) flood(ctx context.Context, peer *ledger, n int) {
 
 // swamp sends large calls in one batch, to fill a pair's window in bytes, then the rest of the
 // caller's half of the route, whose reserve takes a third callee, and then the rest of the callee's.
+// The reserve is closed to a callee that has calls open, and the till's own half is often full. So the annex,
+// which is otherwise idle, takes whatever room the desk and the till have had to leave.
 func (l *ledger) swamp(ctx context.Context, peer *ledger, n int) {
 	var calls []call
 	for _, run := range []struct {
@@ -236,7 +238,7 @@ func (l *ledger) swamp(ctx context.Context, peer *ledger, n int) {
 		count    int
 	}{
 		{history.Bulk, history.Bulk, 6}, {history.Bulk, history.Till, 4}, {history.Bulk, history.Desk, 1},
-		{history.Till, history.Bulk, 4},
+		{history.Bulk, history.Annex, 2}, {history.Till, history.Bulk, 4}, {history.Annex, history.Bulk, 4},
 	} {
 		for range run.count {
 			c := l.plain(run.from, peer.service(run.to), floodLane, fmt.Sprintf("b%s:%d:%d", peer.Name, n, len(calls)))

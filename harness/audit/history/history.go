@@ -19,6 +19,7 @@ const (
 	Bulk    = "bulk"    // escrow; pipelines
 	Pulse   = "pulse"   // escrow; plain calls that nothing may hold up
 	Vault   = "vault"   // escrow; allows no caller
+	Annex   = "annex"   // escrow; has no call open but those that fill the last of a window
 	Desk    = "desk"    // a worker
 	Shop    = "shop"    // a worker that runs twice, and sells from one stock to all callers
 	Envoy   = "envoy"   // escrow; deals with the amnesiac alone, and is judged by probes
@@ -39,7 +40,7 @@ const GoClient = "client"
 var Workers = []string{Desk, Shop}
 
 // Escrows are the services whose books are judged.
-var Escrows = []string{Till, Bulk, Pulse, Vault}
+var Escrows = []string{Till, Bulk, Pulse, Vault, Annex}
 
 // Split takes ledger/service apart.
 func Split(address string) (ledger, service string) {
