@@ -82,7 +82,7 @@ func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Tim
 		return t, a.full
 	case t.peer != nil && a.ledger.refuses(t.service, now):
 		return t, a.refusal(&a.ledger, "")
-	case t.peer != nil && t.peer.refuses(t.service, now):
+	case t.peer != nil && t.peer.suspects(op.Peer.Service) && t.peer.refuses(t.service, now):
 		return t, a.refusal(&t.peer.flow, op.Peer.Ledger)
 	}
 	for _, u := range [...]*Usage{t.service, box.token, &a.held} {
@@ -166,7 +166,8 @@ func (a *admission) observe(block *ledgerv1.Block, answered int, waited time.Dur
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}
 		if p := a.peers[outcome.Peer]; p != nil {
-			p.end(outcome.SavedHeight, outcome.Reason == contract.Expired || outcome.Reason == contract.Stalled, now)
+			timedOut := outcome.Reason == contract.Expired || outcome.Reason == contract.Stalled
+			p.end(outcome.SavedHeight, outcome.Pair.To, timedOut, now)
 		}
 	}
 	for _, p := range a.peers {

@@ -33,6 +33,8 @@ type model struct {
 	// overtaking has the peer answer one call in each block ahead of all that wait.
 	overtaking bool
 	reason     contract.Reason
+	// callee is the service that calls are offered to.
+	callee string
 
 	// These are since the last reset.
 	refused  map[string]int
@@ -61,7 +63,7 @@ func newModel(t *testing.T) *model {
 func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
 
 func (m *model) offer(service, peer string, count int) {
-	op := &txn.Op{Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer}}
+	op := &txn.Op{Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer, Service: m.callee}}
 	for range count {
 		t, failure := m.admit(op, m.box, maxBatchBytes, m.now)
 		if failure != nil {
@@ -93,7 +95,7 @@ func (m *model) block() {
 			continue
 		}
 		outcome := event.Outcome{SavedHeight: call.height, Reason: m.reason}
-		outcome.Peer = call.op.Peer.Ledger
+		outcome.Peer, outcome.Pair.To = call.op.Peer.Ledger, call.op.Peer.Service
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 		room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
 	}

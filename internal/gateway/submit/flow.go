@@ -31,6 +31,10 @@ type delay struct {
 	// limit is zero until the queue has grown too long.
 	limit   int
 	refused time.Time
+	// interrupted says that a peer's flow has stood still. A ledger that does so may just be making long blocks.
+	interrupted bool
+	// suspected is since when the flow has looked overloaded, if it does.
+	suspected time.Time
 }
 
 // advance notes that calls have left, after the usual time and so much more.
@@ -39,7 +43,7 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 	if f.isSilent(now) {
 		f.delay = nil
 	}
-	f.moved, f.stay = now, usual+max(toleratedWait, limits.Interval*3/2)
+	f.moved, f.stay = now, usual+limits.tolerated()
 	late := excess > max(limits.lateAfter(), usual/3)
 	drained := excess < leastBlock
 	d := f.delay
@@ -51,16 +55,30 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 		d.fade(math.Exp(-since.Seconds() / f.stay.Seconds()))
 		d.left, d.seconds, d.shortest = d.left+float64(left), d.seconds+since.Seconds(), min(d.shortest, f.open)
 		tooLong := f.open > max(leastLimit, d.passing(f.stay+burstWait))
+		overloaded := d.confirms(late && f.hasGrown() && tooLong, now)
 		switch {
 		case d.limit > 0 && drained:
 			// With the queue gone it is the limit that sets the pace, so it must open by itself.
 			d.limit = max(d.passing(f.stay), d.limit+d.limit/4)
-		case d.limit > 0 || late && f.hasGrown() && tooLong:
+		case d.limit > 0 || overloaded:
 			d.limit = max(d.passing(f.stay), leastLimit)
 		}
 	default:
 		f.delay = nil
 	}
+}
+
+// confirms takes whether the flow looks overloaded. After standing still any flow does, with its long queue and low
+// pace, so it first gets time to catch up.
+func (d *delay) confirms(looksOverloaded bool, now time.Time) bool {
+	if !looksOverloaded {
+		d.suspected = time.Time{}
+		return false
+	}
+	if d.suspected.IsZero() {
+		d.suspected = now
+	}
+	return !d.interrupted || now.Sub(d.suspected) >= catchUpWait
 }
 
 func (d *delay) fade(kept float64) {

@@ -33,6 +33,9 @@ func (l Limits) saving() time.Duration { return l.Interval + l.Finality }
 // lateAfter is the delay that no sound ledger causes. Where blocks fall can cost a call one of them at any time.
 func (l Limits) lateAfter() time.Duration { return max(l.Interval, leastBlock) + leastBlock/2 }
 
+// tolerated is the wait that an overloaded flow keeps.
+func (l Limits) tolerated() time.Duration { return max(toleratedWait, l.Interval*3/2) }
+
 // Admission.
 const (
 	spareBlocks = 6
@@ -55,6 +58,10 @@ const (
 	// A late flow is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
 	growthToLimit = 4
 	burstWait     = 3 * time.Second
+	// catchUpWait is how long a peer's flow that has stood still must look overloaded before it is limited.
+	catchUpWait = 2 * time.Second
+	// Once so many of a peer's services answer late, its limit holds for all.
+	manyCallees = 8
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
 	// A flow that nothing has left for so many stays has no limit.

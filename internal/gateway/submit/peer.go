@@ -2,7 +2,9 @@ package submit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,30 +23,43 @@ type peerFlow struct {
 	reached uint64
 	// ended is about the present block's outcomes.
 	ended endedCalls
+	// late has when each callee last answered late, within a few stays. A block adds manyCallees at most.
+	late map[string]time.Time
+	// overstay is the wait with which later ones under the limit are compared, or zero.
+	overstay wait
+}
+
+// A wait is the age of calls at their outcome, and how many were open when they were saved.
+type wait struct {
+	age  time.Duration
+	open int
 }
 
 type savedCalls struct {
-	height        uint64
-	count         int
+	height uint64
+	// count is of those that are still open, and beside of all that were open with them at first.
+	count, beside int
 	at, lastEnded time.Time
 }
 
 type endedCalls struct {
 	count int
-	// timed leaves out those that ran out of time, which says nothing of how long the way is. The ages are theirs.
-	timed          int
+	// timed leaves out those that ran out of time, which says nothing of how long the way is. The sums are theirs.
+	timed, besides int
 	youngest, ages time.Duration
+	// lateCallees counts those that were noted.
+	lateCallees int
 }
 
 func (p *peerFlow) save(height uint64, now time.Time) {
 	if len(p.saved) == 0 || p.saved[len(p.saved)-1].height != height {
-		p.saved = append(p.saved, savedCalls{height: height, at: now, lastEnded: now})
+		p.saved = append(p.saved, savedCalls{height: height, beside: p.open, at: now, lastEnded: now})
 	}
 	p.saved[len(p.saved)-1].count++
 }
 
 // end notes an outcome. It may be that of another gateway's call, which then stands for one of this one's.
-func (p *peerFlow) end(savedHeight uint64, timedOut bool, now time.Time) {
+func (p *peerFlow) end(savedHeight uint64, callee string, timedOut bool, now time.Time) {
 	p.reached = max(p.reached, savedHeight)
 	at, found := slices.BinarySearchFunc(p.saved, savedHeight,
 		func(s savedCalls, height uint64) int { return cmp.Compare(s.height, height) })
@@ -55,7 +70,45 @@ func (p *peerFlow) end(savedHeight uint64, timedOut bool, now time.Time) {
 	saved.count, saved.lastEnded, e.count = saved.count-1, now, e.count+1
 	if age := now.Sub(saved.at); !timedOut {
 		e.timed, e.ages, e.youngest = e.timed+1, e.ages+age, min(cmp.Or(e.youngest, age), age)
+		e.besides += saved.beside
+		if p.usual > 0 && age-p.usual >= leastBlock {
+			p.noteLate(callee, now)
+		}
 	}
+}
+
+func (p *peerFlow) noteLate(callee string, now time.Time) {
+	if p.late == nil {
+		p.late = map[string]time.Time{}
+	}
+	if p.late[callee].Equal(now) || p.ended.lateCallees >= manyCallees {
+		return
+	}
+	p.late[strings.Clone(callee)], p.ended.lateCallees = now, p.ended.lateCallees+1
+}
+
+// suspects reports whether a limit holds for a callee. A few late services may be slow themselves, and only a call
+// to another can show whether the peer is.
+func (p *peerFlow) suspects(callee string) bool {
+	_, late := p.late[callee]
+	return late || len(p.late) >= manyCallees
+}
+
+// isDistance takes each wait under a limit, and reports whether it is one that no limit shortens. A queue's wait falls
+// with its length. If instead the callee just takes so long, fewer calls only lower the pace, and with it the limit.
+func (p *peerFlow) isDistance(w wait, limits Limits) bool {
+	before := p.overstay
+	halved := w.open <= before.open/2
+	switch {
+	case w.age-p.usual <= limits.tolerated()+leastBlock/2:
+		p.overstay = wait{}
+	case halved && w.age >= before.age*7/8 && w.age <= before.age*9/8:
+		p.overstay = wait{}
+		return true
+	case halved || w.open > before.open || w.age > before.age*9/8:
+		p.overstay = w
+	}
+	return false
 }
 
 // finishBlock comes after a block's outcomes.
@@ -79,13 +132,20 @@ func (p *peerFlow) finishBlock(now time.Time, limits Limits) {
 	}
 	// A wait behind other calls must not pass for distance. Under the least limit there is none.
 	queued := limit > leastLimit || limit == 0 && p.hasGrown()
+	if limit == 0 {
+		p.overstay = wait{}
+	}
 	switch {
-	case p.usual == 0:
+	case p.usual == 0 || limit > 0 && p.isDistance(wait{age, ended.besides / ended.timed}, limits):
 		p.usual = age
 	case age < p.usual:
 		p.usual -= (p.usual - age) / usualFallParts
 	case !queued:
 		p.usual += min(age-p.usual, toleratedWait) / usualRiseParts
 	}
+	if p.delay != nil && now.Sub(p.moved) > limits.lateAfter() {
+		p.delay.interrupted = true
+	}
 	p.advance(now, left, limits.saving()+p.usual, age-p.usual, limits)
+	maps.DeleteFunc(p.late, func(_ string, last time.Time) bool { return now.Sub(last) > silentStays*p.stay })
 }

@@ -1,0 +1,102 @@
+package submit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestALimitThatShortensNoWaitEndsR8(t *testing.T) {
+	for _, rate := range []int{40, 400} {
+		for _, rise := range []int{9, 15} {
+			m := newModel(t)
+			m.run(10, rate)
+			// A way that lengthens by half a second in each looks like a peer that is offered twice what it carries.
+			for range rise {
+				m.way += time.Second
+				m.run(2, rate)
+			}
+			m.run(8*rise, rate)
+			m.reset()
+			m.run(300, rate)
+			if len(m.refused) > 0 {
+				t.Errorf("at %d calls a second, %v were refused long after the way had settled at %v", rate, m.refused,
+					m.way)
+			}
+		}
+	}
+}
+
+func TestAPeerThatLosesCapacityIsNotTakenToBeFarAwayR8(t *testing.T) {
+	for _, room := range []int{capacity / 2, capacity / 4, capacity / 10} {
+		m := newModel(t)
+		m.peerRoom = capacity
+		m.run(10, capacity/2)
+		m.run(60, 2*capacity)
+		m.peerRoom = room
+		m.run(100, 2*capacity)
+		m.reset()
+		m.run(100, 2*capacity)
+		if m.settled < 99*room || m.lateness() > 4*time.Second {
+			t.Errorf("with room for %d, %d calls settled, up to %v late", room, m.settled, m.lateness())
+		}
+	}
+}
+
+func TestASlowCalleeSetsNoLimitOnAnotherP5(t *testing.T) {
+	m := newModel(t)
+	m.peerRoom, m.callee = 1, "slow"
+	m.run(60, 3)
+	m.reset()
+	m.offer("busy", "bank", 10)
+	if m.refused["busy"] == 0 {
+		t.Fatal("the slow callee has no limit")
+	}
+	m.reset()
+	m.callee = "sound"
+	m.offer("busy", "bank", 100)
+	if len(m.refused) > 0 {
+		t.Errorf("%v were refused for the sound callee", m.refused)
+	}
+}
+
+func TestAPeerThatIsOverloadedByCalleesWithOneCallEachIsLimitedR8(t *testing.T) {
+	m := newModel(t)
+	m.peerRoom = capacity
+	m.run(10, capacity/2)
+	for second := range 120 {
+		if second == 60 {
+			m.reset()
+		}
+		for i := range 2 * capacity {
+			m.callee = fmt.Sprint("s", second, "-", i)
+			m.offer("busy", "bank", 1)
+		}
+		m.block()
+	}
+	if m.settled < 59*capacity || m.lateness() > 4*time.Second || len(m.peers["bank"].late) > 20*manyCallees {
+		t.Errorf("%d calls settled, up to %v late, and %d callees are remembered", m.settled, m.lateness(),
+			len(m.peers["bank"].late))
+	}
+}
+
+func TestTwoPausesOfTheOwnLedgerAreNoOverloadP5(t *testing.T) {
+	const rate = capacity / 2
+	for first := 1; first <= 8; first++ {
+		for second := 1; second <= 8; second++ {
+			m := newModel(t)
+			m.run(10, rate)
+			for _, pause := range []int{first, second} {
+				for range pause {
+					m.offer("busy", "bank", rate)
+					m.now = m.now.Add(time.Second)
+				}
+				m.run(1, rate)
+			}
+			m.run(30, rate)
+			if len(m.refused) > 0 {
+				t.Errorf("after pauses of %d and %d s, %v were refused", first, second, m.refused)
+			}
+		}
+	}
+}
