@@ -44,4 +44,5 @@ chance. After that change `fan-in.toml` again refused 33.7% from 35 to 45 s, and
 ## Still open
 
 - The first ten seconds. An overload cannot be told from a burst until it has lasted, so 2% of the run's saved calls took over 10 s.
-- A pair may always have one call open. A peer that is overloaded by very many pairs with one call each is held only by its windows.
+- A pair may always have one call open. A peer that is overloaded by very many pairs with one call each is held by the
+  [gateway's limit](refusing-early.md), and otherwise only by its windows.
