@@ -101,7 +101,7 @@ func TestALargeRecordFitsStateSync(t *testing.T) {
 		registry.Service{Name: "desk", Contract: "desk", Callers: []string{"*"}})
 	f := fixtureOf(t, world)
 	params := f.status().Params
-	params.HandlerGas = params.BlockHandlerGas
+	params.HandlerGas, params.BlockBytes = params.BlockHandlerGas, 2*calls*logged
 	txs := [][]byte{f.sign(ampleGas, &modulev1.MsgUpdateParams{Authority: f.admin.String(), Params: params})}
 	for i := range calls {
 		txs = append(txs, f.submit(f.peer.Call("desk", string(rune('a'+i)))))
