@@ -103,7 +103,10 @@ func (a *app) readCommand(
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		return a.withAdmin(network, l, func(client *admin.Admin) error { return run(ctx, client, args) })
+		return a.withAdmin(network, l, func(client *admin.Admin) error {
+			_, err := patiently(ctx, func() (any, error) { return nil, run(ctx, client, args) })
+			return err
+		})
 	})
 	return cmd
 }
