@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry
+Each entry records one design decision or [one bug](#bugs): the problem, what was tried with its numbers, and what failed. An entry
 describes the code and the figures of its day. The [manual](../README.md#manual) describes the present, and the designs that lost are in
 [`experiments/`](../experiments).
 
@@ -23,6 +23,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [skipping](skipping.md): getting past a handler that never returns.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
 - [signatures](signatures.md): checking a header's signatures.
+- [retries](retries.md): how retries share a limited service's runs.
+- [two-times](two-times.md): a ledger that is ahead keeps two times.
+- [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
 
 ## Ledgers
 
@@ -58,6 +61,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [failing-disks](failing-disks.md): disks that fail, hang or vanish.
 - [history](history.md): the index and the archive.
 - [archive-trust](archive-trust.md): whom a node believes about the archive.
+- [opening-a-store](opening-a-store.md): check first, and only then change.
+- [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
 
 ## Relays and links
 
@@ -73,6 +78,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [transport](transport.md): why links to a ledger do not use HTTP/2.
 - [wake-ups](wake-ups.md): what a process pays beside its work.
 - [large-sets](large-sets.md): what grows with the square of the validators.
+- [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.
+- [callers-accounts](callers-accounts.md): what each caller may hold of a node's memory.
 
 ## Gateways
 
@@ -82,6 +89,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [verified-reads](verified-reads.md): reading a ledger that has a liar.
 - [quiet-streams](quiet-streams.md): streams and waits behind a proxy.
 - [interfaces](interfaces.md): what a lone request and a large payload cost.
+- [sender-order](sender-order.md): a Sender's order, when a key has a call already.
+- [offer-window](offer-window.md): pacing a worker that has many pairs.
 
 ## Operating
 
@@ -106,3 +115,152 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [separate-machines](separate-machines.md): where relays stand, and what more hosts buy.
 - [first-release-figures](first-release-figures.md): the first release's figures.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
+- [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.
+
+## Bugs
+
+Each entry says who found one bug, how it showed, its cause, the fix with its cost, and the test. The testers were models.
+
+- [abandoned-retire-is-invisible-to-doctor](bug-abandoned-retire-is-invisible-to-doctor.md): `doctor` missed a member that had begun to retire.
+- [absent-spares-keep-ledger-halted](bug-absent-spares-keep-ledger-halted.md): Three validators of four stayed halted for want of their spares.
+- [adapter-keeps-its-key-in-force](bug-adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
+- [admin-change-on-a-full-disk](bug-admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
+- [admin-command-under-sudo](bug-admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
+- [app-mempool-and-full-block-halt-the-chain](bug-app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
+- [app-without-the-vote-can-be-stopped](bug-app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
+- [approve-revives-a-relay-that-was-shut-out](bug-approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
+- [archive-refuses-true-data](bug-archive-refuses-true-data.md): A false history kept the true data from starting.
+- [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
+- [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
+- [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
+- [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
+- [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
+- [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
+- [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
+- [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
+- [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
+- [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
+- [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
+- [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
+- [cut-off-gateway-calls-a-valid-token-bad](bug-cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
+- [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
+- [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
+- [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
+- [damaged-salt-erases-the-log](bug-damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
+- [damaged-secret-is-deleted](bug-damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
+- [dead-peer-blocks-every-pair-of-a-token](bug-dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [deleted-index-forgets-archive](bug-deleted-index-forgets-archive.md): Deleting the index made a node forget where its archive was.
+- [deleted-indexes-believe-earlier-ledger](bug-deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
+- [deleted-indexes-stall-calls](bug-deleted-indexes-stall-calls.md): Three nodes with no index waited for the dead fourth.
+- [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
+- [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
+- [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
+- [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
+- [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
+- [failed-commit-oversells-stock](bug-failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
+- [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
+- [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
+- [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
+- [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
+- [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release is taken on one node's word.
+- [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes can supply a false state if the set grew unknown to the network file.
+- [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack cannot be stopped.
+- [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
+- [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
+- [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
+- [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
+- [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
+- [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
+- [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
+- [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
+- [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
+- [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
+- [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
+- [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
+- [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
+- [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
+- [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
+- [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
+- [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
+- [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
+- [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
+- [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
+- [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
+- [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
+- [move-passes-over-bad-objects](bug-move-passes-over-bad-objects.md): A move took a truncated object for a copy.
+- [moved-node-strands-its-gateway](bug-moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
+- [new-chain-id-voids-proofs-of-outcomes](bug-new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
+- [new-node-key-and-no-index-lose-history](bug-new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
+- [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
+- [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
+- [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
+- [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
+- [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
+- [one-node-destroys-archived-history](bug-one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
+- [one-validators-vote-time-spoils-proofs](bug-one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
+- [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [paused-gateway-obeys-a-revoked-token](bug-paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
+- [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
+- [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
+- [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
+- [put-back-ledger-ignores-archive](bug-put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
+- [put-back-ledger-outruns-paused-peer](bug-put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
+- [put-back-validator-ignores-running-spare](bug-put-back-validator-ignores-running-spare.md): Validators that were put back signed a second history beside a running spare.
+- [python-caller-dies-on-an-outcome](bug-python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
+- [python-worker-cannot-keep-up](bug-python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
+- [quiet-route-keeps-old-key](bug-quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
+- [raised-accept-lets-stuck-callee-take-reserve](bug-raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
+- [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
+- [record-hides-later-blocks-of-another-ledger](bug-record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
+- [record-inflates-relay-memory](bug-record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
+- [refusals-that-hide-a-saved-call](bug-refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
+- [refused-skip-waives-callback-later](bug-refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [relay-reads-exhaust-source-memory](bug-relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
+- [relay-talks-peer-back-to-retired-key](bug-relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
+- [relays-swamp-ledgers-uplink-for-good](bug-relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
+- [removed-node-gets-new-key-from-spare](bug-removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [repeated-member-add-revives-a-replaced-relay-key](bug-repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
+- [repeated-removals-fail](bug-repeated-removals-fail.md): Repeating a removal failed.
+- [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
+- [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
+- [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
+- [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
+- [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
+- [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
+- [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
+- [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
+- [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
+- [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
+- [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
+- [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
+- [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashes if it starts after its ledger has left rules 2.
+- [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
+- [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
+- [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
+- [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
+- [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
+- [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
+- [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
+- [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
+- [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
+- [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
+- [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
+- [thaw-needs-the-archive](bug-thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
+- [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
+- [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
+- [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
+- [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
+- [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
+- [verify-trusts-retired-keys-at-a-peer](bug-verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [waiting-gateway-exits-when-added](bug-waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
+- [worker-never-recovers-from-backlog](bug-worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
