@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestALimitThatShortensNoWaitEndsR8(t *testing.T) {
@@ -99,4 +101,19 @@ func TestTwoPausesOfTheOwnLedgerAreNoOverloadP5(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALedgerThatFaltersForSecondsRefusesNothingP5(t *testing.T) {
+	const rate = capacity / 5
+	m := newModel(t)
+	m.run(10, rate)
+	m.blockRoom = rate / 5
+	m.run(4, rate)
+	m.blockRoom = capacity
+	m.run(30, rate)
+	var wrong error
+	if len(m.refused) > 0 {
+		wrong = fmt.Errorf("%v were refused, of a load that the ledger could have caught up with at once", m.refused)
+	}
+	openbug.Shows(t, "A ledger that falters for a few seconds can be taken for overloaded", wrong)
 }
