@@ -1,11 +1,13 @@
 package broker_test
 
 import (
+	"errors"
 	"testing"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -46,6 +48,24 @@ func TestR23ASkippedCallbackOrRollbackIsWaived(t *testing.T) {
 		outcomes := f.a.Outcomes()
 		f.equal([]bool{outcomes[0].Waived, outcomes[1].Waived}, []bool{true, false})
 	}
+}
+
+// Sound nodes let go of an order once its handler has returned, and the command then says that nothing was skipped.
+func TestR23AnOrderThatALiarKeptWaivesNothing(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.failing = true
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	f.equal(len(f.a.Outcomes()), 0)
+	f.failing, f.a.Env.Orders = false, signed(orderFor("Callback", 1, ""), "a", "admin")
+	for range 30 {
+		f.a.Step()
+	}
+	var wrong error
+	if f.a.Outcomes()[0].Waived {
+		wrong = errors.New("the callback is waived")
+	}
+	openbug.Shows(t, "A faulty validator can use an order to skip a handler after the command said no", wrong)
 }
 
 func TestR23ASkippedSendRefusesItsKeyAndUsesNoIndex(t *testing.T) {

@@ -15,7 +15,7 @@ func TestTheKnownIssuesInBoldAreThoseThatTestsShow(t *testing.T) {
 	var shown []string
 	must(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
-			shown = append(shown, found(`openbug\.Shows\(t,\s+"(.+?)"`, read(t, path))...)
+			shown = append(shown, found(`openbug\.Shows\([\w.]+,\s+"(.+?)"`, read(t, path))...)
 		}
 		return err
 	}))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -67,20 +69,36 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	}
 }
 
+// firstRead starts a gateway while only these two of four validators run.
+func firstRead(t *testing.T, one, other nodeAt) (*ferryv1.PairsResponse, error) {
+	g := gatewayOf(t, one, other, nil, nil)
+	g.submitter = submit.New(submit.Config{
+		Key: identity.NewKey(), Limits: LimitsFor(1000, 1<<20, time.Second, time.Second),
+	})
+	if err := g.start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return g.Pairs(asAnyService(t, g), &ferryv1.PairsRequest{})
+}
+
 func TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned(t *testing.T) {
 	t.Parallel()
 	for _, pending := range []bool{false, true} {
 		// Two of four validators are left, and one of them may have signed block 7.
-		g := gatewayOf(t, nodeAt{height: 6}, nodeAt{height: 6, pending: pending}, nil, nil)
-		g.submitter = submit.New(submit.Config{
-			Key: identity.NewKey(), Limits: LimitsFor(1000, 1<<20, time.Second, time.Second),
-		})
-		if err := g.start(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		res, err := g.Pairs(asAnyService(t, g), &ferryv1.PairsRequest{})
+		res, err := firstRead(t, nodeAt{height: 6}, nodeAt{height: 6, pending: pending})
 		if pending && connect.CodeOf(err) != connect.CodeUnavailable || !pending && res.GetHeight() != 6 {
 			t.Errorf("block 7 is signed: %t; the read gives %v, %v", pending, res, err)
 		}
 	}
+}
+
+// Block 7 is final. Two of its three signers are down, the third denies it, and the fourth validator is behind.
+func TestALiarHidesNoBlockFromAGatewayThatStarts(t *testing.T) {
+	t.Parallel()
+	liar, behind := nodeAt{height: 6}, nodeAt{height: 6}
+	var wrong error
+	if res, err := firstRead(t, liar, behind); err == nil {
+		wrong = fmt.Errorf("a read is answered from block %d", res.GetHeight())
+	}
+	openbug.Shows(t, "A lying validator can hide the last block from a gateway that starts", wrong)
 }

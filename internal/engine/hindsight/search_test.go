@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
@@ -113,6 +114,18 @@ func TestASlowPeerIsWaitedFor(t *testing.T) {
 		if found.Proof == nil {
 			n.t.Errorf("it went on: %+v", found)
 		}
+	})
+}
+
+// To the node this is a restart beside one dead peer, after which it must go on.
+func TestALedgerThatWasPutBackWaitsForItsOnlyWitness(t *testing.T) {
+	onNode(t, func(n *node) {
+		witness := of("customs", 1, showing("customs", time.Hour, n.block(9, ago(0))))
+		var wrong error
+		if found, took := n.start(witness, of("bank", 1, showing("bank", 0))); found.Proof == nil {
+			wrong = fmt.Errorf("it went on after %v, though customs has seen a later block", took)
+		}
+		openbug.Shows(n.t, "A ledger that was put back cannot tell while all its witnesses are silent", wrong)
 	})
 }
 

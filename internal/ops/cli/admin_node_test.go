@@ -1,12 +1,14 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -56,6 +58,19 @@ func TestAValidatorThatHidesItsKeyLosesItsSeat(t *testing.T) {
 			t.Errorf("the key of node %d is a validator: %t", node, seated)
 		}
 	}
+}
+
+func TestASpareIsRemovedWhileAValidatorIsDown(t *testing.T) {
+	o := soleMember(t, "--engine", "comet")
+	o.Expect(fmt.Sprintf("admin node add port port.node4 %s --consensus %s", spareAddress(o), spareAddress(o)), 0)
+	o.Start("port.node4")
+	awaitNodes(o)
+	o.Stop("port.node3")
+	var wrong error
+	if _, stderr, code := o.Try("admin", "node", "remove", "port", "port.node4", "--wait", "5s"); code != 0 {
+		wrong = errors.New(stderr)
+	}
+	openbug.Shows(t, "A spare cannot be removed while a validator is down", wrong)
 }
 
 func TestNoSlipStopsAReplicatedLedger(t *testing.T) {
