@@ -131,6 +131,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [approve-revives-a-relay-that-was-shut-out](bug-approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [archive-refuses-true-data](bug-archive-refuses-true-data.md): A false history kept the true data from starting.
 - [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
+- [audit-misses-a-full-half](bug-audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
