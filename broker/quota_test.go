@@ -12,26 +12,28 @@ import (
 )
 
 func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
-	// Later rules share the runs as retry_test.go has it.
-	f := newFixtureUnder(t, brokertest.Terms(), broker.RetryRules-1)
-	others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
-	for i := range others {
-		others[i].Peer.Service = "other"
-	}
-	f.stalling = true
-	f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"),
-		f.calls(3, "ok", "ok"), others)...)
-	f.b.Env.Limits = broker.EncodeLimits([]uint64{2}) // app is the first service
+	// Held pairs have every other block's runs, and from RetryRules those of one block in four, such as block 2.
+	for rules, progress := range map[uint32][]uint64{broker.RetryRules - 1: {1, 1, 2}, broker.NewestRules: {0, 1, 2}} {
+		f := newFixtureUnder(t, brokertest.Terms(), rules)
+		others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
+		for i := range others {
+			others[i].Peer.Service = "other"
+		}
+		f.stalling = true
+		f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"),
+			f.calls(3, "ok", "ok"), others)...)
+		f.b.Env.Limits = broker.EncodeLimits([]uint64{2}) // app is the first service
 
-	// The two runs of this block end in holds.
-	f.equal(f.b.Receive(f.a).Stats.Decided, 50)
-	for _, want := range []uint64{1, 1, 2} {
-		f.b.Step()
-		f.equal([]uint64{f.pair(f.b, 2).Inbound, f.pair(f.b, 3).Inbound}, []uint64{want, want})
+		// The two runs of this block end in holds.
+		f.equal(f.b.Receive(f.a).Stats.Decided, 50)
+		for _, want := range progress {
+			f.b.Step()
+			f.equal([]uint64{f.pair(f.b, 2).Inbound, f.pair(f.b, 3).Inbound}, []uint64{want, want})
+		}
+		f.stalling = false
+		f.equal(f.b.Step().Stats.Decided, 2)
+		f.equal(f.b.Step().Due, false)
 	}
-	f.stalling = false
-	f.equal(f.b.Step().Stats.Decided, 2)
-	f.equal(f.b.Step().Due, false)
 }
 
 func TestR9AnyLimitsAreSafeToDecide(t *testing.T) {

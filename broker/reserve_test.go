@@ -71,16 +71,19 @@ func TestR8StuckCalleesLeaveAHealthyOneItsShare(t *testing.T) {
 	}
 }
 
-func TestR8ASilentPeerGetsItsWholeWindow(t *testing.T) {
-	f := narrowRouteUnder(t, 3)
-	fill := func() int {
-		return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
+func TestR8ASilentPeerGetsItsWholeWindowOnlyBeforeRules4(t *testing.T) {
+	// From rules 4 an app's call is saved if a sixteenth of the window is free below the reserve.
+	for rules, want := range map[uint32][]int{3: {1024 * 7 / 8, 1024 / 8}, broker.NewestRules: {1024*13/16 + 1, 0}} {
+		f := narrowRouteUnder(t, rules)
+		fill := func() int {
+			return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
+		}
+		f.equal(fill(), want[0])
+		for range 31 {
+			f.a.Step()
+		}
+		f.equal(fill(), want[1])
 	}
-	f.equal(fill(), 1024*7/8)
-	for range 31 {
-		f.a.Step()
-	}
-	f.equal(fill(), 1024/8)
 }
 
 // deadWorker gives b a service that never answers.

@@ -13,9 +13,12 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	keyringv1 "tidewater.example/ferry/api/ferry/keyring/v1"
+	"tidewater.example/ferry/api/ferry/keyring/v1/keyringv1connect"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/route"
@@ -149,6 +152,26 @@ func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing
 	}
 	if next := ring.Propose(); holds(ring, public) || next.IsZero() || !holds(ring, next) {
 		t.Errorf("it holds the refused key (%t), and proposes %v", holds(ring, public), next)
+	}
+}
+
+// A request may name no list of nodes, as earlier releases' do. The caller's key alone then guards the secret.
+func TestR19OnlyASiblingGetsTheSecretWithoutNamingTheNodes(t *testing.T) {
+	sibling := identity.NewKey()
+	node, public := holder(t, identity.NewKey(), sibling)
+	ask := func(key ed25519.PrivateKey) ([]byte, error) {
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key})
+		must(t, err)
+		defer link.Close()
+		response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(t.Context(),
+			&keyringv1.SecretRequest{PublicKey: public[:]})
+		return response.GetSecret(), err
+	}
+	if secret, err := ask(sibling); len(secret) == 0 {
+		t.Errorf("a sibling got %v", err)
+	}
+	if secret, err := ask(identity.NewKey()); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("a stranger got %d bytes, and %v", len(secret), err)
 	}
 }
 

@@ -189,16 +189,24 @@ func TestANodeDeletesNothingThatTheArchiveHasLost(t *testing.T) {
 	}
 }
 
-func TestAnArchiveMovesWhileItGrows(t *testing.T) {
+// withAndWithoutIndex runs a test whose node keeps its index over a restart, and one whose node loses it.
+func withAndWithoutIndex(t *testing.T, test func(t *testing.T, index string)) {
+	t.Run("index kept", func(t *testing.T) { test(t, t.TempDir()) })
+	t.Run("index lost", func(t *testing.T) { test(t, "") })
+}
+
+func TestAnArchiveMovesWhileItGrows(t *testing.T) { withAndWithoutIndex(t, moveWhileGrowing) }
+
+func moveWhileGrowing(t *testing.T, index string) {
 	blocks, _ := drawChain(chainBlocks)
 	old, next, d, pins := filepath.Join(t.TempDir(), "old"), t.TempDir(), &disk{blocks: blocks}, t.TempDir()
 	must(t, os.Mkdir(old, 0o700))
-	n := start(t, Config{PinDir: pins, Archive: openArchive(t, old)}, d)
+	n := start(t, Config{IndexDir: index, PinDir: pins, Archive: openArchive(t, old)}, d)
 	awaitForgotten(t, n, d)
 	n.stop()
 
 	must(t, os.Rename(old, old+".down"))
-	n = start(t, Config{PinDir: pins, Archive: openArchive(t, next)}, d)
+	n = start(t, Config{IndexDir: index, PinDir: pins, Archive: openArchive(t, next)}, d)
 	if _, err := n.Block(t.Context(), 1); !errors.Is(err, ErrOutOfReach) {
 		t.Errorf("a block that is yet to move gave %v", err)
 	}
@@ -209,15 +217,17 @@ func TestAnArchiveMovesWhileItGrows(t *testing.T) {
 	checkReads(t, start(t, Config{Archive: openArchive(t, next)}, d), blocks)
 }
 
-func TestAfterArchiving(t *testing.T) {
+func TestAfterArchiving(t *testing.T) { withAndWithoutIndex(t, restartAfterArchiving) }
+
+func restartAfterArchiving(t *testing.T, index string) {
 	blocks, _ := drawChain(chainBlocks)
-	dir, d, config := t.TempDir(), &disk{blocks: blocks}, Config{PinDir: t.TempDir()}
+	dir, d, config := t.TempDir(), &disk{blocks: blocks}, Config{IndexDir: index, PinDir: t.TempDir()}
 	config.Archive, config.Needed = openArchive(t, dir), func() ([]uint64, error) { return []uint64{3}, nil }
 	n := start(t, config, d)
 	awaitForgotten(t, n, d)
 	n.stop()
 
-	if _, err := Open(Config{PinDir: config.PinDir}, d, slog.Default(), nil); err == nil {
+	if _, err := Open(Config{IndexDir: index, PinDir: config.PinDir}, d, slog.Default(), nil); err == nil {
 		t.Error("a node started without the archive that has its blocks")
 	}
 	config.Archive = openArchive(t, dir)
