@@ -255,6 +255,7 @@ func (b *Block) End() Output {
 			b.saveTurns(&r.ready)
 			b.saveTurns(&r.held)
 			b.saveQueue(&r.unsealed)
+			b.saveQueue(&r.waitlist.pairs)
 			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 		}
 	}

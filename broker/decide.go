@@ -95,6 +95,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	var result []byte
 	oversized := false
 	h := b.open(service.Name, true)
+	h.callBytes = uint64(len(call.Body))
 	failed := h.run(func() (err error) {
 		result, err = service.handlers.Execute(h, contract.Call{
 			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),

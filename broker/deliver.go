@@ -117,7 +117,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 // vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
 	b.intake = intake{
-		number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.outbound.calls, ackedCalls: r.ackedCalls,
+		number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.unanswered(), ackedCalls: r.ackedCalls,
 		acked: max(r.acked.Segment, ack.Segment),
 	}
 	b.releases = emptied(b.releases)
@@ -217,7 +217,7 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 		problem = fmt.Sprintf("follows index %d", t.received)
 	case message.kind == route.Receipt:
 		t.received++
-		if t.received > p.outbound {
+		if t.received > p.outbound-p.waitlisted() {
 			problem = "has a receipt, but was never sent"
 			break
 		}

@@ -36,6 +36,8 @@ type handlerContext struct {
 	// stepping is the pair whose head the queued work is for, and settling the name of its handler at a source.
 	stepping *pair
 	settling string
+	// callBytes is the size of the call that an Execute is for.
+	callBytes uint64
 
 	writes []write
 	// latest finds the last write to a key, once there are over fewWrites.

@@ -11,28 +11,30 @@ import (
 
 // A key's first byte says what its record is. These are part of the stored format.
 const (
-	tagApp      = 'a' // service, key: a contract's own state
-	tagBody     = 'b' // peer, segment: its messages, until acked
-	tagCall     = 'c' // pair, index: the source's records of a run of open calls
-	tagDebt     = 'd' // peer: the time that its last segments still cost at the intake rate
-	tagEvidence = 'e' // peer, height: the delivery that froze the peer
-	tagPardon   = 'f' // peer: what its last thaw forgave
-	tagHeld     = 'h' // peer, position: a pair whose head cannot move
-	tagInbox    = 'i' // pair, index: a call or receipt that waits its turn
-	tagPlainKey = 'k' // service, key: the place of its call, or that it is barred; written by rules version 1
-	tagLink     = 'l' // peer, segment: one link in keptLinks, for good
-	tagRemark   = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
-	tagSession  = 'n' // session: its last sequence and when that ran
-	tagOutbox   = 'o' // pair, position: a message that waits to be sealed
-	tagPair     = 'p' // pair: its counters
-	tagReady    = 'q' // peer, position: a pair with work
-	tagRoute    = 'r' // peer: both routes' counters
-	tagSegment  = 's' // peer, segment: its place in the chain and its tally, until acked
-	tagRoot     = 't' // peer: its trust root in use
-	tagUsage    = 'u' // peer, end, service: its share of the route's window
-	tagWorker   = 'v' // service: whose votes count, if it is a worker's
-	tagUnsealed = 'w' // peer, position: a pair with an outbox
-	tagPeerKey  = 'x' // peer: the last encryption key that it announced
+	tagApp         = 'a' // service, key: a contract's own state
+	tagBody        = 'b' // peer, segment: its messages, until acked
+	tagCall        = 'c' // pair, index: the source's records of a run of open calls
+	tagDebt        = 'd' // peer: the time that its last segments still cost at the intake rate
+	tagEvidence    = 'e' // peer, height: the delivery that froze the peer
+	tagPardon      = 'f' // peer: what its last thaw forgave
+	tagWaitingPair = 'g' // peer, position: a pair with waitlisted calls
+	tagHeld        = 'h' // peer, position: a pair whose head cannot move
+	tagInbox       = 'i' // pair, index: a call or receipt that waits its turn
+	tagWaitlisted  = 'j' // pair, index: a call that waits for a place in its windows
+	tagPlainKey    = 'k' // service, key: the place of its call, or that it is barred; written by rules version 1
+	tagLink        = 'l' // peer, segment: one link in keptLinks, for good
+	tagRemark      = 'm' // pair, index: a cancel, vote or waiver that waits for its call's turn
+	tagSession     = 'n' // session: its last sequence and when that ran
+	tagOutbox      = 'o' // pair, position: a message that waits to be sealed
+	tagPair        = 'p' // pair: its counters
+	tagReady       = 'q' // peer, position: a pair with work
+	tagRoute       = 'r' // peer: both routes' counters
+	tagSegment     = 's' // peer, segment: its place in the chain and its tally, until acked
+	tagRoot        = 't' // peer: its trust root in use
+	tagUsage       = 'u' // peer, end, service: its share of the route's window
+	tagWorker      = 'v' // service: whose votes count, if it is a worker's
+	tagUnsealed    = 'w' // peer, position: a pair with an outbox
+	tagPeerKey     = 'x' // peer: the last encryption key that it announced
 
 	// date, hash of service and key: its call, or that it is barred, until it is forgotten
 	tagDatedKey   = 'D'

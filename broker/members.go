@@ -40,7 +40,7 @@ func (s *service) admits(p *pair) bool {
 // peer's record shows that: a suspension can end.
 func (v *View) Drained(peer string) bool {
 	r, record := v.routesWith(peer), v.settings.Member(peer)
-	return r == nil || record != nil && record.Standing != member.Active && r.outbound.calls == 0
+	return r == nil || record != nil && record.Standing != member.Active && r.unanswered() == 0
 }
 
 // maxPairsRead bounds the work of one answer from OpenPairs.

@@ -26,6 +26,7 @@ func (b *Block) retriesLead() bool {
 // workQueued does all the queued work that fits. The held pairs of a limited service get what its others leave,
 // unless they lead.
 func (b *Block) workQueued() {
+	b.placeWaitlisted()
 	b.retryHeld()
 	if b.retries.lead {
 		b.retryLimited()

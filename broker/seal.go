@@ -20,7 +20,7 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 	terms := &r.peer.Send
 	debt := b.debtOf(r)
 	b.admitToRoute(r, b.env.Interval-debt)
-	if inDebt := b.carryDebt(r, debt); inDebt || r.unsealed.len() > 0 {
+	if inDebt := b.carryDebt(r, debt); inDebt || r.unsealed.len() > 0 || r.waitlist.calls > 0 {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	if b.rotation != nil {

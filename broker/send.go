@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"time"
 
 	"tidewater.example/ferry/contract"
@@ -21,6 +22,9 @@ type send struct {
 	id      keyID
 	digest  route.Hash
 	parent  []byte
+	// A waitlisted call has no slots.
+	waitlisted bool
+	gain       gain
 }
 
 // target is what an operation is about: its key, and a Send's pair, which may not have been read yet.
@@ -138,7 +142,12 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
 		}
 	}
-	if full := b.fullWindow(p, size, h.queued); full != "" {
+	full := b.fullWindow(p, size, h.claimant())
+	if full == "" && p.waitlisted() > 0 {
+		full = fmt.Sprintf("the pair to %s has %d calls that wait for a place", routes.peer.Name, p.waitlisted())
+	}
+	waitlisted := full != ""
+	if waitlisted && !h.mayWaitlist(routes, size) {
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
 	}
 	if b.env.Proposal.DiskLow && !h.queued {
@@ -146,8 +155,10 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
 	}
 	p.outbound++
-	for _, window := range b.windows(p) {
-		window.calls, window.bytes = window.calls+1, window.bytes+size
+	if w := &routes.waitlist; waitlisted {
+		w.calls, w.bytes = w.calls+1, w.bytes+size
+	} else {
+		b.takePlace(p, size)
 	}
 	timeout := op.Timeout
 	if timeout == 0 {
@@ -155,7 +166,8 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	deadlineMs := b.clockMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent()})
+	_, shown := h.sentWith(routes, size)
+	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent(), waitlisted, shown})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
@@ -175,6 +187,10 @@ func (h *handlerContext) parent() []byte {
 
 func (b *Block) unreserve(s *send) {
 	s.pair.outbound--
+	if w := &s.pair.routes.waitlist; s.waitlisted {
+		w.calls, w.bytes = w.calls-1, w.bytes-uint64(len(s.message.Body))
+		return
+	}
 	for _, window := range b.windows(s.pair) {
 		window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))
 	}
@@ -191,7 +207,12 @@ func (b *Block) save(s *send) {
 	b.addCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record)
 	b.noteKey(&s.id)
-	b.emit(&outgoing{pair: p, message: s.message})
+	if s.waitlisted {
+		b.addToWaitlist(s)
+	} else {
+		b.emit(&outgoing{pair: p, message: s.message})
+	}
+	p.routes.waitlist.gain = p.routes.waitlist.gain.max(s.gain)
 	if b.handler.queued {
 		b.produced += len(s.message.Body)
 	}
@@ -240,6 +261,14 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 	}
 	record.cancelSent = true
 	b.replaceCall(p, known.index, &record)
-	b.emit(&outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: known.index}})
+	if known.index <= p.outbound-p.waitlisted() {
+		b.emitCancel(p, known.index)
+	} else {
+		b.touch(p) // It follows its call, once that has a place.
+	}
 	return event.Result{Code: event.Done}
+}
+
+func (b *Block) emitCancel(p *pair, index uint64) {
+	b.emit(&outgoing{pair: p, message: route.Message{Kind: route.Cancel, Pair: p.name, Index: index}})
 }

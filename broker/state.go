@@ -47,6 +47,7 @@ type peerRoutes struct {
 	// paidUntilUs is the time that the messages taken so far have used up, at the intake rate.
 	paidUntilUs int64
 	lag         lag
+	waitlist    waitlist
 
 	// The rest lasts for one block.
 	dirty   bool
@@ -59,8 +60,15 @@ func (r *peerRoutes) append(out []byte) []byte {
 	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
-	return r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
+	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
+	if r.waitlist.gain == (gain{}) {
+		return out
+	}
+	return r.waitlist.append(out)
 }
+
+// unanswered counts the saved calls whose receipts have not arrived.
+func (r *peerRoutes) unanswered() uint64 { return r.outbound.calls + r.waitlist.calls }
 
 func (r *peerRoutes) read(in *codec.Reader) {
 	r.head, r.acked, r.cursor = route.ReadCursor(in), route.ReadCursor(in), route.ReadCursor(in)
@@ -77,6 +85,9 @@ func (r *peerRoutes) read(in *codec.Reader) {
 		r.paidUntilUs = in.Int()
 		r.lag.read(in)
 	}
+	if in.Len() > 0 {
+		r.waitlist.read(in)
+	}
 }
 
 // routesWith returns nil if the peer is not registered.
@@ -92,7 +103,7 @@ func (s *state) routesWith(peer string) *peerRoutes {
 	*r = peerRoutes{
 		id: id, peer: registered,
 		ready: turns{queue: queue{tag: tagReady, owner: id}}, held: turns{queue: queue{tag: tagHeld, owner: id}},
-		unsealed: queue{tag: tagUnsealed, owner: id},
+		unsealed: queue{tag: tagUnsealed, owner: id}, waitlist: waitlist{pairs: queue{tag: tagWaitingPair, owner: id}},
 	}
 	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {
 		in := codec.NewReader(stored)
@@ -116,7 +127,7 @@ func (s *state) receiver(r *peerRoutes) route.Receiver {
 
 // agenda is the work that waits for the end of a block. Its size does not depend on idle pairs or routes (R9).
 type agenda struct {
-	// These are the routes whose ready, held and unsealed queues are not empty, in turn order.
+	// These are the routes with pairs that are ready, held, or have messages to seal, in turn order.
 	ready, holding, sealing []*peerRoutes
 	// backlog counts the messages in all inboxes, and blocked those of them behind a head that is held.
 	backlog, blocked uint64

@@ -127,8 +127,8 @@ func (u *usage) window(source bool, maxCalls, maxBytes uint64) *ferryv1.Window {
 func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	status := &ferryv1.PairStatus{
 		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
-		Unsealed: p.outbox.len(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs, HoldDetail: p.holdDetail,
-		Round: p.round,
+		Unsealed: p.outbox.len() + p.waitlisted(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs,
+		HoldDetail: p.holdDetail, Round: p.round,
 	}
 	terms := &p.routes.peer.Send
 	if p.source {
@@ -224,7 +224,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			HeadLink: r.head.Link[:], CursorLink: r.cursor.Link[:],
 			Outbound: r.outbound.window(true, peer.Send.RouteCalls, peer.Send.RouteBytes),
 			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
-			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages,
+			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages + r.waitlist.calls,
 			Undecided: r.undecided, Answered: r.outbound.outcomes,
 			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
 		}

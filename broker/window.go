@@ -72,40 +72,61 @@ func (s *state) windows(p *pair) [4]*usage {
 // windows with calls whose handlers each need a place in the other.
 const handlerParts = 16
 
+// A claimant is who wants a place for a call. Each may fill more of a window than the one before.
+type claimant int
+
+const (
+	anApp claimant = iota
+	aHandler
+	// pressedHandler is that of a pair which is nearly full itself.
+	pressedHandler
+)
+
+func (h *handlerContext) claimant() claimant {
+	switch {
+	case !h.queued:
+		return anApp
+	case h.stepping.nearlyFull(usage{}):
+		return pressedHandler
+	}
+	return aHandler
+}
+
 // demand is what a window would hold with a new call of some size, as that call must count it.
-func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, fromHandler bool) usage {
+func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, who claimant) usage {
 	needs := usage{calls: 1, bytes: size}
 	// Many pairs' handlers may send on one pair, and must not fill it for the handler that its own calls wait for.
-	mayFill := fromHandler && (window != &p.usage || b.handler.stepping.nearlyFull())
+	mayFill := who == pressedHandler || who == aHandler && window != &p.usage
 	if b.settings.versions.Rules >= roomRules && !mayFill {
 		needs = usage{calls: limit.calls/handlerParts + 1, bytes: max(size, limit.bytes/handlerParts)}
 	}
 	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
-	if !fromHandler {
+	if who == anApp {
 		needs.calls, needs.bytes = needs.calls+window.outcomes, needs.bytes+window.resultBytes
 	}
 	return usage{calls: window.calls + needs.calls, bytes: window.bytes + needs.bytes}
 }
 
-// nearlyFull reports whether the pair is an incoming one, on which its source may be waiting for room.
-func (p *pair) nearlyFull() bool {
+// nearlyFull reports whether the pair is an incoming one, on which its source may be waiting for room to
+// send so much more than one call.
+func (p *pair) nearlyFull(more usage) bool {
 	if p.source {
 		return false
 	}
 	terms, use := &p.routes.peer.Accept, p.window()
-	return use.calls >= terms.PairCalls-2*terms.PairCalls/handlerParts ||
-		use.bytes+terms.PayloadBytes > terms.PairBytes-terms.PairBytes/handlerParts
+	return use.calls+more.calls >= terms.PairCalls-2*terms.PairCalls/handlerParts ||
+		use.bytes+more.bytes+terms.PayloadBytes > terms.PairBytes-terms.PairBytes/handlerParts
 }
 
 // fullWindow names a window with no room for a call of this size, or returns "".
-func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
+func (b *Block) fullWindow(p *pair, size uint64, who claimant) string {
 	terms := &p.routes.peer.Send
 	maxCalls := [4]uint64{terms.PairCalls, terms.RouteCalls / 2, terms.RouteCalls / 2, terms.RouteCalls}
 	maxBytes := [4]uint64{terms.PairBytes, terms.RouteBytes / 2, terms.RouteBytes / 2, terms.RouteBytes}
 	names := [4]string{"the pair", "the caller's half of the route", "the callee's half of the route", "the route"}
 	for i, window := range b.windows(p) {
 		limit := usage{calls: maxCalls[i], bytes: maxBytes[i]}
-		use := b.demand(p, window, size, limit, fromHandler)
+		use := b.demand(p, window, size, limit, who)
 		if use.calls > maxCalls[i] {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i],
 				p.routes.peer.Name, maxCalls[i])
@@ -118,17 +139,23 @@ func (b *Block) fullWindow(p *pair, size uint64, fromHandler bool) string {
 		if window == &p.caller.usage || window == &p.routes.outbound {
 			why = b.barredFromReserve(p, size, use, limit)
 		}
-		if why == "" && !fromHandler {
+		if why == "" && who == anApp {
 			why = b.barredByOutcomes(p, window, use, limit)
 		}
 		if why != "" {
 			return fmt.Sprintf("%s to %s %s", names[i], p.routes.peer.Name, why)
 		}
 	}
-	if fromHandler {
+	if who != anApp {
 		return ""
 	}
 	return b.lagging(p)
+}
+
+func (b *Block) takePlace(p *pair, size uint64) {
+	for _, window := range b.windows(p) {
+		window.calls, window.bytes = window.calls+1, window.bytes+size
+	}
 }
 
 func (b *Block) saveShare(s *share) {

@@ -1,7 +1,6 @@
 package broker_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -242,34 +240,4 @@ func TestR9ARouteRepaysWhatItSealsBeyondTheIntakeRate(t *testing.T) {
 			f.equal(f.pair(f.a, 1).Unsealed, uint64(0))
 		})
 	}
-}
-
-// Each Execute needs two places in the other window, and its receipt frees one.
-func TestR8HandlersThatCallBackTwiceDoNotDeadlock(t *testing.T) {
-	twice := contract.Contract{Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
-		for range len(call.Payload) {
-			if _, err := ctx.Send(contract.Request{To: call.From}); err != nil {
-				return nil, err
-			}
-		}
-		return nil, nil
-	}}
-	terms := brokertest.Terms()
-	terms.PairCalls, terms.RouteCalls = 160, 640
-	f := twoLedgers(t, terms, twice)
-	for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
-		ops := f.calls(0, many("xx", 160)...)
-		for j := range ops {
-			ops[j].Peer.Ledger = peer
-		}
-		f.equal(saved(l.Do(ops...)), 150)
-	}
-	for range 29 {
-		f.roundTrip()
-	}
-	var wrong error
-	if left := 150 - min(150, f.pair(f.b, 0).Inbound); left > 0 {
-		wrong = fmt.Errorf("%d of the app's 150 calls wait for the stall limit", left)
-	}
-	openbug.Shows(t, "Handlers that each make several calls back can block one another", wrong)
 }

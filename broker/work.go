@@ -52,6 +52,7 @@ func (b *Block) workReady() {
 // Work does some of the queued work that End would, until it has taken so many steps in all or the block's
 // handlers have produced so many bytes. Validators that run one block must call it at the same places.
 func (b *Block) Work(steps, bytes int) {
+	b.placeWaitlisted()
 	whole, before := b.env, b.stats.Steps
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
 	b.workReady()

@@ -11,5 +11,26 @@ Adding the sixteenth to the call's size was tried first. With few large calls to
 
 Apps lose that sixteenth. `TestR8HandlersThatCallBackDoNotDeadlock` fails without the fix.
 
-**Still open:** an `Execute` that makes two calls back takes more places than it frees, so any room runs out. Only calls that are saved beyond the window could prevent that, without bound, and
-R8 rules those out. `TestR8HandlersThatCallBackTwiceDoNotDeadlock` shows it.
+## Several calls back, or a larger one
+
+An `Execute` that makes two calls back takes more places than it frees, so any room runs out. So does one whose single call is larger than the one it got.
+With both windows full of such calls, one of them must send before any can be answered. So either a call is saved beyond the window, or one is rolled back.
+
+Under rules 4 it is saved, on the route's waitlist (`broker/waitlist.go`). It has its index, but holds no place and is not sealed until it fits. So the peer sees nothing
+new, and may run any release. Apps' calls still get an index only with a place.
+
+| Tried on paper | Why not |
+|---|---|
+| Keep more room for handlers | It would have to be 64 parts in 65. |
+| Hold the receipt back until its call's children have places | That is the same wait again. |
+| Waitlist only the second and later calls of a run | The first finds the window full. |
+| Waitlist one inbox's worth, and then wait until that is placed | A second generation blocks, even with one call each. |
+| A fixed bound of 64 windows | A stuck callee looks the same from here, and would always cost that much before its caller's app felt backpressure. |
+
+So the bound is the route's window times the greatest gain that a run has shown on it, and routes whose handlers send no more than they get have no list.
+
+**Cost:** behind a stuck callee such a handler saves that many more calls before it waits, and the ledger makes blocks for as long as they are listed.
+
+**What no rule can give:** calls that multiply for generations outgrow any bound, as pairs are first in, first out. Past the list's bound they wait and stall as before.
+
+`TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock` fails without the change.

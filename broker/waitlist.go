@@ -1,0 +1,131 @@
+package broker
+
+import (
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// An Execute that sends more than it was sent takes more room than its receipt frees. Where such handlers call one
+// another, each ends up waiting for a window that only another can empty, however much room they began with. So while
+// its own caller may be waiting for room, such a handler's call is saved without a place, and sealed once it has one.
+// The peer never gets more than its terms allow (R8).
+// See journal/bug-calls-that-call-back-deadlock-after-outage.md.
+
+// waitlist is a route's saved calls that have no place in their windows yet.
+type waitlist struct {
+	// pairs have such calls, and take turns.
+	pairs        queue
+	calls, bytes uint64
+	// gain is the greatest that a run has shown on this route. The list holds that many times the route's window.
+	gain gain
+
+	// tried counts the turns of this block, and placedBytes what they sealed.
+	tried, placedBytes uint64
+}
+
+// gain is how many times the calls, and the bytes, of its own call a run of Execute sends to one peer. It is zero for
+// a run that takes no more room than it frees.
+type gain struct{ calls, bytes uint64 }
+
+func (g gain) max(other gain) gain { return gain{max(g.calls, other.calls), max(g.bytes, other.bytes)} }
+
+func (w *waitlist) append(out []byte) []byte {
+	return codec.AppendUints(w.pairs.append(out), w.calls, w.bytes, w.gain.calls, w.gain.bytes)
+}
+
+func (w *waitlist) read(r *codec.Reader) {
+	w.pairs.read(r)
+	w.calls, w.bytes, w.gain = r.Uint(), r.Uint(), gain{r.Uint(), r.Uint()}
+}
+
+// waitlisted counts a source's calls that have no place. They are its last ones.
+func (p *pair) waitlisted() uint64 {
+	if !p.source {
+		return 0
+	}
+	return p.outbound - p.received - p.usage.calls
+}
+
+// sentWith is what the run will have sent to a peer with one more call, and the gain that this shows.
+func (h *handlerContext) sentWith(r *peerRoutes, size uint64) (sent usage, shown gain) {
+	if !h.queued || h.stepping.source || h.block.settings.versions.Rules < roomRules {
+		return sent, shown
+	}
+	sent = usage{calls: 1, bytes: size}
+	for i := range h.sends {
+		if s := &h.sends[i]; s.pair.routes == r {
+			sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(s.message.Body))
+		}
+	}
+	if sent.calls > 1 || sent.bytes > h.callBytes {
+		shown = gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
+	}
+	return sent, shown
+}
+
+// mayWaitlist reports whether the run may save a call for which there is no room.
+func (h *handlerContext) mayWaitlist(r *peerRoutes, size uint64) bool {
+	sent, shown := h.sentWith(r, size)
+	w, terms, most := &r.waitlist, &r.peer.Send, r.waitlist.gain.max(shown)
+	// A silent peer is not waiting for this ledger.
+	return sent.calls > 0 && w.calls < most.calls*terms.RouteCalls && w.bytes+size <= most.bytes*terms.RouteBytes &&
+		h.stepping.mayHoldUpSource(sent) && !h.block.env.Proposal.DiskLow && !h.block.silent(r)
+}
+
+// mayHoldUpSource reports whether a handler at an incoming pair's source could lack room to send so much.
+func (p *pair) mayHoldUpSource(more usage) bool {
+	terms, all := &p.routes.peer.Accept, &p.routes.inbound
+	// A service is barred from the reserve of its half of the route.
+	barredAt := func(limit uint64) uint64 { return limit/2 - limit/reserveParts }
+	return p.nearlyFull(more) || all.calls+more.calls >= barredAt(terms.RouteCalls) ||
+		all.bytes+more.bytes+terms.PayloadBytes >= barredAt(terms.RouteBytes)
+}
+
+// addToWaitlist keeps the message of a call that is being saved.
+func (b *Block) addToWaitlist(s *send) {
+	p := s.pair
+	if s.message.Index == p.received+p.usage.calls+1 {
+		p.routes.waitlist.pairs.push(p.id)
+	}
+	b.set(b.keys.numbered(tagWaitlisted, p.id, s.message.Index), s.message.AppendTo(b.value[:0]))
+	b.touch(p)
+}
+
+// placeWaitlisted gives them the room that receipts have freed, before any handler can take it.
+func (b *Block) placeWaitlisted() {
+	for _, r := range b.agenda.sealing {
+		w := &r.waitlist
+		maxTurns, maxBytes := b.intakeOf(r, b.env.Interval)
+		for refused := uint64(0); refused < w.pairs.len() && w.tried < maxTurns && w.placedBytes < maxBytes; w.tried++ {
+			p := b.pairByID(b.pop(&w.pairs))
+			if refused++; b.placeNext(p) {
+				refused = 0
+			}
+			if p.waitlisted() > 0 {
+				w.pairs.push(p.id)
+			}
+			r.dirty = true
+		}
+	}
+}
+
+// placeNext seals the pair's first waitlisted call, if it fits now.
+func (b *Block) placeNext(p *pair) bool {
+	w, index := &p.routes.waitlist, p.received+p.usage.calls+1
+	call := decodeCall(b.storedCall(p, index))
+	if b.fullWindow(p, call.size, pressedHandler) != "" {
+		return false
+	}
+	key := b.keys.numbered(tagWaitlisted, p.id, index)
+	stored := codec.NewReader(b.store.Get(key))
+	b.store.Delete(key)
+	message := route.ReadMessage(&stored)
+	mustDecode("waitlist", stored.Done())
+	w.calls, w.bytes, w.placedBytes = w.calls-1, w.bytes-call.size, w.placedBytes+call.size
+	b.takePlace(p, call.size)
+	b.emit(&outgoing{pair: p, message: message})
+	if call.cancelSent {
+		b.emitCancel(p, index)
+	}
+	return true
+}
