@@ -20,9 +20,10 @@ import (
 func (k *Keeper) WrapAnteHandler(inner sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		ctx, err := inner(ctx, tx, simulate)
-		// The SDK's proposer may leave out a transaction that a later one needs. The block then turns the later one
-		// down, whereas a vote against the block would be repeated in every round.
-		if ctx.ExecMode() == sdk.ExecModeProcessProposal {
+		// The SDK's proposer may leave out a transaction that another needs, or put it later. The block then turns
+		// the other down, and it is offered again. A vote against the block would be repeated in every round, and a
+		// proposer that refused it would leave it in CometBFT's mempool alone, where it keeps its copies out.
+		if mode := ctx.ExecMode(); mode == sdk.ExecModePrepareProposal || mode == sdk.ExecModeProcessProposal {
 			return ctx, err
 		}
 		for _, msg := range tx.GetMsgs() {

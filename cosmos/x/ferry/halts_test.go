@@ -156,3 +156,46 @@ func TestAnOversizedDeliveryIsNotAdmitted(t *testing.T) {
 		t.Errorf("the verdicts are %v", got)
 	}
 }
+
+// The app's mempool takes senders in any order, so one adapter's transaction may come before another's that it needs.
+func TestATransactionThatTheAppsMempoolPutsTooEarlyCanBeOfferedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.restart(f.world.Contracts, f.execute,
+		baseapp.SetMempool(mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))))
+	f.block()
+	session := ledgertest.NewSession(f.world.Gateway)
+	var raw []byte
+	var waiting [][]byte
+	for i, key := range []string{"a", "b"} {
+		op := ledgertest.Send("peer", "echo", key, nil)
+		batch := txn.Batch{Session: session, Sequence: uint64(i + 1), Ops: []txn.Op{op}}
+		raw = batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
+		// One sender's go by their timeouts.
+		f.nonce = time.Duration(1-i) * time.Minute
+		waiting = append(waiting, f.submit(raw))
+		checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: waiting[i]})
+		if must(t, err); checked.Code != 0 {
+			t.Fatal(checked.Log)
+		}
+	}
+	proposed, err := f.PrepareProposal(&abci.RequestPrepareProposal{
+		Height: f.LastBlockHeight() + 1, Time: time.Now(), MaxTxBytes: 1 << 20,
+	})
+	must(t, err)
+	f.block(proposed.Txs...)
+	// CometBFT keeps what was in no block, if it is still valid.
+	for _, tx := range waiting {
+		if !slices.ContainsFunc(proposed.Txs, func(ran []byte) bool { return slices.Equal(ran, tx) }) {
+			_, err := f.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
+			must(t, err)
+		}
+	}
+	again := f.submit(raw)
+	checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: again})
+	if must(t, err); checked.Code != 0 {
+		t.Fatalf("the second batch is refused: %s", checked.Log)
+	}
+	if f.block(again); !slices.Equal(f.answers(), []event.Code{event.Saved}) {
+		t.Errorf("its block answers %v", f.answers())
+	}
+}
