@@ -66,6 +66,7 @@ type Chain struct {
 	// chainHeights has, for recent blocks of the ledger, the last of the chain's heights that has their state.
 	chainHeights map[uint64]int64
 	account      *link.Account
+	lifetimes    *lifetimes
 
 	// accepted has the chain's height at which the node's mempool took each transaction. Only Submit uses it.
 	accepted map[*broker.Tx]int64
@@ -101,6 +102,7 @@ func Open(ctx context.Context, config chain.Config) (*Chain, error) {
 		node: node, network: config.Network, ledger: config.Ledger, interval: config.Interval,
 		key: config.Key, gasPrice: gasPrice, logger: config.Logger, anchors: anchors, lostAt: time.Now(),
 		chainHeights: map[uint64]int64{}, accepted: map[*broker.Tx]int64{}, moved: make(chan struct{}, 1),
+		lifetimes: newLifetimes(config.Interval),
 	}
 	ctx, c.stop = context.WithCancel(ctx)
 	c.keeping.Go(func() { c.keepAnchors(ctx) })

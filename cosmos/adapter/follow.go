@@ -45,7 +45,7 @@ func (c *Chain) Await(ctx context.Context, seen chain.Progress) (chain.Progress,
 func (c *Chain) forget() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.account, c.provable, c.lostAt = nil, 0, time.Now()
+	c.account, c.lifetimes, c.provable, c.lostAt = nil, newLifetimes(c.interval), 0, time.Now()
 	clear(c.chainHeights)
 	c.anchors.Purge()
 	c.node.Redial()

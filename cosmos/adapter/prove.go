@@ -139,6 +139,5 @@ func (c *Chain) keepAnchor(ctx context.Context, handover *modulev1.Handover, pro
 		return err
 	}
 	msg := &modulev1.MsgKeepAnchor{Sender: account.Address, Height: handover.Height, Anchor: anchor.Encoded}
-	_, err = account.Send(ctx, ferry.BytesGas(len(msg.Anchor)), msg)
-	return err
+	return c.send(ctx, account, fmt.Sprint("anchor ", handover.Height), ferry.BytesGas(len(msg.Anchor)), msg)
 }

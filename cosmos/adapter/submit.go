@@ -3,7 +3,11 @@ package adapter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
@@ -27,7 +31,7 @@ func (c *Chain) Submit(ctx context.Context, txs []*broker.Tx) (failed error) {
 		if _, waiting := c.accepted[tx]; waiting {
 			continue
 		}
-		_, err := account.Send(ctx, ferry.Gas(status.Params, tx),
+		err := c.send(ctx, account, placeOf(tx), ferry.Gas(status.Params, tx),
 			&modulev1.MsgSubmit{Sender: account.Address, Transaction: tx.Raw})
 		switch {
 		case err == nil || errors.Is(err, ferry.ErrDuplicate):
@@ -50,10 +54,25 @@ func (c *Chain) Propose(ctx context.Context, proposal broker.Proposal, replaces 
 	msg := &modulev1.MsgProposeKey{
 		Sender: account.Address, Key: proposal.Key[:], Seed: proposal.Seed[:], Replaces: replaces,
 	}
-	if _, err := account.Send(ctx, ferry.BytesGas(len(msg.Key)), msg); !errors.Is(err, ferry.ErrDuplicate) {
-		return err
+	err = c.send(ctx, account, fmt.Sprint("key ", replaces), ferry.BytesGas(len(msg.Key)), msg)
+	if errors.Is(err, ferry.ErrDuplicate) {
+		return nil
 	}
-	return nil
+	return err
+}
+
+// send gives the node a transaction that expires soon. Its place is the same each time that it is offered.
+func (c *Chain) send(ctx context.Context, account *link.Account, place string, gas uint64, msg sdk.Msg) error {
+	c.mu.Lock()
+	lifetimes, height := c.lifetimes, c.status.GetChainHeight()
+	c.mu.Unlock()
+	life := lifetimes.begin(place, height)
+	_, err := account.SendUntil(ctx, life.last, gas, msg)
+	// It comes too late if the adapter is far behind its node.
+	if err == nil || errors.Is(err, sdkerrors.ErrTxTimeoutHeight) {
+		lifetimes.note(place, life)
+	}
+	return err
 }
 
 // Funds implements chain.Payer.

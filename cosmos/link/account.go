@@ -85,7 +85,12 @@ func (n *Node) Account(ctx context.Context, key ed25519.PrivateKey, gasPrice sdk
 // Send returns the transaction's hash once the node's mempool has it. The gas is what the messages themselves
 // need. A refusal is the error that the chain registered for its code.
 func (a *Account) Send(ctx context.Context, gas uint64, msgs ...sdk.Msg) (hash string, err error) {
-	signed, err := a.sign(gas, msgs)
+	return a.SendUntil(ctx, 0, gas, msgs...)
+}
+
+// SendUntil is Send for a transaction that expires after one of the chain's heights, unless that is zero.
+func (a *Account) SendUntil(ctx context.Context, height int64, gas uint64, msgs ...sdk.Msg) (hash string, err error) {
+	signed, err := a.sign(height, gas, msgs)
 	if err != nil {
 		return "", err
 	}
@@ -102,7 +107,7 @@ func (a *Account) Send(ctx context.Context, gas uint64, msgs ...sdk.Msg) (hash s
 
 // Simulate returns the error that a message would meet in a block now.
 func (a *Account) Simulate(ctx context.Context, msg sdk.Msg) error {
-	signed, err := a.sign(0, []sdk.Msg{msg})
+	signed, err := a.sign(0, 0, []sdk.Msg{msg})
 	if err == nil {
 		_, err = tx.NewServiceClient(a.node.GRPC).Simulate(ctx, &tx.SimulateRequest{TxBytes: signed})
 	}
@@ -148,13 +153,15 @@ func (a *Account) nextTimeout() time.Time {
 	return a.timeout
 }
 
-func (a *Account) sign(gas uint64, msgs []sdk.Msg) ([]byte, error) {
+func (a *Account) sign(lastHeight int64, gas uint64, msgs []sdk.Msg) ([]byte, error) {
 	packed, errMsg := tx.SetMsgs(msgs)
 	public, errKey := codectypes.NewAnyWithValue(&sdked25519.PubKey{Key: a.key.Public().(ed25519.PublicKey)})
 	if err := errors.Join(errMsg, errKey); err != nil {
 		return nil, err
 	}
-	content := &tx.TxBody{Messages: packed, Unordered: true, TimeoutTimestamp: new(a.nextTimeout())}
+	content := &tx.TxBody{
+		Messages: packed, Unordered: true, TimeoutTimestamp: new(a.nextTimeout()), TimeoutHeight: uint64(lastHeight),
+	}
 	gas, fee := a.price(gas, content.Size())
 	direct := &tx.ModeInfo{
 		Sum: &tx.ModeInfo_Single_{Single: &tx.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}},
