@@ -92,9 +92,8 @@ func TestATransactionThatTheValidatorsDroppedIsSoonGivenAgain(t *testing.T) {
 	must(t, err)
 	t.Cleanup(func() { must(t, opened.Close()) })
 
-	batch := txn.Batch{
-		Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Ops: []txn.Op{ledgertest.Send("peer", "echo", "a", nil)},
-	}
+	op := ledgertest.Send("peer", "echo", "a", nil)
+	batch := txn.Batch{Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Ops: []txn.Op{op}}
 	raw := batch.Sign(txn.Target{Network: world.Network, Ledger: world.Ledger}, world.Gateway)
 	tx, err := broker.Parse(world.Network, world.Ledger, raw)
 	must(t, err)

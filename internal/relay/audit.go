@@ -153,9 +153,10 @@ func (l *link) audit() bool {
 	l.relay.workers.Go(func() {
 		defer l.auditing.Store(false)
 		// Only a destination holds, so a false source is found without waiting for a release.
-		fault, ofSource := l.findFault(s, hold.Timetable{})
-		if timetable := s.timetable(); fault != "" && !ofSource && timetable.Interval > 0 {
-			fault, _ = l.findFault(s, timetable)
+		fault, ofSource := l.findFault(s, hold.Timetable{}, 0)
+		timetable, apart := s.timetable(), l.client.Node().Apart
+		if fault != "" && (apart > 0 || !ofSource && timetable.Interval > 0) {
+			fault, _ = l.findFault(s, timetable, apart)
 		}
 		if fault != "" && l.stream.Load() == s {
 			l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
@@ -169,10 +170,10 @@ func (l *link) audit() bool {
 
 // findFault surveys the nodes between two accounts of each route. What the node in use said before, others must
 // have by then, and what others have then, it must have said after.
-func (l *link) findFault(s *stream, timetable hold.Timetable) (fault string, ofSource bool) {
+func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duration) (fault string, ofSource bool) {
 	settle := func(skew time.Duration) bool {
 		now := l.relay.now()
-		return wake.Sleep(s.ctx, decide.Due(timetable, now, skew, 1)-now)
+		return wake.Sleep(s.ctx, decide.Due(timetable, now, skew, 1)-now+apart)
 	}
 	before := map[*track]account{}
 	for _, t := range l.relay.allTracks() {

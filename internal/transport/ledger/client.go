@@ -46,14 +46,24 @@ type Node struct {
 	// Genesis is its ledger's first trust root, encoded. Without it, the attestation of a block from before the first
 	// rotation is one node's word.
 	Genesis string
+	// Apart is how long a sound node may differ from the others, beyond the way between them.
+	Apart time.Duration
 }
+
+// adapterBlocks is how far apart sound adapters may be. Each hears of what another has taken only from a block, which
+// may be the next but one, and only once its own node has run that.
+const adapterBlocks = 4
 
 // NodesOf returns the nodes that a network file lists for a ledger.
 func NodesOf(l *netfile.Ledger) (nodes []Node) {
 	validators := l.LatestValidators()
 	genesis := string(l.GenesisRoot().Encode())
+	var apart time.Duration
+	if l.Traits().Attached {
+		apart = adapterBlocks * l.Interval()
+	}
 	for _, node := range l.Nodes {
-		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis})
+		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis, apart})
 	}
 	return nodes
 }
