@@ -45,17 +45,21 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 
 // start learns the ledger's limits and registry. Requests are answered from then on.
 func (g *gateway) start(ctx context.Context) error {
+	// This gateway's last life, or another gateway, may have reported any block that is final.
+	last, err := g.ledger.Last(ctx)
+	if err != nil {
+		return err
+	}
 	asked := time.Now()
 	info, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{})
 	if err != nil {
 		return err
 	}
+	if info.Height < last {
+		return fmt.Errorf("the ledger answers from block %d, before block %d", info.Height, last)
+	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.feed.start(info, asked)
-	if info.Pending {
-		// This gateway's last life, or another gateway, may have reported the next block.
-		g.lastRead.Store(info.Height + 1)
-	}
 	return g.loadRegistry(ctx, info.Height)
 }
 

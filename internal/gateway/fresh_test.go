@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -69,14 +67,14 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	}
 }
 
-// firstRead starts a gateway while only these two of four validators run.
-func firstRead(t *testing.T, one, other nodeAt) (*ferryv1.PairsResponse, error) {
-	g := gatewayOf(t, one, other, nil, nil)
+// firstRead starts a gateway beside these nodes, of which nil is down.
+func firstRead(t *testing.T, nodes ...ledgerv1connect.LedgerServiceHandler) (*ferryv1.PairsResponse, error) {
+	g := gatewayOf(t, nodes...)
 	g.submitter = submit.New(submit.Config{
 		Key: identity.NewKey(), Limits: LimitsFor(1000, 1<<20, time.Second, time.Second),
 	})
 	if err := g.start(t.Context()); err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
 	return g.Pairs(asAnyService(t, g), &ferryv1.PairsRequest{})
 }
@@ -84,11 +82,20 @@ func firstRead(t *testing.T, one, other nodeAt) (*ferryv1.PairsResponse, error) 
 func TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned(t *testing.T) {
 	t.Parallel()
 	for _, pending := range []bool{false, true} {
-		// Two of four validators are left, and one of them may have signed block 7.
-		res, err := firstRead(t, nodeAt{height: 6}, nodeAt{height: 6, pending: pending})
+		// Three of four validators are left, and one of them may have signed block 7.
+		res, err := firstRead(t, nodeAt{height: 6}, nodeAt{height: 6}, nodeAt{height: 6, pending: pending}, nil)
 		if pending && connect.CodeOf(err) != connect.CodeUnavailable || !pending && res.GetHeight() != 6 {
 			t.Errorf("block 7 is signed: %t; the read gives %v, %v", pending, res, err)
 		}
+	}
+}
+
+// An idle ledger need never make the block.
+func TestAGatewayWaitsForNoBlockThatANodeOnlyClaimsToHaveSigned(t *testing.T) {
+	t.Parallel()
+	sound := nodeAt{height: 6}
+	if res, err := firstRead(t, nodeAt{height: 6, pending: true}, sound, sound, sound); res.GetHeight() != 6 {
+		t.Errorf("the read gives %v, %v", res, err)
 	}
 }
 
@@ -96,9 +103,7 @@ func TestAGatewayThatStartsAnswersFromNoBlockBeforeOneThatANodeHasSigned(t *test
 func TestALiarHidesNoBlockFromAGatewayThatStarts(t *testing.T) {
 	t.Parallel()
 	liar, behind := nodeAt{height: 6}, nodeAt{height: 6}
-	var wrong error
-	if res, err := firstRead(t, liar, behind); err == nil {
-		wrong = fmt.Errorf("a read is answered from block %d", res.GetHeight())
+	if res, err := firstRead(t, liar, behind, nil, nil); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("the read gives %v, %v", res, err)
 	}
-	openbug.Shows(t, "A lying validator can hide the last block from a gateway that starts", wrong)
 }

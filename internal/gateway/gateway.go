@@ -164,7 +164,6 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.submitter.Run(running); return nil })
 		group.Go(func() error { g.submitter.Confirm(running, client.Forwarding()); return nil })
 		group.Go(func() error { client.KeepUp(running, g.submitter.Prompt); return nil })
-		group.Go(func() error { g.bringOnBlock(running); return nil })
 		quiet := time.NewTimer(g.quietWait())
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })

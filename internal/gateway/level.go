@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -10,7 +9,6 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // levelEvery spaces the checks, which anyone with a wrong token can cause.
@@ -80,16 +78,5 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
 	}
 	for i := 0; failure != nil && i < len(entries); i++ {
 		entries[i].Failure = failure
-	}
-}
-
-// bringOnBlock makes the ledger cut the block that a node said it had signed, if that does not come by itself. The
-// node may have lied, and an idle ledger need make no more. The cancel names no call, and so changes nothing.
-func (g *gateway) bringOnBlock(ctx context.Context) {
-	waiting, cancel := context.WithTimeout(ctx, g.limits.Finality+2*g.limits.Interval)
-	defer cancel()
-	if _, err := g.feed.await(waiting, g.floor()); err != nil {
-		nothing := submit.Entry{Op: txn.Op{Kind: txn.Cancel, Service: "gateway", Key: rand.Text()}}
-		g.submitter.Add(submit.NewMailbox(new(submit.Usage)), 0, []submit.Entry{nothing})
 	}
 }

@@ -1,20 +1,13 @@
 package gateway_test
 
 import (
-	"context"
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/gateway"
-	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/testkit/ledgertest"
-	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -74,36 +67,4 @@ func TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp(t 
 	if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
 		t.Errorf("the revoked token's call is %v: %v", status, err)
 	}
-}
-
-func TestAGatewayBringsOnABlockThatANodeOnlyClaimsToHaveSigned(t *testing.T) {
-	t.Parallel()
-	world := ledgertest.NewWorld("bank")
-	idle := ledgertest.NewMemory(t, world.Spec)
-	idle.Stop()
-	idle.Configure = func(config *host.Config) { config.Stuck.Signed = func() uint64 { return 1 } }
-	idle.Start()
-	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() {
-		_ = gateway.Run(ctx, gateway.Config{
-			Network: world.Network, Ledger: world.Ledger, Nodes: []ledger.Node{idle.Node}, Key: world.Gateway,
-			Listener: listener, Host: "127.0.0.1", Limits: gateway.LimitsFor(1000, 1<<20, 10*time.Millisecond, 0),
-		})
-	})
-	// The ledger makes a block only to see whether it has been given work, and takes an empty one back.
-	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		idle.Execute()
-		if block, _ := idle.Block(1); len(block.GetResults()) > 0 {
-			return
-		}
-		idle.Undo(true)
-	}
-	t.Error("the gateway waits for a block that its idle ledger has no reason to make")
 }

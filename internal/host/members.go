@@ -94,7 +94,7 @@ func (s memberService) OpenPairs(
 func (s memberService) Validators(
 	ctx context.Context, _ *memberv1.ValidatorsRequest,
 ) (*memberv1.ValidatorsResponse, error) {
-	if err := s.Authorize(ctx, Admin); err != nil {
+	if err := s.Authorize(ctx, Member); err != nil {
 		return nil, err
 	}
 	if s.config.Validators == nil {

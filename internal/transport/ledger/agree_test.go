@@ -16,6 +16,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -71,6 +72,9 @@ func serve[H ledgerv1connect.LedgerServiceHandler](t *testing.T, validators int,
 		must(t, err)
 		services := connect.NewServer()
 		ledgerv1connect.RegisterLedgerServiceHandler(services, handler)
+		if member, serves := any(handler).(memberv1connect.MemberServiceHandler); serves {
+			memberv1connect.RegisterMemberServiceHandler(services, member)
+		}
 		config := rpcserver.ServerConfig{Key: identity.NewKey(), Logger: slog.New(slog.DiscardHandler)}
 		serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
 		nodes = append(nodes, ledger.Node{

@@ -98,10 +98,7 @@ func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledg
 		return nil, err
 	}
 	// Keys are dated by this. One that is dated too early is still saved, and one too late is not.
-	info := slices.MinFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
-	// Of the validators that attested a block, only one need be among these.
-	info.Pending = slices.ContainsFunc(agreed, (*ledgerv1.InfoResponse).GetPending)
-	return info, nil
+	return slices.MinFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) }), nil
 }
 
 // Lookup returns the source's records of calls.

@@ -72,7 +72,7 @@ type MemberServiceClient interface {
 	Exchange(context.Context, *v1.ExchangeRequest) (*v1.ExchangeResponse, error)
 	// OpenPairs lists the pairs that have calls to a peer with no verdict. For the ledger's gateways and admin.
 	OpenPairs(context.Context, *v1.OpenPairsRequest) (*v1.OpenPairsResponse, error)
-	// Validators lists the validator keys that this node holds. For the admin.
+	// Validators lists the validator keys that this node holds. For the ledger's gateways and admin.
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
 	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
 	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
@@ -90,7 +90,7 @@ type MemberServiceHandler interface {
 	Exchange(context.Context, *v1.ExchangeRequest) (*v1.ExchangeResponse, error)
 	// OpenPairs lists the pairs that have calls to a peer with no verdict. For the ledger's gateways and admin.
 	OpenPairs(context.Context, *v1.OpenPairsRequest) (*v1.OpenPairsResponse, error)
-	// Validators lists the validator keys that this node holds. For the admin.
+	// Validators lists the validator keys that this node holds. For the ledger's gateways and admin.
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
 	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
 	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
