@@ -78,9 +78,9 @@ func TestTheLastBlockIsOneThatEnoughValidatorsHaveNotPassed(t *testing.T) {
 		settings := registry.Registry{Root: comet.Root(validators[:spare]), Versions: registry.Versions{Rules: c.rules}}
 		var handlers []*seatedNode
 		for _, claim := range c.claims {
-			node := &seatedNode{witness: refuses(connect.CodeUnavailable), pending: claim.pending, key: keys[claim.seat]}
+			node := &seatedNode{witness: refuses(connect.CodeUnavailable), key: keys[claim.seat]}
 			if claim != down {
-				node.witness = says(claim.height, string(settings.Encode()))
+				node.witness, node.pending = says(claim.height, string(settings.Encode())), claim.pending
 			}
 			handlers = append(handlers, node)
 		}
