@@ -1,12 +1,24 @@
-# Three nodes can supply a false state if the set grew unknown to the network file
+# Three nodes could supply a false state if the set grew unknown to the network file
 
-This is open. It was a known limit. An empty node whose file knows of four validators among ten nodes takes a state from three. If all ten have since
-been seated, three may lie, and with the sound nodes out of reach they can give it any state.
+It was a known limit. An empty node whose file knew of four validators among ten nodes took a state from three, so that spares which never ran could not shut it out.
+If all ten had since been seated, three might lie, and they needed no key. Reading that, a model found a wider way in. An empty node knows only the first validators, whatever its
+file says, and with seven nodes or more it took a state from two that proved keys of those, however long ago they were retired.
 
-That node sees just what it would see beside three sound validators and six spares that never ran, where it must go on
-(`TestSparesThatNeverRanDoNotOutnumberTheValidators`). Proofs of the old keys do not tell the two apart, since retired keys may be in anyone's hands.
-Nor does asking for the larger set's size, which only the sound nodes would give. I found no rule that serves both, so the remedy is the admin's
-network file, which has the rotations. `TestThreeOfTenValidatorsSupplyNoFalseState` shows it, as an expected failure.
+A copy now needs over a third of all the nodes. Two cases need fewer:
 
-A removed node that a reader's file still lists is the same case. A reader learns of the removal from the ledger's nodes within seconds. One that
-hears only from removed and faulty nodes has nothing by which to know that its list is old.
+- Peers that say that they are empty are left out of the count. Each is a spare or counts as faulty, so a third of the rest is still more than may lie. The count never falls below the old one.
+- [Proven validators](bug-absent-spares-keep-ledger-halted.md) still serve while no answer names others. An empty node needs a whole quorum of them.
+
+The cost falls on ledgers whose spares are off. With six or more off beside four validators, after a rotation, a validator that is behind waits until one spare is started. With three off, a
+validator that has lost its disk needs all of the other three.
+
+`TestThreeOfTenValidatorsSupplyNoFalseState` shows the fix, and `TestASpareThatIsStartedEmptyIsNotWaitedFor` the way out. The tests' single attempt had left out the second try with fewer
+witnesses, and now makes it.
+
+## What remains
+
+Retired keys can still mislead a node that missed their rotation, while too few sound nodes are in its reach: a quorum of them if it is empty, and over a third if not. That node sees byte for byte
+what it would see if there had been no rotation and the silent nodes were spares that are off. There it must go on, or three sound validators of four stay halted. Without the second case above,
+`TestThreeValidatorsOfFourGoOnWithoutTheirSpares` is that halt. Nothing that the node holds is newer than the keys, so no rule serves both. `TestRetiredKeysSupplyNoFalseState` shows it, as an expected failure.
+
+An empty node also still takes the digests of archived spans from three of ten nodes, if its file knows of four validators.

@@ -62,7 +62,7 @@ type Config struct {
 	Kept   func(height uint64) (*ledgerv1.Block, error)
 	Logger *slog.Logger
 
-	// enough, if set, takes the place of Witnesses.
+	// enough, if set, takes the place of over a third of the nodes.
 	enough int
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int
@@ -92,13 +92,12 @@ func New(config Config) (*Node, error) {
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
 func (n *Node) Close() { n.pins.close() }
 
-func (n *Node) witnesses() int {
-	return cmp.Or(n.config.enough, Witnesses(len(n.config.Peers), n.config.Validators))
-}
+// witnesses is how many peers must agree for one of them to be honest: over a third of the nodes, since any spare
+// may have been seated without this node's knowledge.
+func (n *Node) witnesses() int { return cmp.Or(n.config.enough, len(n.config.Peers)/3+1) }
 
-// Witnesses is how many peers must agree for one of them to be honest: over a third of the nodes. Spares may never
-// have run, so as many as make a quorum of the validators are enough too. That is twice what the known set calls
-// for, and at least three, since the set may have grown without this node's knowledge.
+// Witnesses is over a third of the nodes, or fewer if the rest are taken for spares that never ran: as many as make
+// a quorum of the validators, and at least three.
 func Witnesses(peers, validators int) int {
 	overAThird := peers/3 + 1
 	if validators == 0 {

@@ -247,7 +247,7 @@ func (m *member) catchUp(atLeast uint64) {
 func (m *member) attempt(atLeast uint64) (err error) {
 	ctx := context.Background()
 	must(m.t, m.persist(ctx, "test", func(s *session) error {
-		err = s.level(ctx, atLeast)
+		err = s.try(ctx, func(s *session) error { return s.level(ctx, atLeast) })
 		return nil
 	}))
 	return err

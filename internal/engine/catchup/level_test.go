@@ -230,11 +230,13 @@ func TestRootOfAForgottenRotationComesFromTheKeptBlock(t *testing.T) {
 }
 
 func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
-	nodes := newLedger(t, newChain(), 10)
+	c := newChain()
+	nodes := newLedger(t, c, 10)
 	for _, spare := range nodes[3:] {
 		spare.stop()
 	}
-	nodes[0].config.Validators = 4
+	seats := Seats{Root: c.root(1), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name, nodes[3].peer.Name}}
+	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
 	nodes[0].restart()
 	advance(150, nodes[1:3]...)
 	if err := nodes[0].attempt(150); err == nil {
@@ -242,6 +244,19 @@ func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
 	}
 	nodes[3].restart()
 	advance(150, nodes[3])
+	nodes[0].catchUp(150)
+	nodes[0].check(150)
+}
+
+// Node 0 can check no validator's key, as after a rotation.
+func TestASpareThatIsStartedEmptyIsNotWaitedFor(t *testing.T) {
+	nodes := newLedger(t, newChain(), 10)
+	for _, spare := range nodes[5:] {
+		spare.stop()
+	}
+	nodes[0].config.Validators = 4
+	nodes[0].restart()
+	advance(150, nodes[1:4]...)
 	nodes[0].catchUp(150)
 	nodes[0].check(150)
 }
@@ -255,6 +270,7 @@ func TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers(t *testing.T) {
 	seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
 	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
 	nodes[0].restart()
+	advance(2, nodes[0])
 	advance(150, nodes[1:3]...)
 	if nodes[0].attempt(150) == nil {
 		t.Fatal("the holders of retired keys were believed")

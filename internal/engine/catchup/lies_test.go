@@ -203,30 +203,41 @@ func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
 		nodes[0].attempt(rotationHeight+1))
 }
 
-// All ten are validators by now, and node 0 knows only of the first four.
-func TestThreeOfTenValidatorsSupplyNoFalseState(t *testing.T) {
+// grownSet has ten validators by now, of which nodes 1 to 3 lie, and the sound ones are out of reach. Node 0 is empty and
+// knows only of the first four. The liars end at a height, and so many of them have keys of those four.
+func grownSet(t *testing.T, height uint64, retiredKeys int) *member {
 	c := newChain()
 	forged := *c
 	forged.flavour, forged.forkAfter = 1, rotationHeight-2
 	nodes := newLedger(t, c, 10)
+	seats := Seats{Root: c.root(0)}
 	for _, liar := range nodes[1:4] {
-		liar.chain = &forged
+		liar.chain, seats.Peers = &forged, append(seats.Peers, liar.peer.Name)
 	}
-	advance(100, nodes[1:5]...)
-	sound, err := nodes[4].record(100)
-	must(t, err)
+	seats.Peers = seats.Peers[:retiredKeys]
+	advance(height, nodes[1:4]...)
 	for _, cutOff := range nodes[4:] {
 		cutOff.stop()
 	}
-	nodes[0].config.Validators = 4
+	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
 	nodes[0].restart()
-	must(t, nodes[0].Level(t.Context(), 100))
-	taken, err := nodes[0].record(100)
-	must(t, err)
+	return nodes[0]
+}
+
+func TestThreeOfTenValidatorsSupplyNoFalseState(t *testing.T) {
+	for height, retiredKeys := range map[uint64]int{100: 0, rotationHeight - 1: 2} {
+		node := grownSet(t, height, retiredKeys)
+		if node.attempt(height) == nil || node.store.Height() > 0 {
+			t.Errorf("node 0 took %d blocks from three liars with %d retired keys", node.store.Height(), retiredKeys)
+		}
+	}
+}
+
+// Node 0 sees just what it would beside three sound validators whose spares never ran.
+func TestRetiredKeysSupplyNoFalseState(t *testing.T) {
 	var wrong error
-	if commitmentOf(taken) != commitmentOf(sound) {
+	if grownSet(t, rotationHeight-1, 3).attempt(rotationHeight-1) == nil {
 		wrong = errors.New("node 0 took the state that the three made up")
 	}
-	openbug.Shows(t, "A network file that lacks a rotation to a larger set lets three nodes supply a false state",
-		wrong)
+	openbug.Shows(t, "Retired validator keys can supply a false state to a node that missed their rotation", wrong)
 }

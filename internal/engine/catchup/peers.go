@@ -53,12 +53,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	}
 	complained := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
-		err := attempt(s)
-		if err != nil && n.store.Err() == nil {
-			if few := s.amongValidators(ctx); few != nil {
-				err = attempt(few)
-			}
-		}
+		err := s.try(ctx, attempt)
 		if err == nil || n.store.Err() != nil {
 			return n.store.Err()
 		}
@@ -72,6 +67,20 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 			return fmt.Errorf("%s: %w; the last attempt: %w", job, ctx.Err(), err)
 		}
 	}
+}
+
+// try makes an attempt, and makes it again with fewer witnesses where that is allowed.
+func (s *session) try(ctx context.Context, attempt func(*session) error) error {
+	err := attempt(s)
+	for _, narrow := range []func(context.Context) *session{s.amongValidators, s.amongStocked} {
+		if err == nil || s.store.Err() != nil {
+			break
+		}
+		if few := narrow(ctx); few != nil {
+			err = attempt(few)
+		}
+	}
+	return err
 }
 
 // ask makes one request, and names the peer in its error.

@@ -15,6 +15,30 @@ type Seats struct {
 	Peers []string
 }
 
+// takingTheWordOf returns a session that believes so many of these peers.
+func (s *session) takingTheWordOf(enough int, links []*link) *session {
+	few := &session{Node: &Node{config: s.config, store: s.store}, links: links}
+	few.config.enough = enough
+	return few
+}
+
+// amongStocked returns a session that leaves out the peers which say that they have no block, or nil if that asks for
+// no fewer witnesses. Such a peer is a spare or counts as faulty, so a third of the rest is still more than may lie.
+func (s *session) amongStocked(ctx context.Context) *session {
+	least := Witnesses(len(s.links), s.config.Validators)
+	if least >= s.witnesses() {
+		return nil
+	}
+	tips, _ := askAll(ctx, s.links, least, askTip) // A peer that is silent stays in.
+	stocked := slices.DeleteFunc(slices.Clone(s.links), func(peer *link) bool {
+		return tips[peer] != nil && tips[peer].GetCommitted() == 0
+	})
+	if enough := max(least, len(stocked)/3+1); enough < s.witnesses() {
+		return s.takingTheWordOf(enough, stocked)
+	}
+	return nil
+}
+
 // amongValidators returns a session in which over a third of the validators are enough, or nil. It is for a ledger
 // whose spares are away: too few nodes answer, and none of them knows of other validators than this node does.
 // See journal/bug-absent-spares-keep-ledger-halted.md.
@@ -23,7 +47,12 @@ func (s *session) amongValidators(ctx context.Context) *session {
 		return nil
 	}
 	seats := s.config.Seats()
-	enough := quorum.Faulty(len(quorum.Validators(seats.Root.Data))) + 1
+	validators := len(quorum.Validators(seats.Root.Data))
+	enough := quorum.Faulty(validators) + 1
+	if s.store.Height() == 0 {
+		// It knows only the first validators, whose keys may have been retired long ago.
+		enough = quorum.Threshold(validators)
+	}
 	if enough >= s.witnesses() || len(seats.Peers) < enough {
 		return nil
 	}
@@ -31,15 +60,14 @@ func (s *session) amongValidators(ctx context.Context) *session {
 	if err != nil || len(tips) >= s.witnesses() {
 		return nil
 	}
-	few := &session{Node: &Node{config: s.config, store: s.store}}
-	few.config.enough = enough
+	var seated []*link
 	for _, peer := range s.links {
 		if tip := tips[peer]; tip != nil && !bytes.Equal(tip.GetRoot(), seats.Root.Encode()) {
 			return nil
 		}
 		if slices.Contains(seats.Peers, peer.name) {
-			few.links = append(few.links, peer)
+			seated = append(seated, peer)
 		}
 	}
-	return few
+	return s.takingTheWordOf(enough, seated)
 }
