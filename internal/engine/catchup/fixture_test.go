@@ -44,6 +44,8 @@ type chain struct {
 	validators [2][]ed25519.PrivateKey
 	// Blocks up to unchained have no state statement, as under rules version 1.
 	unchained uint64
+	// idle, if set, is a block that does nothing.
+	idle uint64
 	// flavour tells a forged chain's writes from the true one's, after block forkAfter.
 	flavour, forkAfter uint64
 	// load, if set, adds to each block.
@@ -77,6 +79,9 @@ func (c *chain) set(height uint64) int {
 }
 
 func (c *chain) execute(state kv.Store, height uint64) *ledgerv1.Block {
+	if height == c.idle {
+		return &ledgerv1.Block{Height: height, TimeUnixMs: int64(1000 * height)}
+	}
 	random := rand.New(rand.NewPCG(height, 0))
 	if c.forged(height) {
 		random = rand.New(rand.NewPCG(height, c.flavour))

@@ -158,7 +158,7 @@ func TestLevelEndsWithItsContext(t *testing.T) {
 
 func TestMigrationGoesToTheHighestNode(t *testing.T) {
 	c := newChain()
-	c.unchained = 42
+	c.unchained, c.idle = 42, 42
 	nodes := newLedger(t, c, 4)
 	advance(2, nodes[0])
 	advance(40, nodes[1])

@@ -170,21 +170,40 @@ func TestOneFaultyPeerChangesNoBlockOfTheFirstRelease(t *testing.T) {
 }
 
 func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
-	c := newChain()
-	c.unchained = 41
-	nodes := newLedger(t, c, 4)
-	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
-		return faulty{honest, func(r *ledgerv1.Block) { r.Logs = []byte("other") }, func(w []byte) []byte { return w }}
+	alter := func(record func(*ledgerv1.Block), writes string) faulty {
+		return faulty{record: record, writes: func(own []byte) []byte { return append(own, writes...) }}
 	}
-	nodes[1].restart()
-	advance(40, nodes...)
-	advance(41, nodes[1])
-	nodes[0].catchUp(0)
-	var wrong error
-	if taken, _ := nodes[0].store.Block(41); string(taken.GetLogs()) == "other" {
-		wrong = errors.New("node 0 took the events that node 1 made up")
+	otherLogs := func(r *ledgerv1.Block) { r.Logs = []byte("other") }
+	for name, lie := range map[string]struct {
+		idle uint64
+		faulty
+	}{
+		"other events":           {0, alter(otherLogs, "")},
+		"events, in an idle one": {41, alter(otherLogs, "")},
+		"writes, in an idle one": {41, alter(func(*ledgerv1.Block) {}, "\x01\x01kv")},
+		"a later time":           {41, alter(func(r *ledgerv1.Block) { r.TimeUnixMs++ }, "")},
+		"an earlier time":        {41, alter(func(r *ledgerv1.Block) { r.TimeUnixMs = 1 }, "")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain()
+			c.unchained, c.idle = 41, lie.idle
+			nodes := newLedger(t, c, 4)
+			nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+				lie.service = honest
+				return lie.faulty
+			}
+			nodes[1].restart()
+			advance(40, nodes...)
+			advance(41, nodes[1])
+			if err := nodes[0].attempt(0); !errors.Is(err, errFewCopies) {
+				t.Errorf("with one holder, the attempt gives %v", err)
+			}
+			nodes[0].check(40)
+			advance(41, nodes[2], nodes[3])
+			nodes[0].catchUp(0)
+			nodes[0].check(41)
+		})
 	}
-	openbug.Shows(t, "A last block of the first release is taken on one node's word", wrong)
 }
 
 // The two peers are sound, and nothing that node 0 has tells them from two liars who hold its validators' keys.

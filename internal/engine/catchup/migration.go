@@ -9,6 +9,8 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // migrate takes the blocks of rules version 1 that any peer has and the store lacks. Those rules showed a block as soon
@@ -108,8 +110,8 @@ func (c copies) of(ctx context.Context, peer *link, height uint64) (*catchupv1.C
 }
 
 // confirmUnchained checks the store's next block, which is from rules version 1, against other peers' copies.
-// Its attestation covers neither its writes nor its events. Such a block was shown as soon as one node had it,
-// so fewer peers than usual may have it, and then all of those must agree.
+// Its attestation covers neither its writes nor its events, unless it has none. Such a block was shown as soon as one
+// node had it, so it can be neither believed nor dropped if too few have it.
 func (s *session) confirmUnchained(
 	ctx context.Context, source *link, tips map[*link]*catchupv1.TipResponse, fetched copies, change *catchupv1.Change,
 ) error {
@@ -126,9 +128,9 @@ func (s *session) confirmUnchained(
 			others++
 		}
 	}
-	if others == 0 {
-		s.config.Logger.Warn("taking a block of the first release from the only node that has it",
-			"height", height, "node", source.name)
+	if others+1 < s.witnesses() && !s.provesIdle(root, change) {
+		return fmt.Errorf("%w, and %d must. If that node is sound, stop the nodes and give `ferry restore` its data",
+			errFewCopies, s.witnesses())
 	}
 	digest, err := s.effectOf(change)
 	if err != nil {
@@ -142,6 +144,21 @@ func (s *session) confirmUnchained(
 			}
 			return s.effectOf(theirs)
 		}})
+}
+
+// provesIdle reports whether a verified block did nothing. One that wrote anything has a statement of that, and one
+// that wrote nothing had nothing to report. Its attestation has the time of the block after it.
+func (s *session) provesIdle(root route.TrustRoot, change *catchupv1.Change) bool {
+	record := change.GetRecord()
+	for _, section := range ledger.Sections(record) {
+		if len(*section) > 0 {
+			return false
+		}
+	}
+	attested, err := s.config.Verifiers.Attested(root, record.GetAttestation())
+	before, errBefore := s.record(s.store.Height())
+	return err == nil && errBefore == nil && len(record.GetStatements()) == 0 && len(change.GetWrites()) == 0 &&
+		before.GetTimeUnixMs() <= record.GetTimeUnixMs() && record.GetTimeUnixMs() <= attested.TimeMs
 }
 
 // effectOf digests what the next block writes and reports. Nodes' logs differ in deletions that change nothing,
