@@ -222,8 +222,8 @@ func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
 		nodes[0].attempt(rotationHeight+1))
 }
 
-// grownSet has ten validators by now, of which nodes 1 to 3 lie, and the sound ones are out of reach. Node 0 is empty and
-// knows only of the first four. The liars end at a height, and so many of them have keys of those four.
+// grownSet has ten validators by now, of which nodes 1 to 3 lie, and the sound ones are out of reach. Node 0 is empty
+// and knows only of the first four. The liars end at a height, and so many of them have keys of those four.
 func grownSet(t *testing.T, height uint64, retiredKeys int) *member {
 	c := newChain()
 	forged := *c
