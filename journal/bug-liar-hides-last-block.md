@@ -14,8 +14,7 @@ did to the admin. A program of the last release refuses that to a gateway, so be
 The cost is that a gateway which starts while two of four validators are down answers nothing until one is back. No rule avoids that: those two may be the sound signers of a block
 that the gateway reported, beside a liar. Running gateways and the commands read from the survivors as before.
 
-Adapters sign nothing. With three or more, a gateway waits for all but those that may be faulty, which covers any that lag. An adapter that shows a block and later denies it can
-still hide it, for as long as only one other adapter has it.
+Adapters sign nothing, and have [a rule of their own](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md).
 
 `TestALiarHidesNoBlockFromAGatewayThatStarts` and `TestTheLastBlockIsOneThatEnoughValidatorsHaveNotPassed` show it. The test that wanted an answer from two of four
 had the same input as the first, and now has three.

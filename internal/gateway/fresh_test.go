@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -12,10 +14,11 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// nodeAt has a height, and no calls.
+// nodeAt is one of four validators. It has a height, and no calls.
 type nodeAt struct {
 	ledgerv1connect.UnimplementedLedgerServiceHandler
 	height  uint64
@@ -27,7 +30,12 @@ func (n nodeAt) Info(context.Context, *ledgerv1.InfoRequest) (*ledgerv1.InfoResp
 }
 
 func (n nodeAt) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
-	return &ledgerv1.RegistryResponse{Height: n.height, Registry: new(registry.Registry).Encode()}, nil
+	var validators []ed25519.PublicKey
+	for seat := range byte(4) {
+		validators = append(validators, bytes.Repeat([]byte{seat}, ed25519.PublicKeySize))
+	}
+	settings := registry.Registry{Root: comet.Root(validators)}
+	return &ledgerv1.RegistryResponse{Height: n.height, Registry: settings.Encode()}, nil
 }
 
 func (n nodeAt) Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {

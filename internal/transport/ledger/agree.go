@@ -27,11 +27,7 @@ const (
 // A client cannot tell a spare from a validator. So each spare asks for one more witness, for as long as the sound
 // validators can still provide them all. See journal/verified-reads.md.
 func thresholds(nodes []Node) (witnesses, working int) {
-	// A node that is moving is listed at both its addresses, and is still one witness.
-	names := map[string]bool{}
-	for _, node := range nodes {
-		names[node.Name] = true
-	}
+	names := namesOf(nodes)
 	count, validators := len(names), len(names)
 	if nodes[0].Validators > 0 {
 		validators = nodes[0].Validators
@@ -45,6 +41,15 @@ func thresholds(nodes []Node) (witnesses, working int) {
 	// The network file may not know that the spares have since been seated.
 	witnesses = max(min(faulty+1+spares, working), quorum.Faulty(count)+1)
 	return witnesses, max(working, witnesses)
+}
+
+// namesOf has each node once. One that is moving is listed at both its addresses.
+func namesOf(nodes []Node) map[string]bool {
+	names := map[string]bool{}
+	for _, node := range nodes {
+		names[node.Name] = true
+	}
+	return names
 }
 
 // A question is put to the nodes until enough of them answer alike.

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,11 +20,15 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
 	// denialsWait is when Last gives up, so that its caller asks the nodes afresh.
 	denialsWait = 5 * time.Second
+	// adaptersWait is how long Last waits for an attached ledger's last adapter, and markWait then for a block.
+	adaptersWait = 2 * time.Second
+	markWait     = 3 * time.Minute
 	// seatRules is the first version under which every node's program proves its validator keys to a gateway.
 	seatRules = 4
 )
@@ -40,6 +46,9 @@ type denial struct {
 //
 // Enough nodes to give an answer are too few for this, since a liar may side with one that is behind. It takes so many
 // validators' denials of a later block that the rest, with all who may lie, could not have attested one.
+//
+// Adapters attest nothing, and any one may be the only sound one that has shown a block. So it takes all of them, or
+// else a new block.
 func (c *Client) Last(ctx context.Context) (uint64, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -58,6 +67,7 @@ func (c *Client) Last(ctx context.Context) (uint64, error) {
 		})
 	}
 	var denials []denial
+	began := time.Now()
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		response, err := c.Registry(ctx, &ledgerv1.RegistryRequest{})
 		if err != nil {
@@ -67,14 +77,23 @@ func (c *Client) Last(ctx context.Context) (uint64, error) {
 		if err != nil {
 			return 0, c.wrap(fmt.Errorf("registry at block %d: %w", response.Height, err))
 		}
+		seated := settings.Root.Kind == comet.Kind
 		for again := time.After(pause); again != nil; {
 			have, need := c.weigh(denials, settings, response.Height)
 			if have >= need {
 				return response.Height, nil
 			}
+			if !seated && time.Since(began) > adaptersWait {
+				cancel()
+				return c.mark(ctx)
+			}
 			select {
 			case d := <-answers:
 				denials = append(denials, d)
+				if c.witnesses == 1 && d.height > response.Height {
+					at := slices.IndexFunc(c.nodes, func(n node) bool { return n.Node == d.node })
+					c.moveTo(c.stay.Load(), at, errors.New("another node has a later block"))
+				}
 			case <-again:
 				again = nil
 			case <-waiting.Done():
@@ -83,6 +102,18 @@ func (c *Client) Last(ctx context.Context) (uint64, error) {
 			}
 		}
 	}
+}
+
+// mark returns a block that was made after it was called. The cancel names no call, and so changes nothing.
+func (c *Client) mark(ctx context.Context) (uint64, error) {
+	waiting, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	height, _, err := c.Transact(waiting, txn.Op{Kind: txn.Cancel, Service: "gateway", Key: rand.Text()})
+	if err != nil && waiting.Err() != nil {
+		return 0, c.wrap(connect.NewError(connect.CodeUnavailable,
+			"an adapter has not said which block is the last, and the others get nothing into a new one"))
+	}
+	return height, err
 }
 
 func (n node) deny(ctx context.Context) (denial, error) {
@@ -110,9 +141,8 @@ func (c *Client) weigh(denials []denial, settings *registry.Registry, height uin
 			validators = append(validators, identity.PublicKey(key))
 		}
 		need = len(validators) - quorum.Threshold(len(validators)) + quorum.Faulty(len(validators)) + 1
-	case c.witnesses > 1:
-		// Adapters sign nothing, but these overlap any that were enough to give a block.
-		need = c.quorum
+	case len(c.nodes) > 1:
+		need = len(namesOf(c.config.Nodes))
 	}
 	// The map has a seat for each node, since one that is moving answers at two addresses.
 	seats := map[string]string{}
