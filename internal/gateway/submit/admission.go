@@ -82,7 +82,8 @@ func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Tim
 		return t, a.full
 	case t.peer != nil && a.ledger.refuses(t.service, now):
 		return t, a.refusal(&a.ledger, "")
-	case t.peer != nil && t.peer.suspects(op.Peer.Service) && t.peer.refuses(t.service, now):
+	case t.peer != nil && t.peer.suspects(op.Peer.Service) && t.peer.refuses(t.service, now) &&
+		!t.peer.tries(op.Peer.Service, now):
 		return t, a.refusal(&t.peer.flow, op.Peer.Ledger)
 	}
 	for _, u := range [...]*Usage{t.service, box.token, &a.held} {

@@ -2,9 +2,7 @@ package submit
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -23,8 +21,8 @@ type peerFlow struct {
 	reached uint64
 	// ended is about the present block's outcomes.
 	ended endedCalls
-	// late has when each callee last answered late, within a few stays. A block adds manyCallees at most.
-	late map[string]time.Time
+	// callees remembers a few stays.
+	callees
 	// overstay is the wait with which later ones under the limit are compared, or zero.
 	overstay wait
 }
@@ -71,28 +69,16 @@ func (p *peerFlow) end(savedHeight uint64, callee string, timedOut bool, now tim
 	if age := now.Sub(saved.at); !timedOut {
 		e.timed, e.ages, e.youngest = e.timed+1, e.ages+age, min(cmp.Or(e.youngest, age), age)
 		e.besides += saved.beside
-		if p.usual > 0 && age-p.usual >= leastBlock {
+		late := p.isLate(age)
+		if late && !p.late[callee].Equal(now) && e.lateCallees < manyCallees {
 			p.noteLate(callee, now)
+			e.lateCallees++
 		}
+		p.judge(callee, !late, now)
 	}
 }
 
-func (p *peerFlow) noteLate(callee string, now time.Time) {
-	if p.late == nil {
-		p.late = map[string]time.Time{}
-	}
-	if p.late[callee].Equal(now) || p.ended.lateCallees >= manyCallees {
-		return
-	}
-	p.late[strings.Clone(callee)], p.ended.lateCallees = now, p.ended.lateCallees+1
-}
-
-// suspects reports whether a limit holds for a callee. A few late services may be slow themselves, and only a call
-// to another can show whether the peer is.
-func (p *peerFlow) suspects(callee string) bool {
-	_, late := p.late[callee]
-	return late || len(p.late) >= manyCallees
-}
+func (p *peerFlow) isLate(age time.Duration) bool { return p.usual > 0 && age-p.usual >= leastBlock }
 
 // isDistance takes each wait under a limit, and reports whether it is one that no limit shortens. A queue's wait falls
 // with its length. If instead the callee just takes so long, fewer calls only lower the pace, and with it the limit.
@@ -147,5 +133,5 @@ func (p *peerFlow) finishBlock(now time.Time, limits Limits) {
 		p.delay.interrupted = true
 	}
 	p.advance(now, left, limits.saving()+p.usual, age-p.usual, limits)
-	maps.DeleteFunc(p.late, func(_ string, last time.Time) bool { return now.Sub(last) > silentStays*p.stay })
+	p.forgetBefore(now.Add(-silentStays * p.stay))
 }
