@@ -39,7 +39,21 @@ type lag struct {
 	losing        uint64
 	behindUntilMs int64
 	survey        lagSurvey
+	// overstay is the wait with which later ones are compared while the peer is behind, or zero.
+	overstay wait
 }
+
+// wait sums the ages of some receipts, and the calls that their pairs had open when theirs were saved.
+type wait struct{ receipts, ageMs, open uint64 }
+
+func (w *wait) append(out []byte) []byte { return codec.AppendUints(out, w.receipts, w.ageMs, w.open) }
+
+func (w *wait) read(r *codec.Reader) { *w = wait{r.Uint(), r.Uint(), r.Uint()} }
+
+func (w *wait) meanMs() uint64 { return w.ageMs / max(1, w.receipts) }
+
+// meanOpen is in thousandths.
+func (w *wait) meanOpen() uint64 { return 1000 * w.open / max(1, w.receipts) }
 
 type lagSurvey struct {
 	// openCalls is the route's count at beganMs.
@@ -48,6 +62,8 @@ type lagSurvey struct {
 	receipts, slow, refused uint64
 	// timedMs is the sum of the ages of the timed receipts, which are those that may teach what is usual.
 	timed, timedMs uint64
+	// overstay is that of the late receipts, while the peer is behind.
+	overstay wait
 }
 
 func (l *lag) append(out []byte) []byte {
@@ -57,9 +73,10 @@ func (l *lag) append(out []byte) []byte {
 }
 
 func (l *lag) read(r *codec.Reader) {
-	*l = lag{
-		r.Uint(), r.Uint(), r.Int(), lagSurvey{r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()},
-	}
+	*l = lag{usualMs: r.Uint(), losing: r.Uint(), behindUntilMs: r.Int(), survey: lagSurvey{
+		beganMs: r.Int(), openCalls: r.Uint(), receipts: r.Uint(), slow: r.Uint(), refused: r.Uint(), timed: r.Uint(),
+		timedMs: r.Uint(),
+	}}
 }
 
 func (b *Block) lagBlockMs() uint64 { return max(leastBlockMs, uint64(b.env.Interval.Milliseconds())) }
@@ -94,8 +111,14 @@ func (b *Block) timeReceipt(p *pair, call *callRecord, reason contract.Reason) {
 	if ageMs > b.slowMs(l) {
 		s.slow++
 	}
+	if w := &s.overstay; ageMs > b.lateMs(l) && behind && b.settings.versions.Rules >= distanceRules {
+		*w = wait{w.receipts + 1, w.ageMs + ageMs, w.open + call.ahead + 1}
+	}
 	// The pair got through this call and those ahead of it in ageMs, which gives its pace.
 	switch inTime := (call.ahead+1)*b.lateMs(l)/ageMs + 1; {
+	case ageMs > b.lateMs(l) && l.overstay.receipts > 0:
+		// Only a much shorter queue can show whether it is the queue that takes the time.
+		p.allowed = min(inTime, call.ahead/2+1)
 	case ageMs > b.lateMs(l):
 		p.allowed = inTime
 	case behind && p.allowed > 0:
@@ -119,6 +142,8 @@ func (b *Block) surveyLag(r *peerRoutes) {
 		l.behindUntilMs = b.nowMs + int64(2*b.lateMs(l))
 	}
 	switch meanMs := s.timedMs / max(1, s.timed); {
+	case l.isDistance():
+		l.usualMs, l.losing, l.behindUntilMs = s.overstay.meanMs(), 0, 0
 	case s.timed == 0:
 	case l.usualMs == 0:
 		l.usualMs = meanMs
@@ -129,6 +154,23 @@ func (b *Block) surveyLag(r *peerRoutes) {
 		l.usualMs += (min(meanMs, b.lateMs(l)) - l.usualMs) / usualRiseParts
 	}
 	l.survey, r.dirty = lagSurvey{beganMs: b.nowMs, openCalls: r.outbound.calls}, true
+}
+
+// isDistance looks at a survey's wait under the hold, and reports whether it is one that no hold shortens. A queue's
+// wait falls with its length. If instead the callee just takes so long, fewer calls only lower the pace, and with it
+// the hold.
+func (l *lag) isDistance() bool {
+	before, w := l.overstay, l.survey.overstay
+	switch {
+	case 8*w.receipts <= 7*l.survey.slow: // The hold is having its effect.
+		l.overstay = wait{}
+	case 8*w.meanMs() < 7*before.meanMs() || 8*w.meanMs() > 9*before.meanMs() || w.meanOpen() >= before.meanOpen():
+		l.overstay = w
+	case 3*w.meanOpen() <= 2*before.meanOpen():
+		l.overstay = wait{}
+		return true
+	}
+	return false
 }
 
 // lagging returns "" if a pair may open another call. Otherwise it counts a refusal, and explains it.

@@ -61,10 +61,10 @@ func (r *peerRoutes) append(out []byte) []byte {
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
-	if r.waitlist.gain == (gain{}) {
+	if r.waitlist.gain == (gain{}) && r.lag.overstay == (wait{}) && r.lag.survey.overstay == (wait{}) {
 		return out
 	}
-	return r.waitlist.append(out)
+	return r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))
 }
 
 // unanswered counts the saved calls whose receipts have not arrived.
@@ -85,8 +85,11 @@ func (r *peerRoutes) read(in *codec.Reader) {
 		r.paidUntilUs = in.Int()
 		r.lag.read(in)
 	}
+	// That of rules 2 and 3 ends here.
 	if in.Len() > 0 {
 		r.waitlist.read(in)
+		r.lag.overstay.read(in)
+		r.lag.survey.overstay.read(in)
 	}
 }
 

@@ -32,6 +32,7 @@ const (
 	roomRules      = 4 // keeps room in each window for handlers' calls and for callees that answer, whatever is stuck
 	poolRules      = 4 // has slow services share a block's time, however many they are
 	boundRules     = 4 // holds handlers' writes, and the calls that Send handlers make, to a block's capacity
+	distanceRules  = 4 // takes a wait that no hold on its pairs shortens for the usual one
 	debtRules      = 4 // carries what a route seals beyond the intake rate over to its next blocks
 )
 
