@@ -12,6 +12,18 @@ refusals remain, since a rising delay is also what an overload shows. A peer who
 distant, and then keeps a longer queue. `TestALimitThatShortensNoWaitEndsR8` fails without the change, and
 `TestAPeerThatLosesCapacityIsNotTakenToBeFarAwayR8` guards against sudden falls.
 
-Still open: the broker's hold on late pairs shrinks in the same way, though it ends by itself. With 200 calls a second on 200 lanes,
-refusals ended 80 s after the delay had settled. The same comparison there needs more state and new rules, and was not tried.
-`TestR8PairsWhoseAnswersOnlyTakeLongerAreSoonLetGo` shows it.
+## The same in the broker
+
+The broker's hold on late pairs shrank in the same way. In a model with 200 calls a second, a delay that settled at 4 to 9 s was still refused 130 s later
+on 100 to 256 lanes. Under rules 4 a survey in which nearly all slow receipts are late halves their pairs' open calls. If a third fewer then take as long, to an eighth,
+that wait becomes the usual one and the hold ends. Those cases now end within 10 s of the delay settling.
+
+| Tried, against a peer at twice its capacity that then loses more | Result |
+|---|---|
+| Conclude if the wait has not fallen | A sudden fall of capacity passed for distance. The wait must not have risen either. |
+| One call fewer in each round trip, in place of half | A peer that lost capacity little by little kept pace with that, and passed for distant. |
+| Halve whenever the mean wait is late | A steady overload's mean lies on that line, so its hold swung. |
+
+Of 48 such overloads, one is still misjudged: three calls open on each of 100 lanes, and capacity that falls in step with the hold. Its queue grows until the next hold. Refusals during the
+rise remain, and where the hold has reached one call a pair before the delay settles, it learns slowly as before: 65 s for a delay of 15 s on 256 lanes.
+`TestR8PairsWhoseAnswersOnlyTakeLongerAreSoonLetGo` fails without the change.
