@@ -17,6 +17,8 @@ const (
 	leastTurn = time.Second
 	// callerTurnEvery spaces the extra turns, of one offer, for the caller that has waited longest.
 	callerTurnEvery = 250 * time.Millisecond
+	// maxTimedPairs is where the pairs' speeds are forgotten.
+	maxTimedPairs = 1 << 16
 )
 
 // waiting holds the offers of one stream that the worker has yet to vote on. Pairs take turns, so that no pair's
@@ -35,8 +37,10 @@ type waiting struct {
 	served     map[string]time.Time
 	callerTurn time.Time
 	extra      bool
-	// perOffer is the time that the handler last took for each offer, or zero before the first.
-	perOffer time.Duration
+	// perOffer is the time that the handler last took for each of a pair's offers. One pair's says nothing of another's.
+	perOffer map[pairName]time.Duration
+	// taken is the pair of the last run.
+	taken pairName
 }
 
 type waitingPair struct {
@@ -47,7 +51,7 @@ type waitingPair struct {
 func newWaiting() *waiting {
 	return &waiting{
 		filled: wake.NewSignal(), drained: wake.NewSignal(), pairs: map[pairName]*waitingPair{},
-		served: map[string]time.Time{},
+		served: map[string]time.Time{}, perOffer: map[pairName]time.Duration{},
 	}
 }
 
@@ -107,7 +111,7 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 	for run == nil && len(q.turns) > 0 {
 		p := q.turns[0]
 		if len(p.runs) > 0 {
-			run = q.take(p, q.turnOffers(), now)
+			run = q.take(p, q.turnOffers(p), now)
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
 		if len(p.runs) > 0 {
@@ -132,11 +136,12 @@ func (q *waiting) longestUnserved() (found *waitingPair) {
 	return found
 }
 
-func (q *waiting) turnOffers() int {
-	if q.perOffer == 0 {
+func (q *waiting) turnOffers(p *waitingPair) int {
+	perOffer := q.perOffer[p.name]
+	if perOffer == 0 {
 		return 1
 	}
-	return max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/q.perOffer))
+	return max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/perOffer))
 }
 
 // take removes up to so many of a pair's first offers, as one run.
@@ -153,16 +158,19 @@ func (q *waiting) take(p *waitingPair, most int, now time.Time) *ferryv1.Run {
 			p.runs = p.runs[1:]
 		}
 	}
-	q.served[p.name.from], q.bytes = now, q.bytes-bytesOf(run.Offers)
+	q.served[p.name.from], q.taken, q.bytes = now, p.name, q.bytes-bytesOf(run.Offers)
 	wake.Raise(q.drained)
 	return run
 }
 
-// took notes the handler's time for so many offers.
+// took notes the handler's time for so many offers of the last run.
 func (q *waiting) took(spent time.Duration, offers int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if len(q.perOffer) >= maxTimedPairs {
+		clear(q.perOffer)
+	}
 	if offers > 0 && !q.extra {
-		q.perOffer = max(spent/time.Duration(offers), 1)
+		q.perOffer[q.taken] = max(spent/time.Duration(offers), 1)
 	}
 }

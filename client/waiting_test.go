@@ -78,3 +78,19 @@ func TestOffersOfARoundThatIsOverAreDroppedW3(t *testing.T) {
 		t.Errorf("%d offers were answered, and %d bytes are still held", answered, q.bytes)
 	}
 }
+
+func TestOnePairsQuickCallsDoNotLengthenAnothersTurn(t *testing.T) {
+	const slowCall = 2 * time.Second
+	q, now := newWaiting(), time.Now()
+	q.add(t.Context(), []*ferryv1.Run{runOf("port/quick", 0, 1, 1), runOf("bank/slow", 0, 1, 32)})
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := time.Microsecond
+		if run.Pair.From == "bank/slow" {
+			spent = slowCall * time.Duration(len(run.Offers))
+			q.add(t.Context(), []*ferryv1.Run{runOf("port/quick", 0, 1, 1)})
+		}
+		if q.took(spent, len(run.Offers)); spent > lapTime {
+			t.Fatalf("a turn of %d slow calls takes %v", len(run.Offers), spent)
+		}
+	}
+}

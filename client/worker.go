@@ -27,7 +27,7 @@ type Worker struct {
 	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
-	// Pairs take turns, and a run is cut to what Vote has lately answered in a few seconds.
+	// Pairs take turns, and a run is cut to what Vote has lately answered of its pair in a few seconds.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two

@@ -1,0 +1,13 @@
+# One caller's quick calls made a Go worker stall another's slow ones
+
+An independent tester, a model, gave one worker 40 calls of 2 s from one caller, and two instant calls a second from another. After 150 s only 21 slow and 19 quick
+calls had run, and three of each had stalled. Alone, the slow ones all ran in 82 s.
+
+`Work` cuts each run to a few seconds, and it kept one speed for all pairs: that of the last run. After a quick run the slow pair's turn took all 32 of its offers, which
+outlasted the stall limit of both pairs and voided the votes.
+
+The speed is now kept for each pair, and a pair's first run has one offer. That costs one more run of the handler for each pair of a stream.
+
+A pair whose own calls suddenly take a hundred times as long still gets a long run or two, and can lose a call to each. No cut made before the handler runs can know that.
+
+`TestOnePairsQuickCallsDoNotLengthenAnothersTurn` shows it.
