@@ -34,6 +34,8 @@ type offered struct {
 	counted uint64
 	// firstSince is the block from which the first undecided call has been that.
 	firstSince uint64
+	// awaitsAck says that no vote could decide that call, at the last read.
+	awaitsAck bool
 }
 
 // restart forgets the offers made so far.

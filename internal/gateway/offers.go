@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -214,6 +215,10 @@ func (s *offerStream) offer(ctx context.Context) error {
 		}
 		s.readStride.learn(uint64(items), time.Since(began))
 		s.height = res.Height
+		// The token may have been revoked in a block that the gateway has yet to follow.
+		if failure := s.catchUp(ctx); failure != nil {
+			return cause.Error(failure)
+		}
 		for _, run := range s.take(res, reading) {
 			if err := s.add(ctx, run); err != nil {
 				return err
@@ -309,18 +314,20 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		return nil
 	}
 	s.turn = s.turn[len(res.Inboxes):]
+	bidSince := s.bidSince()
 	for i, inbox := range res.Inboxes {
 		o, status := reading[i], inbox.Pair
 		o.decide(status.Inbound, res.Height)
 		o.queued, o.height, o.received = false, res.Height, max(o.received, status.Received)
+		o.awaitsAck = status.AwaitsAck
 		if status.Round != o.round {
 			o.round = status.Round
 			o.restart()
 		}
 		// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 		// that the other has not had the time to answer.
-		early := s.shift.wary() && res.Height < o.firstSince+voteBlocks(s.limits)
-		if status.AwaitsAck && !s.shift.held || early {
+		early := s.shift.wary() && (res.Height < o.firstSince+voteBlocks(s.limits) || o.firstSince > bidSince)
+		if o.awaitsAck && !s.shift.held || early {
 			s.count(o)
 			o.queued, s.blocked = true, append(s.blocked, o)
 			continue
@@ -346,6 +353,23 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		s.review(o)
 	}
 	return runs
+}
+
+// bidSince is the last block from which a call must have waited for a wary stream to offer it.
+//
+// A copy that is busy with a slow call can lose the baton over a quick one. The other copy is then busy with that same
+// call, and would lose it in the same way. So while a call from before its loss is open, it bids only with the oldest.
+func (s *offerStream) bidSince() uint64 {
+	since := uint64(math.MaxUint64)
+	if !s.shift.wary() {
+		return since
+	}
+	for _, o := range s.pairs {
+		if o.firstSince < s.shift.oustedAt && !o.awaitsAck {
+			since = min(since, o.firstSince)
+		}
+	}
+	return since
 }
 
 // add puts a run into the next response, and cuts it where that is full.

@@ -20,6 +20,8 @@ type shift struct {
 	unseen bool
 	// losses counts the shifts in a row whose offers were in vain.
 	losses uint64
+	// oustedAt is the height at which it last found that another had taken a baton that it held.
+	oustedAt uint64
 	// The baton has had this version since the height quietSince.
 	version    uint32
 	quietSince uint64
@@ -50,9 +52,9 @@ func (s *shift) follow(baton txn.Baton, height uint64, name uint32, maxQuietBloc
 	if s.used {
 		losses := s.losses + 1
 		if s.held {
-			losses = waryLosses
+			losses, s.oustedAt = waryLosses, height
 		}
-		*s = shift{losses: losses, version: s.version, quietSince: s.quietSince}
+		*s = shift{losses: losses, oustedAt: s.oustedAt, version: s.version, quietSince: s.quietSince}
 		return false
 	}
 	s.begun = false

@@ -127,3 +127,71 @@ func awaitArrival(n *testnet.Net, bank *client.Link, lane uint32, count uint64) 
 		return err == nil && res.Pairs[0].Received == count
 	})
 }
+
+// Both copies take one call at a time. If the first took the baton back with a quick call, it would void the second's
+// work on the slow one, and the second would then do the same to it.
+func TestACopyThatLostTheBatonOverASlowCallBidsOnlyWithThatCallW2(t *testing.T) {
+	t.Parallel()
+	const quickLane, slowLane, blocksToBid = 0, 1, 20
+	n, _ := start(t, func(l *netfile.LedgerPlan) { l.BlockMS = 50 })
+	bank, port := n.Link("bank", n.Token("bank")), n.Client("port")
+	send := func(lane uint8) {
+		_, err := port.Send(n.Ctx, client.Call{From: "echo", To: "bank/clerk", Lane: lane})
+		n.Must(err)
+	}
+	startCopy := func() <-chan *ferryv1.Run {
+		offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
+		n.Must(err)
+		runs := make(chan *ferryv1.Run, 100)
+		go func() {
+			defer close(runs)
+			for res, err := offers.Receive(); err == nil; res, err = offers.Receive() {
+				for _, run := range res.Runs {
+					runs <- run
+				}
+			}
+		}()
+		return runs
+	}
+	next := func(runs <-chan *ferryv1.Run, lane uint32) *ferryv1.Run {
+		for run := range runs {
+			if run.Pair.Lane == lane {
+				return run
+			}
+		}
+		t.Fatalf("the stream has ended with no offer on lane %d", lane)
+		return nil
+	}
+	vote := func(run *ferryv1.Run) (height uint64) {
+		res, err := bank.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{
+			Pair: run.Pair, Round: run.Round, Votes: []*ferryv1.Vote{{Index: run.Offers[0].Index}},
+		}}})
+		if n.Must(err); res.Void > 0 {
+			t.Fatalf("the vote on %v is void", run)
+		}
+		return res.Height
+	}
+
+	first := startCopy()
+	send(quickLane)
+	vote(next(first, quickLane))
+	send(slowLane)
+	next(first, slowLane)
+	send(quickLane)
+	next(first, quickLane)
+	send(quickLane)
+	next(first, quickLane)
+	taken := vote(next(startCopy(), quickLane))
+
+	bid := <-first
+	n.Until("the next quick call has waited", func() bool {
+		info, err := bank.Info(n.Ctx, &ferryv1.InfoRequest{})
+		return err == nil && info.Height > taken+blocksToBid
+	})
+	if bid.GetPair().GetLane() != slowLane || len(first) > 0 {
+		t.Fatalf("the first copy is offered %v, and %d runs more", bid, len(first))
+	}
+	// The second copy may be dead, and then the first takes over.
+	vote(bid)
+	vote(next(first, quickLane))
+}
