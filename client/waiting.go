@@ -37,7 +37,7 @@ type waiting struct {
 	served     map[string]time.Time
 	callerTurn time.Time
 	extra      bool
-	// perOffer is the time that the handler last took for each of a pair's offers. One pair's says nothing of another's.
+	// perOffer is the time that the handler last took for each of a pair's offers, which differs by pair.
 	perOffer map[pairName]time.Duration
 	// taken is the pair of the last run.
 	taken pairName

@@ -7,6 +7,6 @@ Streams of outcomes and verdicts walk the blocks, and so meet the revocation fir
 ledger's newest height. The first old block prompted a read, and the token was checked against a registry that was still old.
 
 The stream now waits until the gateway has followed the block that it read, and so has that block's registry. A check for a gap in the blocks, as new requests have,
-would have left a window of 3 s. It costs an offer the time by which a read is ahead of the feed, and a gateway that is over 3 s behind ends its streams of offers.
+would have left a window of 3 s. It costs an offer the time by which a read is ahead of the feed.
 
 `TestNoOfferComesFromABlockThatTheGatewayHasNotFollowed` shows it.

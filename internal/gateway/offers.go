@@ -216,8 +216,8 @@ func (s *offerStream) offer(ctx context.Context) error {
 		s.readStride.learn(uint64(items), time.Since(began))
 		s.height = res.Height
 		// The token may have been revoked in a block that the gateway has yet to follow.
-		if failure := s.catchUp(ctx); failure != nil {
-			return cause.Error(failure)
+		if _, err := s.feed.await(ctx, res.Height); err != nil {
+			return err
 		}
 		for _, run := range s.take(res, reading) {
 			if err := s.add(ctx, run); err != nil {

@@ -2,10 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -37,7 +36,7 @@ func TestNoOfferComesFromABlockThatTheGatewayHasNotFollowed(t *testing.T) {
 		readStride: firstStride,
 	}
 	s.review(s.pair(caller{ledger: "bank", service: "echo"}, 5))
-	if err := s.offer(asAnyService(t, g)); connect.CodeOf(err) != connect.CodeUnavailable {
+	if err := s.offer(asAnyService(t, g)); !errors.Is(err, errLost) {
 		t.Errorf("the stream ends with %v", err)
 	}
 }

@@ -97,6 +97,7 @@ func linkTo(t *testing.T, g *gateway) *client.Link {
 func TestOffersComeFromANodeThatIsTooSlowForOneLargeRead(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, adapterNode{nodeAt{height: 1}})
+	g.feed.start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
 	link := linkTo(t, g)
 	g.access.Store(&access{services: map[string]*registry.Service{"desk": {Name: "desk", Contract: workerContract}}})
 	offers, err := link.Offers(t.Context(), &ferryv1.OffersRequest{Service: "desk"})
