@@ -78,6 +78,7 @@ type gateway struct {
 	waiters                  *waiters
 	lookups                  *lookups
 	offering                 offering
+	queries                  queryTurns
 	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
 }
@@ -86,7 +87,7 @@ func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
 	g := &gateway{
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
 		limits: cfg.Limits, pageWait: answerWait, waiters: newWaiters(), lookups: newLookups(),
-		leveling: leveling{turn: make(chan struct{}, 1)},
+		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
 	}
 	g.feed = newFeed(g.quietWait())
 	g.requests.limit, g.waits.limit, g.uploads.limit = maxOpenRequests, maxOpenWaits, maxUploadBytes

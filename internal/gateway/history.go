@@ -107,16 +107,7 @@ func archiveFailure(err error) *ferryv1.Failure {
 
 // beginHistoryRead waits for one of the token's turns to read old blocks. The caller must call done.
 func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error) {
-	reads := grantOf(ctx).historyReads
-	select {
-	case reads <- struct{}{}:
-		return func() { <-reads }, nil
-	case <-time.After(readWait):
-		return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval,
-			"too many of the token's requests are reading old blocks"))
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return g.takeTurn(ctx, grantOf(ctx).historyReads, "too many of the token's requests are reading old blocks")
 }
 
 func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {

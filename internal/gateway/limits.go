@@ -21,6 +21,10 @@ const (
 	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
 	// link to the ledger carries, and megabytes of buffer, for as long as its app does not read.
 	maxHistoryReads = 32
+	// maxServiceQueries bounds one service's queries at the ledger, and maxQueries all. Each takes one of those calls
+	// too, while it waits for its service's others.
+	maxServiceQueries = 64
+	maxQueries        = 512
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16
 	maxPairsRead     = 1024

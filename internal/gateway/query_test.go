@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // endlessNode has a Query handler that never returns. It says so, unless it is paused. It answers Info in any case, as
@@ -83,5 +84,53 @@ func TestAnUnansweredQueryIsRunOnceAndBlamedOnItsHandlerOnlyByTheNode(t *testing
 		if failure.GetCause() != want.Cause || failure.GetRetry() != want.Retry || node.runs.Load() != 1 {
 			t.Errorf("paused %t: after %d runs, the app is told %v", paused, node.runs.Load(), failure)
 		}
+	}
+}
+
+// queueingNode leaves the queries of the service "report" waiting, as a node does behind those that it is running.
+type queueingNode struct {
+	nodeAt
+	waiting, most atomic.Int32
+}
+
+func (n *queueingNode) Query(ctx context.Context, req *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
+	if req.Service != "report" {
+		return &ledgerv1.QueryResponse{Outputs: [][]byte{nil}}, nil
+	}
+	defer n.waiting.Add(-1)
+	for now := n.waiting.Add(1); now > n.most.Load(); {
+		n.most.Store(now)
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOneServicesQueriesLeaveTheLinkToTheLedgerFreeForOthers(t *testing.T) {
+	t.Parallel()
+	const flood, linkCalls = 2000, 1024
+	node := &queueingNode{}
+	g := gatewayOf(t, node)
+	ctx := asAnyService(t, g)
+	g.access.Store(&access{services: map[string]*registry.Service{"report": {Name: "report"}, "desk": {Name: "desk"}}})
+	var asking sync.WaitGroup
+	var refused atomic.Int32
+	for range flood {
+		asking.Go(func() {
+			_, err := g.Query(ctx, &ferryv1.QueryRequest{Service: "report"})
+			if connect.CodeOf(err) == connect.CodeResourceExhausted {
+				refused.Add(1)
+			}
+		})
+	}
+	for node.waiting.Load() == 0 && refused.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if _, err := g.Query(ctx, &ferryv1.QueryRequest{Service: "desk"}); err != nil {
+		t.Errorf("another service's query: %v", err)
+	}
+	asking.Wait()
+	if node.most.Load() > linkCalls/2 || refused.Load() == 0 {
+		t.Errorf("%d queries waited at the node at once, and %d were told that the gateway is full", node.most.Load(),
+			refused.Load())
 	}
 }

@@ -134,6 +134,11 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 		return nil, cause.InvalidError("%d bytes is over the limit of %d for a query",
 			len(input), limit.PayloadBytes)
 	}
+	done, err := g.beginQuery(ctx, service.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	answer, failure := read(ctx, g, 0, g.query,
 		&ledgerv1.QueryRequest{Service: service.Name, Inputs: [][]byte{input}})
 	if failure != nil {
