@@ -37,10 +37,17 @@ type waiting struct {
 	served     map[string]time.Time
 	callerTurn time.Time
 	extra      bool
-	// perOffer is the time that the handler last took for each of a pair's offers, which differs by pair.
-	perOffer map[pairName]time.Duration
+	speeds     map[pairName]speed
 	// taken is the pair of the last run.
 	taken pairName
+}
+
+// speed is what the handler has shown on one pair, which says nothing of another.
+type speed struct {
+	// perOffer rises at once and falls by halves, since a few quick calls may be chance.
+	perOffer time.Duration
+	// timed counts the offers that it rests on. No run is longer.
+	timed int
 }
 
 type waitingPair struct {
@@ -51,7 +58,7 @@ type waitingPair struct {
 func newWaiting() *waiting {
 	return &waiting{
 		filled: wake.NewSignal(), drained: wake.NewSignal(), pairs: map[pairName]*waitingPair{},
-		served: map[string]time.Time{}, perOffer: map[pairName]time.Duration{},
+		served: map[string]time.Time{}, speeds: map[pairName]speed{},
 	}
 }
 
@@ -137,11 +144,11 @@ func (q *waiting) longestUnserved() (found *waitingPair) {
 }
 
 func (q *waiting) turnOffers(p *waitingPair) int {
-	perOffer := q.perOffer[p.name]
-	if perOffer == 0 {
+	s := q.speeds[p.name]
+	if s.timed == 0 {
 		return 1
 	}
-	return max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/perOffer))
+	return min(max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/s.perOffer)), s.timed)
 }
 
 // take removes up to so many of a pair's first offers, as one run.
@@ -167,10 +174,10 @@ func (q *waiting) take(p *waitingPair, most int, now time.Time) *ferryv1.Run {
 func (q *waiting) took(spent time.Duration, offers int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.perOffer) >= maxTimedPairs {
-		clear(q.perOffer)
+	if len(q.speeds) >= maxTimedPairs {
+		clear(q.speeds)
 	}
-	if offers > 0 && !q.extra {
-		q.perOffer[q.taken] = max(spent/time.Duration(offers), 1)
+	if s := q.speeds[q.taken]; offers > 0 && !q.extra {
+		q.speeds[q.taken] = speed{max(spent/time.Duration(offers), s.perOffer/2, 1), s.timed + offers}
 	}
 }

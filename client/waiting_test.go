@@ -94,3 +94,22 @@ func TestOnePairsQuickCallsDoNotLengthenAnothersTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn(t *testing.T) {
+	const lanes, depth, quickEvery = 8, 16, 3
+	q, now := newWaiting(), time.Now()
+	for lane := range uint32(lanes) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+	}
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := time.Millisecond
+		for _, offer := range run.Offers {
+			if offer.Index%quickEvery != 1 {
+				spent += 2 * time.Second
+			}
+		}
+		if q.took(spent, len(run.Offers)); spent > lapTime {
+			t.Fatalf("a turn of %d calls from index %d takes %v", len(run.Offers), run.Offers[0].Index, spent)
+		}
+	}
+}

@@ -9,7 +9,7 @@ The gateway cannot tell a worker that takes calls one at a time from one that ta
   take what is free, may claim an equal part, and may always have one offer. That alone keeps a worker that answers in order within the limit, as long as
   it can answer one call of each pair in that time.
 - **The worker** knows its own pace. Go's `Work` reads offers ahead, drops those that a new round replaces, takes pairs in turns, cuts each run to the
-  handler's last speed on that pair, and sends votes every 50 ms. Four times a second the caller that has waited longest gets one offer in, so one lane does not wait for 256.
+  handler's speed on that pair, and sends votes every 50 ms. Four times a second the caller that has waited longest gets one offer in, so one lane does not wait for 256.
 
 | Option | Why not |
 |---|---|
