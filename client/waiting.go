@@ -17,6 +17,8 @@ const (
 	leastTurn = time.Second
 	// callerTurnEvery spaces the extra turns, of one offer, for the caller that has waited longest.
 	callerTurnEvery = 250 * time.Millisecond
+	// maxTimedPairs is where the pairs' speeds are forgotten.
+	maxTimedPairs = 1 << 16
 )
 
 // waiting holds the offers of one stream that the worker has yet to vote on. Pairs take turns, so that no pair's
@@ -35,8 +37,17 @@ type waiting struct {
 	served     map[string]time.Time
 	callerTurn time.Time
 	extra      bool
-	// perOffer is the time that the handler last took for each offer, or zero before the first.
+	speeds     map[pairName]speed
+	// taken is the pair of the last run.
+	taken pairName
+}
+
+// speed is what the handler has shown on one pair, which says nothing of another.
+type speed struct {
+	// perOffer rises at once and falls by halves, since a few quick calls may be chance.
 	perOffer time.Duration
+	// timed counts the offers that it rests on. No run is longer.
+	timed int
 }
 
 type waitingPair struct {
@@ -47,7 +58,7 @@ type waitingPair struct {
 func newWaiting() *waiting {
 	return &waiting{
 		filled: wake.NewSignal(), drained: wake.NewSignal(), pairs: map[pairName]*waitingPair{},
-		served: map[string]time.Time{},
+		served: map[string]time.Time{}, speeds: map[pairName]speed{},
 	}
 }
 
@@ -107,7 +118,7 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 	for run == nil && len(q.turns) > 0 {
 		p := q.turns[0]
 		if len(p.runs) > 0 {
-			run = q.take(p, q.turnOffers(), now)
+			run = q.take(p, q.turnOffers(p), now)
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
 		if len(p.runs) > 0 {
@@ -132,11 +143,12 @@ func (q *waiting) longestUnserved() (found *waitingPair) {
 	return found
 }
 
-func (q *waiting) turnOffers() int {
-	if q.perOffer == 0 {
+func (q *waiting) turnOffers(p *waitingPair) int {
+	s := q.speeds[p.name]
+	if s.timed == 0 {
 		return 1
 	}
-	return max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/q.perOffer))
+	return min(max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/s.perOffer)), s.timed)
 }
 
 // take removes up to so many of a pair's first offers, as one run.
@@ -153,16 +165,19 @@ func (q *waiting) take(p *waitingPair, most int, now time.Time) *ferryv1.Run {
 			p.runs = p.runs[1:]
 		}
 	}
-	q.served[p.name.from], q.bytes = now, q.bytes-bytesOf(run.Offers)
+	q.served[p.name.from], q.taken, q.bytes = now, p.name, q.bytes-bytesOf(run.Offers)
 	wake.Raise(q.drained)
 	return run
 }
 
-// took notes the handler's time for so many offers.
+// took notes the handler's time for so many offers of the last run.
 func (q *waiting) took(spent time.Duration, offers int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if offers > 0 && !q.extra {
-		q.perOffer = max(spent/time.Duration(offers), 1)
+	if len(q.speeds) >= maxTimedPairs {
+		clear(q.speeds)
+	}
+	if s := q.speeds[q.taken]; offers > 0 && !q.extra {
+		q.speeds[q.taken] = speed{max(spent/time.Duration(offers), s.perOffer/2, 1), s.timed + offers}
 	}
 }
