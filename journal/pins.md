@@ -8,6 +8,11 @@ Pins can still go with a disk. A span that too few siblings vouch for is then ta
 one before. That reads the archive twice, and a lost object hides the spans before it until it is restored. Both were once held against this walk,
 but the alternative was a listing of another ledger's calls. Blocks of rules 1 form no chain, and still rest on their attestations.
 
+A simulated ledger's blocks form no chain either, and its one node wrote every copy. So it takes a span's only copy as it is. Two copies mean a rewrite, or a ledger that
+was put back, and it then goes by the time: say the true history stopped at block T, a false one ran, and the true one went on. After T the true copy is the later one. Up to T
+the false copy may be the later one, but it ends after the next true block, and is passed over. That fails if T ends a span, so a lone node makes its pin the last manifest again
+before it lets a span go.
+
 A copy that a faulty node can overwrite is no copy. So siblings keep their blocks unless the network file says that the archive keeps versions.
 
 | Other option | Against |

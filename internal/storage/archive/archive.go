@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,8 @@ type Archive struct {
 	// cache holds some small parts that were read lately, each in the slot that its digest picks.
 	cache     [cachedParts]atomic.Pointer[opened]
 	checksums checksums
+	// formers has the bucket of each former Location that has been read.
+	formers sync.Map
 }
 
 // opened is a part's blocks, still encoded.
@@ -90,8 +93,9 @@ func (a *Archive) partName(first uint64, p part) string {
 
 func (a *Archive) cached(p part) *atomic.Pointer[opened] { return &a.cache[p.digest[0]%cachedParts] }
 
-// Block reads one of a manifest's blocks, and checks it against the manifest.
-func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledgerv1.Block, error) {
+// Block reads one of a manifest's blocks, and checks it against the manifest. What the archive lacks is sought in any
+// former Locations.
+func (a *Archive) Block(ctx context.Context, m Manifest, height uint64, formers ...string) (*ledgerv1.Block, error) {
 	p, first, found := m.partOf(height)
 	if !found {
 		return nil, objectError(a.manifestName(m.First, 0), ErrDamaged)
@@ -99,7 +103,7 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 	read := a.cached(p).Load()
 	if read == nil || read.part != p || read.key != string(m.key) {
 		var err error
-		if read, err = a.openPart(ctx, m, first, p); err != nil {
+		if read, err = a.openPart(ctx, m, first, p, formers); err != nil {
 			return nil, objectError(a.partName(first, p), err)
 		}
 		if p.blocks > 1 {
@@ -113,12 +117,15 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64) (*ledger
 	return block, nil
 }
 
-func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part) (*opened, error) {
+func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part, formers []string) (*opened, error) {
 	key := a.WithKey(m).key
 	if len(key) == 0 {
 		return nil, errNoSecret
 	}
 	object, err := a.getPart(ctx, a.bucket, m, first, p)
+	if IsLoss(err) && len(formers) > 0 {
+		object, err = a.getFormer(ctx, m, first, p, formers)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -12,9 +12,10 @@ func (a *Archive) Bring(ctx context.Context, m Manifest, formers []string) (loss
 	for first, p := range m.placed {
 		name := a.partName(first, p)
 		err := a.confirm(ctx, name, p, m.mostBytes(p))
-		for _, former := range formers {
-			if IsLoss(err) {
-				err = a.bring(ctx, m, first, p, former)
+		if IsLoss(err) {
+			var object []byte
+			if object, err = a.getFormer(ctx, m, first, p, formers); err == nil {
+				err = a.bucket.put(ctx, name, object)
 			}
 		}
 		if IsLoss(err) {
@@ -26,14 +27,32 @@ func (a *Archive) Bring(ctx context.Context, m Manifest, formers []string) (loss
 	return losses
 }
 
-func (a *Archive) bring(ctx context.Context, m Manifest, first uint64, p part, former string) error {
-	from, err := openBucket(former)
-	if err != nil {
-		return err
+// getFormer returns a part from the first of the former Locations that has it. It is lost only if all of them say so.
+func (a *Archive) getFormer(ctx context.Context, m Manifest, first uint64, p part, formers []string) ([]byte, error) {
+	failure := ErrMissing
+	for _, former := range formers {
+		from, err := a.formerBucket(former)
+		var object []byte
+		if err == nil {
+			object, err = a.getPart(ctx, from, m, first, p)
+		}
+		if err == nil {
+			return object, nil
+		}
+		if IsLoss(failure) {
+			failure = fmt.Errorf("in %s: %w", former, err)
+		}
 	}
-	object, err := a.getPart(ctx, from, m, first, p)
-	if err != nil {
-		return fmt.Errorf("in %s: %w", former, err)
+	return nil, failure
+}
+
+func (a *Archive) formerBucket(location string) (bucket, error) {
+	if known, found := a.formers.Load(location); found {
+		return known.(bucket), nil
 	}
-	return a.bucket.put(ctx, a.partName(first, p), object)
+	opened, err := openBucket(location)
+	if err == nil {
+		a.formers.Store(location, opened)
+	}
+	return opened, err
 }

@@ -138,17 +138,24 @@ func (a *Archive) manifest(ctx context.Context, name string, first, last uint64)
 	return m, nil
 }
 
-// Publish makes sure that the archive has a manifest of these parts which this node can open.
+// Publish makes sure that the archive has a manifest of these parts which this node can open. A ledger's only node
+// also makes it the last one, since nobody else can say later which is true.
 func (a *Archive) Publish(ctx context.Context, m Manifest) error {
-	slot := 0
+	slot, published := 0, false
 	for offered, err := range a.Manifests(ctx, m.First, m.last()) {
 		if err != nil && !IsLoss(err) {
 			return err
 		}
-		if err == nil && a.SameParts(m, offered) {
-			return nil
+		if err == nil {
+			published = a.SameParts(m, offered)
+		}
+		if published && a.lastSlot > 1 {
+			break
 		}
 		slot = a.ownSlot
+	}
+	if published {
+		return nil
 	}
 	return a.Put(ctx, m, slot)
 }

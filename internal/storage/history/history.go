@@ -30,6 +30,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -100,8 +101,9 @@ type History struct {
 	workers                                        sync.WaitGroup
 	// archived counts the pinned spans. lostFrom, unless 0, starts one of them that must stay on the node.
 	archived, lostFrom atomic.Uint64
-	// moving means that some objects may be only in the archive's former place.
+	// moving means that some objects may be only in the archive's former places, which are formers.
 	moving  atomic.Bool
+	formers []string
 	tending tending
 	// unmovedFrom, unless 0, starts a span that is whole neither in the archive nor in its former place.
 	unmovedFrom atomic.Uint64
@@ -117,25 +119,24 @@ type History struct {
 
 // Open returns a history that works in the background until Close.
 func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Registerer) (*History, error) {
-	x, err := openIndex(config, logger)
-	if err != nil {
-		return nil, fmt.Errorf("open the index of the history: %w", err)
-	}
-	pinned, err := openPins(config, logger)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the pins of the history: %w", err), x.db.Close())
-	}
 	if config.Needed == nil {
 		config.Needed = func() ([]uint64, error) { return nil, nil }
 	}
 	h := &History{
-		config: config, local: local, archive: config.Archive, logger: logger, index: x, pins: pinned,
+		config: config, local: local, archive: config.Archive, logger: logger,
 		open: newSummary(), lineage: newLineage(),
 		published: wake.NewSignal(), indexedMore: wake.NewSignal(), pinnedMore: wake.NewSignal(),
 		wantedMore: wake.NewSignal(),
 	}
-	if err := errors.Join(h.resume(), h.register(metrics), h.dialSiblings()); err != nil {
-		return nil, errors.Join(err, x.db.Close(), pinned.db.Close())
+	err := h.openTables()
+	if errors.Is(err, store.ErrCorrupt) {
+		err = h.openTables() // The table has marked itself as damaged.
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(h.register(metrics), h.dialSiblings()); err != nil {
+		return nil, errors.Join(err, h.index.db.Close(), h.pins.db.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h.stop = stop
@@ -147,6 +148,19 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	}
 	h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	return h, nil
+}
+
+func (h *History) openTables() (err error) {
+	if h.index, err = openIndex(h.config, h.logger); err != nil {
+		return fmt.Errorf("open the index of the history: %w", err)
+	}
+	if h.pins, err = openPins(h.config, h.logger); err != nil {
+		return errors.Join(fmt.Errorf("open the pins of the history: %w", err), h.index.db.Close())
+	}
+	if err := h.resume(); err != nil {
+		return errors.Join(err, h.index.db.Close(), h.pins.db.Close())
+	}
+	return nil
 }
 
 func (h *History) resume() error {

@@ -10,8 +10,11 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 )
 
-// errForeign is a loss: the archive has these heights, but of another history.
-var errForeign = fmt.Errorf("its blocks do not lead to this node's own, so %w", archive.ErrMissing)
+var (
+	// errForeign is a loss: the archive has these heights, but of another history.
+	errForeign = fmt.Errorf("its blocks do not lead to this node's own, so %w", archive.ErrMissing)
+	errNoHeir  = errors.New("this node has no later block to check them by")
+)
 
 // lineage is a walk back through the archive from the node's own blocks, each of which commits to the one before.
 // Attestations cannot tell this history from that of an earlier ledger or a drill with the same keys.
@@ -30,7 +33,13 @@ func newLineage() lineage {
 
 // ancestors returns the copies of a span whose statements are this history's. A call that fails keeps its progress.
 func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifest, error) {
-	if h.config.Follows == nil {
+	latest := h.latest.Load()
+	if latest == nil {
+		return nil, errNoHeir
+	}
+	// A block that follows just any other commits to none.
+	chained := h.config.Follows != nil && h.config.Follows(new(ledgerv1.Block), latest) != nil
+	if !chained && len(h.links) > 0 {
 		return h.copiesOf(ctx, span)
 	}
 	l := &h.lineage
@@ -39,6 +48,9 @@ func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifes
 		defer func() { <-l.turn }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+	if !chained && l.copies[span] == nil {
+		return h.ancestorsByTime(ctx, span)
 	}
 	for l.copies[span] == nil {
 		if l.heirs == nil || l.heirs[0].GetHeight() <= lastOf(span) {
@@ -62,7 +74,7 @@ func (h *History) firstOwnAfter(span uint64) (*ledgerv1.Block, error) {
 			return block, err
 		}
 	}
-	return nil, errors.New("this node has no later block to check them by")
+	return nil, errNoHeir
 }
 
 func (h *History) stepBack(ctx context.Context, span uint64) error {
@@ -92,7 +104,7 @@ func (h *History) stepBack(ctx context.Context, span uint64) error {
 func (h *History) leadsOn(ctx context.Context, span uint64, manifest archive.Manifest) (*ledgerv1.Block, error) {
 	next := h.lineage.heirs
 	for height := lastOf(span); height >= firstOf(span); height-- {
-		block, err := h.archive.Block(ctx, manifest.Allowing(mostCopiedBlockBytes), height)
+		block, err := h.unpinnedBlock(ctx, manifest, height)
 		if err != nil {
 			return nil, err
 		}

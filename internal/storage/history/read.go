@@ -102,7 +102,11 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 	if err != nil {
 		return nil, err
 	}
-	block, err := h.archive.Block(ctx, manifest, height)
+	var formers []string
+	if h.moving.Load() {
+		formers = h.formers
+	}
+	block, err := h.archive.Block(ctx, manifest, height, formers...)
 	if pinned && archive.IsLoss(err) && h.repin(ctx, span, manifest) {
 		return h.archivedBlock(ctx, height)
 	} else if err != nil {

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"log/slog"
 	"math"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,8 +69,8 @@ func openTable(
 		return table{}, err
 	}
 	t, err := open()
-	if err == nil {
-		return t, nil
+	if err == nil || isPassing(err) {
+		return t, err
 	}
 	logger.Warn("making a table of the history again", "dir", dir, "reason", err)
 	if err := discard(disk, dir); err != nil {
@@ -76,6 +78,14 @@ func openTable(
 	}
 	trouble.clear()
 	return open()
+}
+
+// isPassing reports whether a failure is the machine's, and says nothing about the files.
+func isPassing(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{
+		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
+	}, errno)
 }
 
 // resyncManifest comes before Pebble deletes files on the word of a manifest that may be only in the kernel's cache.

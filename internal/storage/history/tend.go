@@ -38,7 +38,7 @@ func (h *History) resumeTending() error {
 		})
 		*t = tending{Location: location, Readers: readers, Formers: formers}
 	}
-	t.passed = t.Spans
+	t.passed, h.formers = t.Spans, t.Formers
 	h.moving.Store(len(t.Formers) > 0)
 	if err := h.saveTending(); err != nil {
 		return err

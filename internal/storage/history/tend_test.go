@@ -67,3 +67,12 @@ func TestAMoveIsNotOverWhileAnObjectIsLost(t *testing.T) {
 	must(t, os.RemoveAll(old))
 	checkReads(t, n, d.blocks)
 }
+
+func TestABlockThatIsYetToMoveIsReadFromTheFormerPlace(t *testing.T) {
+	config, d := archivedIn(t, t.TempDir())
+	next := t.TempDir()
+	config.Archive = openArchive(t, next)
+	// The new place answers, and takes no object.
+	must(t, os.Symlink("absent", filepath.Join(next, "port")))
+	checkReads(t, start(t, config, d), d.blocks)
+}

@@ -141,7 +141,7 @@ func (h *History) summarize(
 ) ([]byte, error) {
 	whole := newSummary()
 	for height := firstOf(span); height <= lastOf(span); height++ {
-		block, err := h.archive.Block(ctx, manifest.Allowing(mostCopiedBlockBytes), height)
+		block, err := h.unpinnedBlock(ctx, manifest, height)
 		if err != nil {
 			return nil, err
 		}
@@ -150,6 +150,11 @@ func (h *History) summarize(
 		}
 	}
 	return whole.encode(), nil
+}
+
+// unpinnedBlock reads by a manifest that any node may have written.
+func (h *History) unpinnedBlock(ctx context.Context, m archive.Manifest, height uint64) (*ledgerv1.Block, error) {
+	return h.archive.Block(ctx, m.Allowing(mostCopiedBlockBytes), height)
 }
 
 // repin takes another copy of a span in place of a lost one, if the other nodes have written one.
