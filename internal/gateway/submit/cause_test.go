@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestALimitThatShortensNoWaitEndsR8(t *testing.T) {
@@ -103,17 +101,33 @@ func TestTwoPausesOfTheOwnLedgerAreNoOverloadP5(t *testing.T) {
 	}
 }
 
-func TestALedgerThatFaltersForSecondsRefusesNothingP5(t *testing.T) {
+func TestWhatFaltersForSecondsRefusesNothingP5(t *testing.T) {
 	const rate = capacity / 5
-	m := newModel(t)
-	m.run(10, rate)
-	m.blockRoom = rate / 5
-	m.run(4, rate)
-	m.blockRoom = capacity
-	m.run(30, rate)
-	var wrong error
-	if len(m.refused) > 0 {
-		wrong = fmt.Errorf("%v were refused, of a load that the ledger could have caught up with at once", m.refused)
+	for name, shorten := range shortages {
+		for seconds := 1; seconds <= 6; seconds++ {
+			for _, room := range []int{1, rate / 5, rate / 2} {
+				m := newModel(t)
+				m.run(10, rate)
+				shorten(m, room)
+				m.run(seconds, rate)
+				shorten(m, capacity)
+				m.run(30, rate)
+				if len(m.refused) > 0 {
+					t.Errorf("%s passed %d calls a second for %d s, and %v were refused", name, room, seconds, m.refused)
+				}
+			}
+		}
 	}
-	openbug.Shows(t, "A ledger that falters for a few seconds can be taken for overloaded", wrong)
+}
+
+func TestWhatSlowsDownForGoodIsSoonLimitedR8(t *testing.T) {
+	const rate = capacity / 5
+	for name, shorten := range shortages {
+		m := newModel(t)
+		m.run(10, rate)
+		shorten(m, rate/5)
+		if m.run(12, rate); len(m.refused) == 0 {
+			t.Errorf("%s has no limit after 12 s", name)
+		}
+	}
 }

@@ -17,17 +17,34 @@ type flow struct {
 	// moved is when some last left, and stay how long they may take under a limit.
 	moved time.Time
 	stay  time.Duration
+	// usual is its pace while calls were prompt.
+	usual throughput
+	// lost is when the stretch last lost calls that then had to be sent again.
+	lost time.Time
 	// delay is nil while calls are prompt.
 	delay *delay
+}
+
+// A throughput is the calls that have left in so many seconds. Both fade over a stay.
+type throughput struct{ left, seconds float64 }
+
+func (r *throughput) add(left int, since time.Duration, kept float64) {
+	r.left, r.seconds = kept*r.left+float64(left), kept*r.seconds+since.Seconds()
+}
+
+// passing is how many calls leave in a time.
+func (r *throughput) passing(span time.Duration) int {
+	return int(r.left * span.Seconds() / max(r.seconds, 0.001))
 }
 
 // A delay lasts from a flow's first late call until calls are prompt and none is being refused.
 type delay struct {
 	// shortest is the fewest calls that were open.
 	shortest int
-	// left and seconds give the pace, and offered counts each service's calls. All fade over a stay.
-	left, seconds float64
-	offered       map[*Usage]float64
+	began    time.Time
+	throughput
+	// offered counts each service's calls, and fades like the pace.
+	offered map[*Usage]float64
 	// limit is zero until the queue has grown too long.
 	limit   int
 	refused time.Time
@@ -46,16 +63,18 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 	f.moved, f.stay = now, usual+limits.tolerated()
 	late := excess > max(limits.lateAfter(), usual/3)
 	drained := excess < leastBlock
-	d := f.delay
+	d, kept := f.delay, math.Exp(-since.Seconds()/f.stay.Seconds())
 	switch {
 	case d == nil && late:
-		f.delay = &delay{shortest: f.open, offered: map[*Usage]float64{}}
+		f.delay = &delay{shortest: f.open, began: now, offered: map[*Usage]float64{}}
+	case d == nil && drained:
+		f.usual.add(left, min(since, f.stay), kept)
 	case d == nil:
 	case !drained || now.Sub(d.refused) < f.stay:
-		d.fade(math.Exp(-since.Seconds() / f.stay.Seconds()))
-		d.left, d.seconds, d.shortest = d.left+float64(left), d.seconds+since.Seconds(), min(d.shortest, f.open)
-		tooLong := f.open > max(leastLimit, d.passing(f.stay+burstWait))
-		overloaded := d.confirms(late && f.hasGrown() && tooLong, now)
+		d.fade(kept)
+		d.add(left, since, kept)
+		d.shortest = min(d.shortest, f.open)
+		overloaded := d.confirms(late && f.hasGrown() && f.isTooLong(now), now)
 		switch {
 		case d.limit > 0 && drained:
 			// With the queue gone it is the limit that sets the pace, so it must open by itself.
@@ -66,6 +85,15 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 	default:
 		f.delay = nil
 	}
+}
+
+// isTooLong reports whether the queue would take long to pass. A stretch that has only just slowed down may be
+// faltering, and then the pace that it had before is the one that will pass it. One that loses calls is faltering,
+// whatever its pace was.
+func (f *flow) isTooLong(now time.Time) bool {
+	span := f.stay + burstWait
+	mayFalter := now.Sub(f.delay.began) < span && (f.open <= f.usual.passing(span) || now.Sub(f.lost) < span)
+	return !mayFalter && f.open > max(leastLimit, f.delay.passing(span))
 }
 
 // confirms takes whether the flow looks overloaded. After standing still any flow does, with its long queue and low
@@ -82,18 +110,12 @@ func (d *delay) confirms(looksOverloaded bool, now time.Time) bool {
 }
 
 func (d *delay) fade(kept float64) {
-	d.left, d.seconds = kept*d.left, kept*d.seconds
 	for service := range d.offered {
 		d.offered[service] *= kept
 		if d.offered[service] < 0.5 {
 			delete(d.offered, service)
 		}
 	}
-}
-
-// passing is how many calls leave in a time, at the recent pace.
-func (d *delay) passing(span time.Duration) int {
-	return int(d.left * span.Seconds() / max(d.seconds, 0.001))
 }
 
 func (f *flow) hasGrown() bool {
