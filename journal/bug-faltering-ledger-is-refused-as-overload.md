@@ -1,9 +1,14 @@
-# A ledger that falters for a few seconds is taken for overloaded
+# A ledger that faltered for a few seconds was taken for overloaded
 
-This is open. `short-storm.toml` has calls refused with "the ledger is overloaded" at a load that is otherwise carried: 33 and 154 in two
-of four runs before the [change to peers' flows](bug-two-short-outages-are-refused-as-overload.md), and 84 to 469 in three of four
-after it. That change leaves the ledger's own flow as it was.
+`short-storm.toml` had calls refused with "the ledger is overloaded" at a load that is otherwise carried, in four runs of ten. For four seconds
+a ledger drops batches. A few late calls then leave a growing queue, and the gateway judged its length by that low pace.
 
-The likely cause is four seconds in which a ledger drops batches. A few late calls leave a growing queue, as at the onset of a true
-overload, and only waiting tells the two apart. A wait of 2 s after each standstill made calls too late in a test of true overload, and
-would not cover a ledger that keeps saving a few. `TestALedgerThatFaltersForSecondsRefusesNothingP5` shows the refusals in a model.
+For the first stay and 3 s of a delay, a queue is now not too long if the pace from before the delay would pass it in that time. That cured the model, and not the
+scenario, where seven runs of eight still refused calls. A trace showed why: the gateway had only just taken over another's apps, so its earlier pace was a third of
+its load. But it knows when the ledger has lost its batches, which an overload does not cause. In that same first span, a loss now also rules a limit out. Eight runs of eight then refused nothing.
+
+A plain wait for every delay had been tried before, and made calls too late in a true overload. A rise in load is still limited as early as it was.
+
+**Cost:** a ledger or peer that slows down for good is limited up to 6 s later. One that falters for over 4 s can still be limited, since it then holds what an overload would.
+
+`TestWhatFaltersForSecondsRefusesNothingP5` and `TestALedgerThatLosesBatchesForSecondsRefusesNothingP5` fail without the change.

@@ -104,7 +104,7 @@ func TestTwoPausesOfTheOwnLedgerAreNoOverloadP5(t *testing.T) {
 func TestWhatFaltersForSecondsRefusesNothingP5(t *testing.T) {
 	const rate = capacity / 5
 	for name, shorten := range shortages {
-		for seconds := 1; seconds <= 6; seconds++ {
+		for seconds := 1; seconds <= 4; seconds++ {
 			for _, room := range []int{1, rate / 5, rate / 2} {
 				m := newModel(t)
 				m.run(10, rate)
@@ -113,9 +113,27 @@ func TestWhatFaltersForSecondsRefusesNothingP5(t *testing.T) {
 				shorten(m, capacity)
 				m.run(30, rate)
 				if len(m.refused) > 0 {
-					t.Errorf("%s passed %d calls a second for %d s, and %v were refused", name, room, seconds, m.refused)
+					t.Errorf("%s passed %d a second for %d s, and %v were refused", name, room, seconds, m.refused)
 				}
 			}
+		}
+	}
+}
+
+// Its load has only just come over from another gateway, so its earlier pace says nothing.
+func TestALedgerThatLosesBatchesForSecondsRefusesNothingP5(t *testing.T) {
+	const rate = capacity / 5
+	for seconds, refuses := range map[int]bool{5: false, 15: true} {
+		m := newModel(t)
+		m.run(10, rate/10)
+		m.blockRoom = rate / 5
+		for range seconds {
+			m.ledger.lost = m.now
+			m.run(1, rate)
+		}
+		m.blockRoom = capacity
+		if m.run(30, rate); len(m.refused) > 0 != refuses {
+			t.Errorf("after %d s of losses, %v were refused", seconds, m.refused)
 		}
 	}
 }

@@ -157,6 +157,7 @@ func (s *Submitter) hear(res *ledgerv1.SubmitResponse, sent time.Time) (done, ad
 	}
 	if res.NextSequence < s.session.next {
 		s.metrics.rewinds.Inc()
+		s.admission.ledger.lost = now
 	}
 	done, advanced = res.NextSequence >= s.session.end(), res.NextSequence > s.session.next
 	s.session.next = res.NextSequence
