@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/host/querier"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -23,17 +21,21 @@ const (
 	queryLooks = 10
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2
+	// awaitedQueries bounds the runs of all services that are not left behind, since each is a process.
+	awaitedQueries = 16
+	// A run that is left behind is stopped when another needs its place, or after this long.
+	overdueFor = time.Minute
 )
 
-// queryID is the hash of a service and an input.
+// queryID is the hash of an input.
 type queryID = [sha256.Size]byte
 
 // queries runs Query handlers apart from their requests, so that one which never returns holds up no caller, no
-// state and no shutdown. Nothing can stop such a run unless it reads state, so it is never started again.
+// state and no shutdown. Its input is refused for as long as it runs.
 type queries struct {
-	broker *broker.Broker
-	logger *slog.Logger
-	fatal  fatalQueries
+	broker  *broker.Broker
+	logger  *slog.Logger
+	awaited chan struct{}
 
 	mu    sync.Mutex
 	lanes map[string]*queryLane
@@ -41,15 +43,19 @@ type queries struct {
 
 // queryLane is one service's runs.
 type queryLane struct {
-	// overdue has each run that is going on, and says whether it has been left behind.
-	overdue map[queryID]bool
-	// changed is closed and replaced when that changes.
+	runs map[queryID]*queryRun
+	// changed is closed and replaced when those change.
 	changed chan struct{}
+}
+
+type queryRun struct {
+	overdue bool
+	stop    context.CancelFunc
 }
 
 func newQueries(config Config) *queries {
 	return &queries{
-		broker: config.Broker, logger: config.Logger, fatal: recallFatalQueries(config.Stuck, config.Logger),
+		broker: config.Broker, logger: config.Logger, awaited: make(chan struct{}, awaitedQueries),
 		lanes: map[string]*queryLane{},
 	}
 }
@@ -59,15 +65,28 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 	if r.Registry().Service(service) == nil {
 		return nil, broker.ErrNoQuery
 	}
-	id := sha256.Sum256(append(codec.AppendBytes(nil, service), input...))
-	if err := q.fatal.refusal(service, id); err != nil {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	id, run := sha256.Sum256(input), &queryRun{stop: stop}
+	if err := q.enter(ctx, service, id, run); err != nil {
+		stop()
 		return nil, err
 	}
-	if err := q.enter(ctx, service, id); err != nil {
-		return nil, err
+	leave := func() {
+		stop()
+		q.change(service, func(runs map[queryID]*queryRun) {
+			if runs[id] == run {
+				delete(runs, id)
+			}
+		})
 	}
-	looks := time.NewTicker(lookEvery)
-	defer looks.Stop()
+	q.awaited <- struct{}{}
+	defer func() { <-q.awaited }()
+	query, err := querier.Prepare(ctx, q.broker)
+	if err != nil {
+		leave()
+		q.logger.Warn("a query cannot run", "service", service, "error", err)
+		return nil, connect.Errorf(connect.CodeUnavailable, "%v", err)
+	}
 
 	state := &lentState{reader: r.state}
 	defer state.recall()
@@ -75,34 +94,39 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 	var refusal, unreadable error
 	ended := make(chan struct{})
 	go func() {
-		defer q.change(service, func(overdue map[queryID]bool) {
-			delete(overdue, id)
-			close(ended)
-		})
+		defer close(ended)
+		defer leave()
 		defer kv.Catch(&unreadable)
-		labelQuery(ctx, service, id)
-		output, refusal = q.broker.View(state).QueryContract(service, input)
+		if output, refusal = query(running, state, service, input); errors.Is(refusal, querier.ErrCrashed) {
+			q.logger.Error("a Query handler has ended its process", "service", service, "input_bytes", len(input))
+			refusal = refuseQuery(service, refusal.Error())
+		}
 	}()
+	if awaitQuery(ended) {
+		if unreadable != nil {
+			panic(unreadable)
+		}
+		return output, refusal
+	}
+	time.AfterFunc(overdueFor, stop)
+	q.change(service, func(map[queryID]*queryRun) { run.overdue = true })
+	q.logger.Error("a Query handler has not returned, and this node refuses that input while it runs",
+		"service", service, "input_bytes", len(input))
+	return nil, refuseQuery(service, "has not returned for this input")
+}
+
+// awaitQuery reports whether a run ends in time.
+func awaitQuery(ended <-chan struct{}) bool {
+	looks := time.NewTicker(lookEvery)
+	defer looks.Stop()
 	for range queryLooks {
 		select {
 		case <-ended:
-			if unreadable != nil {
-				panic(unreadable)
-			}
-			return output, refusal
+			return true
 		case <-looks.C:
 		}
 	}
-	q.change(service, func(overdue map[queryID]bool) {
-		select {
-		case <-ended:
-		default:
-			overdue[id] = true
-		}
-	})
-	q.logger.Error("a Query handler has not returned, and this node refuses that input until it does",
-		"service", service, "input_bytes", len(input))
-	return nil, refuseQuery(service, "has not returned for this input")
+	return false
 }
 
 func refuseQuery(service, why string) error {
@@ -110,9 +134,9 @@ func refuseQuery(service, why string) error {
 }
 
 // enter waits until a run may begin.
-func (q *queries) enter(ctx context.Context, service string, id queryID) error {
+func (q *queries) enter(ctx context.Context, service string, id queryID, run *queryRun) error {
 	for ctx.Err() == nil {
-		busy, err := q.tryEnter(service, id)
+		busy, err := q.tryEnter(service, id, run)
 		if busy == nil {
 			return err
 		}
@@ -126,34 +150,42 @@ func (q *queries) enter(ctx context.Context, service string, id queryID) error {
 
 // tryEnter admits a run, refuses it, or returns what to wait for. One input has one run at a time, since a caller
 // that asks again cannot know yet that the first will never end.
-func (q *queries) tryEnter(service string, id queryID) (busy <-chan struct{}, err error) {
+func (q *queries) tryEnter(service string, id queryID, run *queryRun) (busy <-chan struct{}, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lane := q.lanes[service]
 	if lane == nil {
-		lane = &queryLane{overdue: map[queryID]bool{}, changed: make(chan struct{})}
+		lane = &queryLane{runs: map[queryID]*queryRun{}, changed: make(chan struct{})}
 		q.lanes[strings.Clone(service)] = lane
 	}
-	overdue, running := lane.overdue[id]
-	full := len(lane.overdue) >= queriesAtOnce
-	switch {
-	case overdue:
+	switch same := lane.runs[id]; {
+	case same != nil && same.overdue:
 		return nil, refuseQuery(service, "has not returned for this input")
-	case full && !slices.Contains(slices.Collect(maps.Values(lane.overdue)), false):
-		return nil, refuseQuery(service, "has not returned for earlier inputs, and takes no more until it does")
-	case full || running:
+	case same != nil || len(lane.runs) >= queriesAtOnce && !lane.stopOverdue():
 		return lane.changed, nil
 	}
-	lane.overdue[id] = false
+	lane.runs[id] = run
 	return nil, nil
 }
 
+// stopOverdue frees the place of a run that was left behind, and reports whether there was one.
+func (l *queryLane) stopOverdue() bool {
+	for id, run := range l.runs {
+		if run.overdue {
+			run.stop()
+			delete(l.runs, id)
+			return true
+		}
+	}
+	return false
+}
+
 // change edits a service's runs, and wakes those that wait.
-func (q *queries) change(service string, edit func(overdue map[queryID]bool)) {
+func (q *queries) change(service string, edit func(runs map[queryID]*queryRun)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lane := q.lanes[service]
-	edit(lane.overdue)
+	edit(lane.runs)
 	close(lane.changed)
 	lane.changed = make(chan struct{})
 }

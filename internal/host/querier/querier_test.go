@@ -1,0 +1,101 @@
+package querier
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strconv"
+	"testing"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+var contracts = map[string]contract.Contract{"app": {Query: query}, "mute": {}}
+
+func query(state contract.Reader, input []byte) ([]byte, error) {
+	switch string(input) {
+	case "pid":
+		return strconv.AppendInt(nil, int64(os.Getpid()), 10), nil
+	case "refuse":
+		return nil, errors.New("refused")
+	case "panic":
+		panic("on purpose")
+	case "exit":
+		os.Exit(1)
+	case "read":
+		for range 100 {
+			state.Get("key")
+		}
+	}
+	return input, nil
+}
+
+func TestMain(m *testing.M) {
+	Main(contracts)
+	os.Exit(m.Run())
+}
+
+func newLedger(t testing.TB) *brokertest.Ledger {
+	return brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: contracts})[0]
+}
+
+func ask(t testing.TB, state kv.Reader, service, input string) (output []byte, err error) {
+	run, err := Prepare(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer kv.Catch(&err)
+	return run(t.Context(), state, service, []byte(input))
+}
+
+func TestAnotherProcessAnswersAsThisOneWould(t *testing.T) {
+	l := newLedger(t)
+	for _, input := range []string{"", "read", "refuse", "panic", string(make([]byte, 256<<10))} {
+		want, wantErr := l.View().QueryContract("app", []byte(input))
+		got, err := ask(t, l.State, "app", input)
+		if !bytes.Equal(got, want) || (err == nil) != (wantErr == nil) || err != nil && err.Error() != wantErr.Error() {
+			t.Errorf("%.10q gave %.10q and %v, want %.10q and %v", input, got, err, want, wantErr)
+		}
+	}
+	if _, err := ask(t, l.State, "mute", ""); !errors.Is(err, broker.ErrNoQuery) {
+		t.Errorf("a service with no handler gave %v", err)
+	}
+}
+
+type damaged struct{ kv.Reader }
+
+func (d damaged) Get(key []byte) []byte {
+	if bytes.HasSuffix(key, []byte("key")) {
+		panic(kv.Failure{Err: errors.New("damaged")})
+	}
+	return d.Reader.Get(key)
+}
+
+func TestOnlyAProcessThatHasEndedIsReplaced(t *testing.T) {
+	l := newLedger(t)
+	first, _ := ask(t, l.State, "app", "pid")
+	if _, err := ask(t, damaged{l.State}, "app", "read"); !errors.As(err, new(kv.Failure)) {
+		t.Errorf("a damaged state gave %v", err)
+	}
+	if again, _ := ask(t, l.State, "app", "pid"); !bytes.Equal(again, first) {
+		t.Errorf("process %s answered after %s", again, first)
+	}
+	if _, err := ask(t, l.State, "app", "exit"); !errors.Is(err, ErrCrashed) {
+		t.Errorf("an exit gave %v", err)
+	}
+	if next, err := ask(t, l.State, "app", "pid"); err != nil || bytes.Equal(next, first) {
+		t.Errorf("process %s answered after %s had ended: %v", next, first, err)
+	}
+}
+
+func BenchmarkAHundredReads(b *testing.B) {
+	l := newLedger(b)
+	for b.Loop() {
+		if _, err := ask(b, l.State, "app", "read"); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
