@@ -29,7 +29,7 @@ func (n *node) search() {
 	ctx, cancel := context.WithCancel(n.ctx)
 	n.stopSearch = cancel
 	n.workers.Go(func() {
-		err := n.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
+		err := n.disk.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
 			n.post(ctx, func() error {
 				n.takeFinding(found)
 				return nil
@@ -50,7 +50,7 @@ func (n *node) takeFinding(found hindsight.Finding) {
 
 // takeProof holds an attestation if it is of a later block than any that this node has, or knows of.
 func (n *node) takeProof(source string, untrusted []byte) (taken bool) {
-	proof := n.hindsight.Check(n.tip(), source, untrusted)
+	proof := n.disk.hindsight.Check(n.tip(), source, untrusted)
 	if proof == nil {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/storage/store"
 )
@@ -18,6 +19,7 @@ type disk struct {
 	recent     *recent
 	log        bft.Log
 	watermark  *watermark.File
+	hindsight  *hindsight.Search
 	continuity watermark.Continuity
 	lastSigned *bft.LastSigned
 	closers    []func() error
@@ -49,7 +51,11 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
-	if d.continuity, err = d.watermark.Trace(cfg.Trace); err != nil {
+	d.hindsight, err = hindsight.Open(cfg.Disk, cfg.Disk.PathDir(cfg.Watermark), cfg.Verifiers, cfg.Sources)
+	if err != nil {
+		return nil, err
+	}
+	if d.continuity, err = d.watermark.Trace(cfg.Trace, d.hindsight.VouchedMs()); err != nil {
 		return nil, err
 	}
 	if signed := d.watermark.Mark().Height; alone && d.store.Signed() < signed {

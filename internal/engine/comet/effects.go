@@ -15,7 +15,7 @@ func (n *node) perform(effect any) error {
 	case decide.Search:
 		n.search()
 	case decide.Remember:
-		return n.hindsight.Keep(e.Source, e.Attestation)
+		return n.disk.hindsight.Keep(e.Source, e.Attestation)
 	case decide.Admit:
 		n.forwarder.setOpen(e.On)
 	case decide.Serve:

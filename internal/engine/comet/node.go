@@ -19,7 +19,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
-	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -47,9 +46,8 @@ type shared struct {
 // node is the running process. It tells the core what happens, and does what that decides.
 type node struct {
 	shared
-	ctx       context.Context
-	catchup   *catchup.Node
-	hindsight *hindsight.Search
+	ctx     context.Context
+	catchup *catchup.Node
 	// workers are the goroutines that the driver has started, apart from a ballot's.
 	workers sync.WaitGroup
 
@@ -88,12 +86,9 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.disk.close()) }()
-	n.hindsight, err = hindsight.Open(cfg.Disk, cfg.Disk.PathDir(cfg.Watermark), cfg.Verifiers, cfg.Sources)
-	if err != nil {
-		return err
-	}
 	config := decide.Config{
 		Pacer: cfg.pacer(), Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
+		Traced: int64(n.disk.watermark.Traced()),
 	}
 	for _, other := range cfg.others() {
 		n.peers, config.Peers = append(n.peers, &peer{name: other.Name}), append(config.Peers, other.Name)

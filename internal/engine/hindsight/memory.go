@@ -9,11 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/storage/files"
 )
 
 // File is the name of a search's memory. It lies beside the watermark, so that it outlasts the data.
 const File = "later-blocks"
+
+// vouchLife is long enough to go round a ledger's machines and start them.
+const vouchLife = time.Hour
 
 // memory is what earlier searches have found out.
 type memory struct {
@@ -80,8 +84,17 @@ func (s *Search) precedes(tip Tip, rivalMs int64) (bool, error) {
 	return true, s.memory.store(s.disk, s.dir)
 }
 
+// VouchedMs is when an operator last vouched for the data, or zero.
+func (s *Search) VouchedMs() int64 { return s.vouchedMs }
+
+// isVouchedFor reports whether the operator's word is about this start. A backup that was made after it has it too.
+func (s *Search) isVouchedFor(tip Tip) bool {
+	return tip.Continuity != watermark.WentBack && s.vouchedMs > max(tip.TimeMs, tip.GenesisMs) &&
+		s.opened.Sub(time.UnixMilli(s.vouchedMs)) < vouchLife
+}
+
 // Vouch records an operator's word that a stopped node's data is the latest. No block made so far counts against it,
-// and it waits for no peer until it has made another.
+// and if it starts within vouchLife, it waits for no peer until it has made another.
 func Vouch(disk vfs.FS, dir string) error {
 	return memory{VouchedMs: time.Now().UnixMilli()}.store(disk, dir)
 }

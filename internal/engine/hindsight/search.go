@@ -58,6 +58,7 @@ type Search struct {
 	disk      vfs.FS
 	dir       string
 	vouchedMs int64
+	opened    time.Time
 
 	mu     sync.Mutex
 	memory memory
@@ -70,7 +71,7 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources []Source)
 	recalled, err := recall(disk, dir)
 	return &Search{
 		verifiers: verifiers, sources: sources, disk: disk, dir: dir, vouchedMs: recalled.VouchedMs,
-		memory: recalled, overdue: map[string]bool{},
+		opened: time.Now(), memory: recalled, overdue: map[string]bool{},
 	}, err
 }
 
@@ -169,7 +170,7 @@ func (s *Search) take(tip Tip, r reply, found *Finding) error {
 // awaited returns "" once the node may go on. Data that may have gone back waits for one peer, since no pair could move
 // until one answers. Data that is known to have gone back waits for them all.
 func (s *Search) awaited(tip Tip, unknown map[string]error) string {
-	if tip.Continuity == watermark.Unbroken || s.vouchedMs > max(tip.TimeMs, tip.GenesisMs) {
+	if tip.Continuity == watermark.Unbroken || s.isVouchedFor(tip) {
 		return ""
 	}
 	answers, answered := map[string]int{}, map[string]bool{}

@@ -230,3 +230,18 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
+	for name, putBack := range map[string]func(*node){
+		"the machine remembers a later block": func(n *node) { n.tip.Continuity = watermark.WentBack },
+		"it has booted, and an hour has gone": func(*node) { time.Sleep(time.Hour) },
+	} {
+		onNode(t, func(n *node) {
+			n.check(Vouch(n.disk, "/"))
+			putBack(n)
+			if found, _ := n.start(of("customs", 1, showing("slow", time.Minute/2, n.block(9, ago(0))))); found.Proof == nil {
+				n.t.Errorf("%s, and it went on: %+v", name, found)
+			}
+		})
+	}
+}

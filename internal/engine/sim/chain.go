@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/steady"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
@@ -24,6 +25,7 @@ type chain struct {
 	broker     *broker.Broker
 	store      *store.Store
 	signer     *signer
+	hindsight  *hindsight.Search
 	continuity watermark.Continuity
 	host       *host.Host
 	metrics    metrics
@@ -77,7 +79,10 @@ func (c *chain) open() (err error) {
 	if c.signer, err = openSigner(&c.Config, c.store.Height() == 0); err != nil {
 		return err
 	}
-	if c.continuity, err = c.signer.watermark.Trace(c.Trace); err != nil {
+	if c.hindsight, err = hindsight.Open(c.Disk, c.Disk.PathDir(c.Watermark), c.Verifiers, c.Sources); err != nil {
+		return err
+	}
+	if c.continuity, err = c.signer.watermark.Trace(c.Trace, c.hindsight.VouchedMs()); err != nil {
 		return err
 	}
 	unsigned := c.store.Unattested()
@@ -119,6 +124,9 @@ func (c *chain) finalState() host.State {
 func (c *chain) start() error {
 	// No block binds anyone while its handlers run.
 	c.host.Attempting(new(host.Attempt))
+	if err := c.checkTrace(); err != nil {
+		return err
+	}
 	if err := c.signer.watermark.BeginTrace(); err != nil {
 		return err
 	}

@@ -11,18 +11,14 @@ import (
 // lookBack refuses data that the archive or a peer has seen past, since the watermark may have gone back with it.
 // It closes cleared once the ledger may go on, and still fails if a source shows a later block after that.
 func (c *chain) lookBack(ctx context.Context, cleared chan<- struct{}) error {
-	search, err := hindsight.Open(c.Disk, c.Disk.PathDir(c.Watermark), c.Verifiers, c.Sources)
-	if err != nil {
-		return err
-	}
 	tip, err := c.finalTip()
 	if err != nil {
 		return err
 	}
 	var refusal error
 	var awaited string
-	err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
-		if refusal = c.checkProof(search, found.Proof); refusal != nil || cleared == nil {
+	err = c.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
+		if refusal = c.checkProof(found.Proof); refusal != nil || cleared == nil {
 			return refusal == nil
 		}
 		if found.Awaited != awaited {
@@ -52,18 +48,28 @@ func (c *chain) explain(reason string) {
 }
 
 // checkProof fails unless there is none, or the ledger has that block by now, or has changed its validators.
-func (c *chain) checkProof(search *hindsight.Search, proof *hindsight.Proof) error {
+func (c *chain) checkProof(proof *hindsight.Proof) error {
 	if proof == nil {
 		return nil
 	}
 	tip, err := c.finalTip()
-	if err != nil || search.Check(tip, proof.Source, proof.Attestation) == nil {
+	if err != nil || c.hindsight.Check(tip, proof.Source, proof.Attestation) == nil {
 		return err
 	}
-	if err := search.Keep(proof.Source, proof.Attestation); err != nil {
+	if err := c.hindsight.Keep(proof.Source, proof.Attestation); err != nil {
 		return err
 	}
 	return fmt.Errorf("its data in %s is old: %s: %s", c.DataDir, proof.Explain(tip.Height), advice)
+}
+
+// checkTrace refuses data that lacks a block which was signed on this machine, though no source has seen that block.
+// It comes after the search, whose proof outlasts a boot.
+func (c *chain) checkTrace() error {
+	if traced, height := c.signer.watermark.Traced(), c.store.Height(); traced > height {
+		return fmt.Errorf("its data in %s is old: it ends at block %d, but this machine remembers signing block %d: "+
+			"%s, or if that block was of a false history, use `ferry vouch`", c.DataDir, height, traced, advice)
+	}
+	return nil
 }
 
 func (c *chain) finalTip() (_ hindsight.Tip, err error) {

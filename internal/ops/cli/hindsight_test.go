@@ -121,3 +121,35 @@ func TestRestoreLeavesItsSourceAloneAndItsCopiesToTheirOwner(t *testing.T) {
 		return err
 	}))
 }
+
+// Promise 1: a call that no peer has heard of is known only to the machines that signed its block.
+func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
+	for _, engine := range []string{"sim", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			o := testnet.Running(t, "--engine", engine)
+			defer o.LogOnFailure()
+			port := nodesOf(o, "port")
+			o.Expect("call port/echo customs/echo first", 0, "executed")
+			o.Stop(append(port, "relay-0")...)
+			// The operator's word goes into the backup, and must not count when that is put back.
+			o.OK("vouch", "port")
+			putBack := snapshot(o, port...)
+			o.Start(port...)
+			o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+			o.Stop(port...)
+			latest := snapshot(o, port...)
+
+			putBack()
+			if engine == "sim" {
+				o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
+			} else {
+				o.Start(port...)
+				o.Eventually("doctor", "its machine remembers signing block")
+				o.Stop(port...)
+			}
+			latest()
+			o.Start()
+			o.Expect("call port/echo customs/echo last", 0, "executed", "index 3")
+		})
+	}
+}

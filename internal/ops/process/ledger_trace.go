@@ -28,7 +28,7 @@ func traceIn(dir, key string, genesisMs int64) string {
 	for _, trace := range traces {
 		info, err := trace.Info()
 		stale := err == nil && time.Since(info.ModTime()) > traceLife
-		if name := trace.Name(); name != own && (stale || strings.HasPrefix(name, key+"-")) {
+		if name := trace.Name(); !strings.HasPrefix(name+"@", own+"@") && (stale || strings.HasPrefix(name, key+"-")) {
 			_ = os.Remove(filepath.Join(dir, name))
 		}
 	}

@@ -14,6 +14,8 @@ type Config struct {
 	// Marked is the last block that the node may have signed or shown, and Passed the last round that it passed.
 	Marked int64
 	Passed Step
+	// Traced is the last that its machine remembers. It counts like Marked, which may have gone back with the data.
+	Traced int64
 }
 
 // Facts are what the caller sees at one moment.
@@ -72,7 +74,7 @@ func New(cfg Config) *Node {
 	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
 	maxLag := max(2, int64(time.Second/cfg.Interval))
 	n := &Node{
-		cfg: cfg, standing: newStanding(len(cfg.Peers), cfg.Marked, maxLag), passed: cfg.Passed,
+		cfg: cfg, standing: newStanding(len(cfg.Peers), max(cfg.Marked, cfg.Traced), maxLag), passed: cfg.Passed,
 		misses: map[Address]misses{},
 	}
 	// The waits hold from the first Seat, at which a lone validator has heard from everyone.

@@ -101,9 +101,12 @@ func (n *Node) obstacle() string {
 	switch {
 	case n.proven > 0:
 		return n.proof.Explain(uint64(stored)) + remedy
-	case n.marked > stored:
-		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.marked,
+	case n.cfg.Marked > stored:
+		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.cfg.Marked,
 			stored) + remedy
+	case n.cfg.Traced > stored:
+		return fmt.Sprintf("its machine remembers signing block %d, and its data has only %d blocks", n.cfg.Traced,
+			stored) + remedy + "; if those blocks were of a false history, use `ferry vouch`"
 	case n.isSearching() && n.unanswered != "":
 		return n.unanswered
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
