@@ -1,10 +1,12 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -152,4 +154,21 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 			o.Expect("call port/echo customs/echo last", 0, "executed", "index 3")
 		})
 	}
+}
+
+// Each ledger needs the word of three of the other's nodes, and one of those has yet to copy its state.
+func TestTwoLedgersBootWithOneNodeOffAndOneEmptyEach(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	port, customs := nodesOf(o, "port"), nodesOf(o, "customs")
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	// Those that keep their data stop last, so that they have every block.
+	o.Stop(port[3], customs[3])
+	o.Expect("call port/echo customs/echo second", 0, "executed")
+	o.Stop(port[2], customs[2], port[1], customs[1], port[0], customs[0])
+	reboot(o, "port")
+	reboot(o, "customs")
+	o.Must(errors.Join(os.RemoveAll(o.Layout.NodeData(port[2])), os.RemoveAll(o.Layout.NodeData(customs[2]))))
+	o.Start(slices.Concat(port[:3], customs[:3])...)
+	o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 3")
 }

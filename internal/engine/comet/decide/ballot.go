@@ -23,7 +23,7 @@ type Ballot struct {
 type ballot struct {
 	Ballot
 	// The ballot is opened once the last block is attested, and is busy from the first sign that a block is needed.
-	slot, opened, busy time.Time
+	begun, slot, opened, busy time.Time
 
 	votes  *Tally
 	offers map[int32]*offer
@@ -67,7 +67,7 @@ type offer struct {
 // Begin starts a ballot, at a moment at which the ledger's clock reads ledgerNow.
 func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	b := &ballot{
-		Ballot: next, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
+		Ballot: next, begun: now, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
 		gathered: map[Hash]error{}, skipped: map[Address]bool{},
 	}
 	if !next.LastStamp.IsZero() {

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/route"
@@ -85,4 +86,13 @@ func (n *Node) rememberProof() {
 func (n *Node) isOvertaken() bool {
 	near := n.proven <= n.height+n.maxLag
 	return n.proven > 0 && (!n.answering || !near || n.due(n.provenAt.Add(n.cfg.Patience())))
+}
+
+// isStranded reports whether a node with no state has been shown a later block that no peer offers. Peers that wait
+// for another ledger report nothing, and that ledger may be waiting for this node to have a state. Each ballot has a
+// moment first, since a last block that no node has attested needs signatures and cannot be copied.
+func (n *Node) isStranded() bool {
+	offered := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.connected && p.Height > n.height })
+	return !n.facts.Loaded && n.proven > n.facts.Height && !offered && !n.canFollow() &&
+		n.due(n.ballot.begun.Add(connectWithin))
 }

@@ -126,7 +126,7 @@ func (n *Node) follow() {
 		b.opened = f.Now
 	}
 	n.reviewProof()
-	mustCopy := n.tooFarBehind() || n.cannotRun
+	mustCopy := n.tooFarBehind() || n.cannotRun || n.isStranded()
 	n.setAnswering(!mustCopy && f.Loaded && n.mayAnswer() && !n.isOvertaken())
 
 	// The last block has its moment to be published, unless the store is about to be copied over or must name new

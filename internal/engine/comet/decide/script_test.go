@@ -114,7 +114,7 @@ func (s *script) tell(w words) {
 	switch w[0] {
 	case "tick":
 	case "start":
-		*s = script{turns: fourValidators, facts: Facts{Now: f.Now, Loaded: true, Whole: true}}
+		*s = script{turns: fourValidators, facts: Facts{Now: f.Now, Loaded: !w.has("empty"), Whole: true}}
 		if w.has("alone") {
 			s.turns = s.turns[:1]
 		}
