@@ -192,7 +192,7 @@ func New(config Config) (*Host, error) {
 func (h *Host) Register(server *connect.Server) {
 	h.ring.Register(server)
 	h.sightings.Register(server)
-	memberv1connect.RegisterMemberServiceHandler(server, memberService{h})
+	memberv1connect.RegisterMemberServiceHandler(server, hearingService{memberService{h}})
 	h.history.Register(server)
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})

@@ -74,7 +74,7 @@ func TestALaterBlockFromOutsideStopsEveryNodeUntilItHasThatBlock(t *testing.T) {
 	var sources []hindsight.Source
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		if node == 0 {
-			cfg.Sources = sources
+			cfg.Sources = hindsight.Fixed(sources...)
 		}
 	})
 	saved := s.goBack()
@@ -116,7 +116,7 @@ func TestANodeThatLacksAQuorumNamesTheNodesToStart(t *testing.T) {
 // The liar has all the keys of genesis, and shows a far block to a node that has lost its data.
 func TestRetiredKeysStopNoNode(t *testing.T) {
 	var sources []hindsight.Source
-	c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = sources })
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = hindsight.Fixed(sources...) })
 	var retired []ed25519.PrivateKey
 	for _, node := range c.all() {
 		paths, err := filepath.Glob(filepath.Join(c.layout.SigningKeys(c.ledger, node), "*.key"))
@@ -155,7 +155,9 @@ func (c *cluster) rotateAll() {
 func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	var sources []hindsight.Source
 	idle := false
-	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources, cfg.EmptyBlocks = sources, !idle })
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) {
+		cfg.Sources, cfg.EmptyBlocks = hindsight.Fixed(sources...), !idle
+	})
 	saved := s.goBack()
 	s.stop(2)
 	s.twins = true // nothing tells them not to sign those heights again
@@ -175,7 +177,7 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 
 func TestNodesThatWereShownALaterBlockStillWaitAfterARestart(t *testing.T) {
 	var sources []hindsight.Source
-	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = sources })
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = hindsight.Fixed(sources...) })
 	saved := s.goBack()
 	s.stop(2)
 	for _, sources = range [][]hindsight.Source{showing(saved.GetAttestation()), nil} {

@@ -97,7 +97,7 @@ type Config struct {
 	History   history.Config
 	Sightings sighting.Config
 	// Sources are asked for later blocks at the start.
-	Sources []hindsight.Source
+	Sources hindsight.Sources
 	// MostValidators is the size of the largest set that the ledger is known to have had. Zero counts every node.
 	MostValidators int
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.

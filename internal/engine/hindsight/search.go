@@ -41,6 +41,12 @@ type Source struct {
 	Ask func(ctx context.Context, tip Tip) (untrusted [][]byte, err error)
 }
 
+// Sources lists them as they now are, since a peer may change its nodes while it is awaited. Nil has none.
+type Sources func() []Source
+
+// Fixed lists sources that never change.
+func Fixed(sources ...Source) Sources { return func() []Source { return sources } }
+
 // Finding is what the sources have said so far.
 type Finding struct {
 	// Proof is the highest, or nil.
@@ -54,7 +60,7 @@ type Finding struct {
 // Search is one node's. It is safe for concurrent use.
 type Search struct {
 	verifiers *route.Verifiers
-	sources   []Source
+	sources   Sources
 	disk      vfs.FS
 	dir       string
 	vouchedMs int64
@@ -67,7 +73,10 @@ type Search struct {
 }
 
 // Open reads the memory in a directory.
-func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources []Source) (*Search, error) {
+func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) (*Search, error) {
+	if sources == nil {
+		sources = Fixed()
+	}
 	recalled, err := recall(disk, dir)
 	return &Search{
 		verifiers: verifiers, sources: sources, disk: disk, dir: dir, vouchedMs: recalled.VouchedMs,
@@ -91,19 +100,32 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	replies, expected := make(chan reply), map[string]bool{}
 	var urgent atomic.Bool
 	urgent.Store(true)
-	for _, source := range s.sources {
-		found.Unknown[source.Name] = errNotYet
-		if !s.isOverdue(source.Name) {
-			expected[source.Name] = true
+	var sources []Source
+	pursued := map[string]bool{}
+	list := func() {
+		sources = s.sources()
+		for _, source := range sources {
+			if !pursued[source.Name] {
+				pursued[source.Name], found.Unknown[source.Name] = true, errNotYet
+				// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
+				go pursue(ctx, source, s.vouched(tip), &urgent, replies)
+			}
 		}
-		// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
-		go pursue(ctx, source, s.vouched(tip), &urgent, replies)
+	}
+	list()
+	for name := range pursued {
+		if !s.isOverdue(name) {
+			expected[name] = true
+		}
 	}
 	impatient := time.NewTimer(patience)
 	defer impatient.Stop()
 	for {
 		if len(expected) == 0 {
-			found.Awaited = s.awaited(tip, found.Unknown)
+			if found.Awaited != "" {
+				list()
+			}
+			found.Awaited = s.awaited(tip, sources, found.Unknown)
 			urgent.Store(found.Awaited != "")
 			if !report(Finding{found.Proof, maps.Clone(found.Unknown), found.Awaited}) || len(found.Unknown) == 0 {
 				return nil
@@ -169,12 +191,12 @@ func (s *Search) take(tip Tip, r reply, found *Finding) error {
 
 // awaited returns "" once the node may go on. Data that may have gone back waits for one peer, since no pair could move
 // until one answers. Data that is known to have gone back waits for them all.
-func (s *Search) awaited(tip Tip, unknown map[string]error) string {
+func (s *Search) awaited(tip Tip, sources []Source, unknown map[string]error) string {
 	if tip.Continuity == watermark.Unbroken || s.isVouchedFor(tip) {
 		return ""
 	}
 	answers, answered := map[string]int{}, map[string]bool{}
-	for _, source := range s.sources {
+	for _, source := range sources {
 		if source.Peer != "" && unknown[source.Name] == nil {
 			if answers[source.Peer]++; answers[source.Peer] == source.Quorum {
 				answered[source.Peer] = true
@@ -186,7 +208,7 @@ func (s *Search) awaited(tip Tip, unknown map[string]error) string {
 	// Empty data cannot tell whom the ledger has met, unless it is new.
 	metAll := tip.Height == 0 && (wentBack || !founding)
 	var silent []string
-	for _, source := range s.sources {
+	for _, source := range sources {
 		_, met := tip.Heads[source.Peer]
 		if source.Peer != "" && (met || metAll) && !answered[source.Peer] && unknown[source.Name] != nil {
 			silent = append(silent, source.Name)

@@ -54,7 +54,7 @@ func (n *node) check(err error) {
 // took, or the last one after a day. It keeps any proof, as an engine does.
 func (n *node) start(sources ...Source) (last Finding, took time.Duration) {
 	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{})
-	search, err := Open(n.disk, "/", attest.NewVerifiers(), sources)
+	search, err := Open(n.disk, "/", attest.NewVerifiers(), Fixed(sources...))
 	n.check(err)
 	ctx, cancel := context.WithTimeout(n.t.Context(), 24*time.Hour)
 	defer cancel()
@@ -244,4 +244,25 @@ func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing.T) {
+	onNode(t, func(n *node) {
+		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, errNotYet }}
+		replaced := time.Now().Add(time.Minute)
+		search, err := Open(n.disk, "/", attest.NewVerifiers(), func() []Source {
+			second := gone
+			if time.Now().After(replaced) {
+				second = showing("new", 0)
+			}
+			return []Source{of("customs", 2, showing("kept", 0)), of("customs", 2, second)}
+		})
+		n.check(err)
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Hour)
+		defer cancel()
+		n.check(search.Run(ctx, n.tip, func(found Finding) bool { return found.Awaited != "" }))
+		if late := time.Since(replaced); late < 0 || late > longestUrgentWait {
+			n.t.Errorf("it went on %v after the change", late)
+		}
+	})
 }

@@ -24,12 +24,13 @@ func TestALaterBlockKeepsAnEmptyLedgerFromItsGenesisOrStopsIt(t *testing.T) {
 	seen, err := quorum.Attest(f.Genesis.Root, keys, quorum.Header{Height: 1 << 20, TimeMs: time.Now().UnixMilli()})
 	must(t, err)
 	var down atomic.Bool
-	f.Sources = []hindsight.Source{{Name: "the archive", Ask: func(context.Context, hindsight.Tip) ([][]byte, error) {
+	ask := func(context.Context, hindsight.Tip) ([][]byte, error) {
 		if down.Swap(false) {
 			return nil, os.ErrDeadlineExceeded
 		}
 		return [][]byte{seen}, nil
-	}}}
+	}
+	f.Sources = hindsight.Fixed(hindsight.Source{Name: "the archive", Ask: ask})
 	for _, want := range []string{"is empty", "ends at block"} {
 		f.inMemory(vfs.NewMem())
 		want = "the archive holds an attestation of block 1048576, and this data " + want

@@ -77,7 +77,7 @@ type Config struct {
 
 	Sightings sighting.Config
 	// Sources are asked for later blocks at the start. One from before GenesisTime is another ledger's.
-	Sources     []hindsight.Source
+	Sources     hindsight.Sources
 	GenesisTime time.Time
 
 	Logger  *slog.Logger

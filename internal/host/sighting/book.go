@@ -46,6 +46,8 @@ type Config struct {
 	LedgersOf func(identity.PublicKey) []string
 	// Incoming returns the ledger's end of each route to it, and fails while the node has no state. The host sets it.
 	Incoming func() ([]route.Receiver, error)
+	// Hear, if set, gets members' records that the ledger could not take, since they say where its witnesses are.
+	Hear func(untrusted [][]byte)
 	// Keepers, if set, lists the nodes with which this one, under Key, leaves its ledger's handovers.
 	Keepers func() []ledger.Node
 	Key     ed25519.PrivateKey

@@ -100,3 +100,15 @@ func TestANodeThatHasLostItsSeatCanBeRemoved(t *testing.T) {
 		t.Errorf("a new machine knows of %v", nodes)
 	}
 }
+
+// O13: the ledger can take its peer's record only once that peer has answered, at the address in the record.
+func TestALedgerThatBootsFindsItsPeerAfterAMoveThatItMissed(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Eventually("call port/echo bank/echo first --key first", "executed")
+	port.Stop("port.node0")
+	reboot(port, "port")
+	bank.Expect("admin node move bank bank.node0 "+spareAddress(bank), 0)
+	logs(bank, "bank.node0", "following a change")
+	port.Start()
+	port.Eventually("call port/echo bank/echo next --key next --wait 5s", "executed", "index 2")
+}

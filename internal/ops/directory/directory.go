@@ -131,12 +131,18 @@ func (a Answers) Records() []*member.Record {
 }
 
 // Later returns the records that any node gave which are later than a network's, and signed by the same keys.
-func (a Answers) Later(network *netfile.Network) (records []*member.Record) {
+func (a Answers) Later(network *netfile.Network) []*member.Record {
+	var untrusted [][]byte
 	for _, answer := range a.list {
-		for _, raw := range answer.GetRecords() {
-			if record, err := member.Decode(raw); err == nil && follows(network, record) && record.Verify() == nil {
-				records, network = append(records, record), network.With(record)
-			}
+		untrusted = append(untrusted, answer.GetRecords()...)
+	}
+	return later(network, untrusted)
+}
+
+func later(network *netfile.Network, untrusted [][]byte) (records []*member.Record) {
+	for _, raw := range untrusted {
+		if record, err := member.Decode(raw); err == nil && follows(network, record) && record.Verify() == nil {
+			records, network = append(records, record), network.With(record)
 		}
 	}
 	return records

@@ -2,9 +2,11 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
@@ -46,6 +48,10 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 	if err != nil {
 		f.Logger.Debug("cannot swap members' records", "ledger", with.ledger, "error", err)
 		f.contact = nil
+		// A failure of the link has a cause, and the node's own answer has none.
+		if connect.CodeOf(err) == connect.CodeUnavailable && errors.Unwrap(err) == nil {
+			f.tellWaiting(ctx, with.ledger)
+		}
 		return
 	}
 	offer, learned := &memberv1.ExchangeRequest{Held: f.ids}, false
@@ -64,8 +70,7 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 		}
 		if ours := f.current.Record(theirs.Name); theirs.Follows(ours) == nil && theirs.Verify() == nil {
 			f.heard[theirs.Name], learned = theirs, true
-		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && len(offer.Offers) < limit.RecordOffers &&
-			proto.Size(offer)+2*limit.RecordBytes <= limit.ExchangeBytes {
+		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && hasRoom(offer) {
 			offer.Offers = append(offer.Offers, ours.Encode())
 		}
 	}
@@ -74,6 +79,24 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 	}
 	if learned {
 		f.rebuild()
+	}
+}
+
+func hasRoom(offer *memberv1.ExchangeRequest) bool {
+	return len(offer.Offers) < limit.RecordOffers && proto.Size(offer)+2*limit.RecordBytes <= limit.ExchangeBytes
+}
+
+// tellWaiting offers other members' records to each node of a ledger that cannot say which it has. After a boot it
+// waits for a peer, which may have moved meanwhile.
+func (f *follower) tellWaiting(ctx context.Context, ledger string) {
+	offer, members := &memberv1.ExchangeRequest{Held: f.ids}, f.current.Members
+	for _, at := range rand.Perm(len(members)) {
+		if record := f.current.Record(members[at].Name); record.Number > 0 && record.Name != ledger && hasRoom(offer) {
+			offer.Offers = append(offer.Offers, record.Encode())
+		}
+	}
+	if l := f.current.Ledger(ledger); l != nil && len(offer.Offers) > 0 {
+		_, _ = Exchange(ctx, l.Nodes, f.Key, offer) // What is lost is offered again.
 	}
 }
 

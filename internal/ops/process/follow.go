@@ -27,6 +27,12 @@ type latest struct {
 	mu      sync.Mutex
 	network *netfile.Network
 	changed chan struct{}
+	heard   directory.Heard
+}
+
+// withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.
+func (l *latest) withHeard() *netfile.Network {
+	return l.heard.Over(l.after(context.Background(), nil))
 }
 
 func (l *latest) set(network *netfile.Network) {

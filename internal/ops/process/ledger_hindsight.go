@@ -23,6 +23,7 @@ func sightingsOf(p *process) sighting.Config {
 	config := sighting.Config{
 		File: filepath.Join(p.Layout.NodeData(p.Name), "sightings.json"), Key: p.PrivateKey,
 		Ledger: p.Ledger.Name, Siblings: keyringOf(p).Siblings,
+		Hear: func(untrusted [][]byte) { p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted) },
 		LedgersOf: func(key identity.PublicKey) (names []string) {
 			for _, l := range p.Latest.after(context.Background(), nil).Ledgers {
 				if slices.ContainsFunc(l.Nodes, func(node netfile.Node) bool { return node.Key == key }) {
@@ -63,27 +64,30 @@ func peersOf(network *netfile.Network, own *netfile.Ledger) (peers []*netfile.Le
 }
 
 // sourcesOf lists where a node looks for later blocks: in the archive, on other ledgers, and on these nodes of its own.
-func sourcesOf(p *process, past history.Config, siblings []ledger.Node) []hindsight.Source {
-	sources := []hindsight.Source{archiveSource(p, past)}
-	for _, peer := range peersOf(p.Network, p.Ledger) {
-		for _, node := range ledger.NodesOf(peer) {
-			sources = append(sources, hindsight.Source{
-				Name: "node " + node.Name, Peer: peer.Name, Quorum: quorumOf(peer),
-				Ask: func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
-					return p.askNode(ctx, peer.Name, node.Name, tip)
-				},
-			})
-		}
-	}
+func sourcesOf(p *process, past history.Config, siblings []ledger.Node) hindsight.Sources {
+	own := []hindsight.Source{archiveSource(p, past)}
 	for _, node := range siblings {
-		sources = append(sources, siblingSource(p.Ledger.Name, node, p.PrivateKey))
+		own = append(own, siblingSource(p.Ledger.Name, node, p.PrivateKey))
 	}
-	return sources
+	return func() []hindsight.Source {
+		sources := slices.Clone(own)
+		for _, peer := range peersOf(p.Latest.withHeard(), p.Ledger) {
+			for _, node := range ledger.NodesOf(peer) {
+				sources = append(sources, hindsight.Source{
+					Name: "node " + node.Name, Peer: peer.Name, Quorum: quorumOf(peer),
+					Ask: func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
+						return p.askNode(ctx, peer.Name, node.Name, tip)
+					},
+				})
+			}
+		}
+		return sources
+	}
 }
 
 // askNode follows a peer's node to its present address and key, since the wait for it may be long.
 func (p *process) askNode(ctx context.Context, peer, name string, tip hindsight.Tip) ([][]byte, error) {
-	if listed := p.Latest.after(context.Background(), nil).Ledger(peer); listed != nil {
+	if listed := p.Latest.withHeard().Ledger(peer); listed != nil {
 		for _, node := range ledger.NodesOf(listed) {
 			if node.Name == name {
 				return sighting.Ask(ctx, node, p.PrivateKey,

@@ -45,11 +45,11 @@ func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
 		_ = rpcserver.Serve(t.Context(), listener, services,
 			rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)})
 	})
-	p := &process{Network: new(netfile.Network), PrivateKey: identity.NewKey()}
+	p := &process{Latest: &latest{network: new(netfile.Network)}, PrivateKey: identity.NewKey()}
 	p.Ledger = &netfile.Ledger{Name: "port"}
 	siblings := []ledger.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}}
 	var shown []byte
-	for _, source := range sourcesOf(p, history.Config{}, siblings) {
+	for _, source := range sourcesOf(p, history.Config{}, siblings)() {
 		attestations, _ := source.Ask(t.Context(), hindsight.Tip{Height: 8})
 		for _, attestation := range attestations {
 			shown = append(shown, attestation...)
