@@ -13,5 +13,7 @@ I first meant to add the wait to the search. A searching node reports nothing, s
 I also meant a vouch just to lower the trace, which would have refused the true data in the runbook's recovery from a freeze.
 
 The cost is one `ferry vouch` where a false history ran without one and outgrew the true one, and where a ledger is wiped on purpose and keeps its keys and genesis time.
+Two tests run copies of one ledger on one machine, and were refused. Each copy now has its own `$FERRY_MEMORY`. Naming the trace for the key directory would have
+spared them that, and missed a backup that is mounted elsewhere.
 
 `TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember` and `TestAnOperatorsWordBeginsAnotherTrace` show it.

@@ -76,6 +76,7 @@ func unpack(t *testing.T, archive string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n.OwnMemory = true // Every run of an archive has the same keys.
 	t.Cleanup(n.LogOnFailure)
 	n.Must(exec.CommandContext(ctx, "tar", "--extract", "--xz", "--no-same-owner", "--file", archive,
 		"--directory", n.Layout.Dir).Run())

@@ -239,7 +239,8 @@ func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
 		onNode(t, func(n *node) {
 			n.check(Vouch(n.disk, "/"))
 			putBack(n)
-			if found, _ := n.start(of("customs", 1, showing("slow", time.Minute/2, n.block(9, ago(0))))); found.Proof == nil {
+			slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
+			if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
 				n.t.Errorf("%s, and it went on: %+v", name, found)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 func TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms(t *testing.T) {
 	t.Parallel()
 	o, forger := testnet.New(t), testnet.New(t)
+	forger.OwnMemory = true
 	o.OK(append([]string{"init", "--relays", "1"}, testnet.Quick...)...)
 	o.Must(os.CopyFS(forger.Layout.Dir, os.DirFS(o.Layout.Dir)))
 	o.Must(filepath.WalkDir(forger.Layout.Dir, func(path string, entry os.DirEntry, _ error) error {

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ const traceLife = 7 * 24 * time.Hour
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
 func traceOf(p *process) string {
-	dir := fmt.Sprint("/dev/shm/ferry-", os.Geteuid())
+	dir := filepath.Join(cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", os.Geteuid()))
 	_ = os.Mkdir(dir, 0o700) // It is usually there already.
 	if owner := ownerOf(os.Lstat(dir)); owner == nil || int(owner.Uid) != os.Geteuid() {
 		return ""

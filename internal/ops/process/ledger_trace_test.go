@@ -10,7 +10,9 @@ import (
 
 func TestAStartRemovesOnlyTracesThatNoNodeNeeds(t *testing.T) {
 	dir, old := t.TempDir(), time.Now().Add(-2*traceLife)
-	stays := map[string]bool{"own-2": true, "own-2@7": true, "own-22": false, "own-1": false, "live-1": true, "gone-1": false}
+	stays := map[string]bool{
+		"own-2": true, "own-2@7": true, "own-22": false, "own-1": false, "live-1": true, "gone-1": false,
+	}
 	for name := range stays {
 		path := filepath.Join(dir, name)
 		err := os.WriteFile(path, nil, 0o600)

@@ -60,6 +60,8 @@ type Operator struct {
 	Group  launch.Group
 	// Binary runs the commands, in place of the test's own if it is set.
 	Binary string
+	// OwnMemory has the nodes that Start runs remember apart from other tests' nodes, which may have the same keys.
+	OwnMemory bool
 }
 
 // New returns an operator with an empty directory, whose processes stop with the test.
@@ -170,12 +172,17 @@ func (o *Operator) Network() *netfile.Network {
 // Start starts each process whose key the operator has and that is not running, or only those named.
 func (o *Operator) Start(only ...string) {
 	o.Helper()
-	o.Must(o.Group.StartAll(o.Context(),
-		launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
-			_, err := os.Stat(o.Layout.ProcessKey(p.Name))
-			old := o.Group.Process(p.Name)
-			return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
-		}))))
+	specs := launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
+		_, err := os.Stat(o.Layout.ProcessKey(p.Name))
+		old := o.Group.Process(p.Name)
+		return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
+	}))
+	for i := range specs {
+		if o.OwnMemory {
+			specs[i].Env = append(specs[i].Env, "FERRY_MEMORY="+o.Layout.Dir)
+		}
+	}
+	o.Must(o.Group.StartAll(o.Context(), specs))
 }
 
 // Stop shuts processes down.
