@@ -48,6 +48,10 @@ func (h *Host) brief(p *Publication) *ledgerv1.Brief {
 		names.WriteByte(' ')
 		var link route.Hash
 		head, ageMs := h.feed.head(peers[i].Name)
+		if read := p.head(peers[i].Name); read.GetSegment() > head.GetSegment() {
+			// A block can be read a moment before it is pushed.
+			head, ageMs = read, 1
+		}
 		brief.HeadAgesMs[i] = ageMs
 		copy(link[:], head.GetLink())
 		brief.Heads[i], brief.HeadLinks[i] = head.GetSegment(), sweep.ShortLink(link)

@@ -1,0 +1,22 @@
+package host_test
+
+import (
+	"testing"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+)
+
+func TestABriefSurveyHasTheHeadsOfTheBlockThatItNames(t *testing.T) {
+	f := newFixture(t)
+	f.submit(1, 10)
+	f.Execute()
+	prepared, err := f.Prepare()
+	f.must(err)
+	var survey *ledgerv1.SurveyResponse
+	f.Host.PublishWith(prepared, func() { survey, err = f.relay.Survey(f.ctx, &ledgerv1.SurveyRequest{Brief: true}) })
+	f.must(err)
+	brief := survey.GetBrief()
+	if survey.GetHeight() != 1 || brief.GetHeads()[0] != 1 || brief.GetHeadAgesMs()[0] != 1 {
+		t.Errorf("the survey is %v, want block 1 with a new head at segment 1", survey)
+	}
+}
