@@ -3,7 +3,10 @@ package catchup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+
+	"connectrpc.com/connect/v2"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -30,6 +33,9 @@ func (n *Node) Backfill(ctx context.Context) error {
 		for first, last, found := n.store.Gap(); found; first, last, found = n.store.Gap() {
 			records, err := s.history(ctx, first, min(last, first+batchBlocks-1))
 			if err != nil {
+				records, err = s.pastDamage(ctx, first, err)
+			}
+			if err != nil {
 				return err
 			}
 			if err := n.store.Backfill(records); err != nil {
@@ -39,6 +45,23 @@ func (n *Node) Backfill(ctx context.Context) error {
 		n.config.Logger.Info("copied the history")
 		return nil
 	})
+}
+
+// pastDamage follows the failure of a batch. If enough peers have its first block damaged, this node takes it as
+// damaged too, and reads it from wherever they do.
+func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
+	_, err := askAll(ctx, s.links, s.witnesses(), func(ctx context.Context, peer *link) (struct{}, error) {
+		_, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
+		if connect.CodeOf(err) != connect.CodeDataLoss {
+			return struct{}{}, errors.New("it does not say that the block is damaged")
+		}
+		return struct{}{}, nil
+	})
+	if err != nil {
+		return nil, failure
+	}
+	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
+	return []*ledgerv1.Block{{Height: height}}, nil
 }
 
 // history returns one or more attested records from first on, which enough peers agree on.

@@ -28,7 +28,7 @@ func (n *Node) RootAt(height uint64) (route.TrustRoot, error) {
 		return n.config.GenesisRoot, nil
 	}
 	rotation, err := n.record(registered.Rotations[earlier-1])
-	if errors.Is(err, store.ErrNoBlock) && n.config.Kept != nil {
+	if (errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt)) && n.config.Kept != nil {
 		rotation, err = n.config.Kept(registered.Rotations[earlier-1])
 	}
 	if err != nil {

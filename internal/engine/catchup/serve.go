@@ -120,7 +120,11 @@ func (s service) ReadHistory(
 	}
 	for height, size := first, 0; height <= last && size < batch; height++ {
 		record, err := s.store.Block(height)
-		if err != nil {
+		if err != nil && len(response.Records) > 0 {
+			break
+		} else if errors.Is(err, store.ErrCorrupt) && height == first {
+			return nil, connect.Errorf(connect.CodeDataLoss, "%v", err)
+		} else if err != nil {
 			return nil, coded(err)
 		}
 		size += proto.Size(record)

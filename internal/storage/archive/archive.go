@@ -110,6 +110,9 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64, formers 
 			a.cached(p).Store(read)
 		}
 	}
+	if len(read.blocks[height-first]) == 0 {
+		return nil, objectError(a.partName(first, p), ErrHole)
+	}
 	block := new(ledgerv1.Block)
 	if err := proto.Unmarshal(read.blocks[height-first], block); err != nil || block.GetHeight() != height {
 		return nil, objectError(a.partName(first, p), ErrDamaged)

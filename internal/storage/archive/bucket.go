@@ -17,6 +17,8 @@ var (
 	ErrDamaged = errors.New("it is damaged, or was written with another key")
 	// ErrUnderSecret is the ErrDamaged of a manifest under the shared secret, for a node that has none. It may be true.
 	ErrUnderSecret = fmt.Errorf("%w, and this node has no archive.key", ErrDamaged)
+	// ErrHole is the ErrDamaged of a block that no node could read when its run was written.
+	ErrHole = fmt.Errorf("the block was damaged on every node before it was archived, so %w", ErrDamaged)
 
 	errNoSecret = errors.New("it needs the ledger's archive.key, which this node lacks")
 )

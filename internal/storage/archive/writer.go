@@ -31,7 +31,7 @@ func (w *Writer) Next() uint64 { return w.next }
 // Manifest is whole once Finish has returned.
 func (w *Writer) Manifest() Manifest { return w.manifest }
 
-// Add takes the next block.
+// Add takes the next block, or nil for a hole in its place.
 func (w *Writer) Add(ctx context.Context, block *ledgerv1.Block) (err error) {
 	size := proto.Size(block)
 	if len(w.pending)+size > partBytes {

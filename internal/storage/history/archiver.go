@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -9,8 +8,6 @@ import (
 	"fmt"
 	"iter"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -42,7 +39,7 @@ type archiver struct {
 	// gathered says that the node has sought the proofs in the blocks which it never had.
 	gathered  bool
 	forgotten uint64
-	// accounted counts the spans that a node which deletes nothing has, or cannot fetch.
+	// accounted counts the spans that a node which deletes nothing has, or cannot fetch from its siblings.
 	accounted uint64
 	// again wakes the archiver while it waits for others, since there may be no further block to do so.
 	again *time.Timer
@@ -55,7 +52,7 @@ type attempt struct {
 	// rejected has the digests of false manifests, so that each is read once.
 	rejected map[[sha256.Size]byte]bool
 	writer   *archive.Writer
-	summary  *summary
+	note     *note
 }
 
 func newArchiver(h *History) *archiver {
@@ -195,21 +192,21 @@ func (a *archiver) writeInTurn(ctx context.Context, span uint64, try *attempt) (
 		if a.config.Rules != nil && a.config.Rules() >= ownKeysRules {
 			a.archive.RetireSecret()
 		}
-		try.writer, try.summary = a.archive.Begin(firstOf(span)), newSummary()
+		try.writer, try.note = a.archive.Begin(firstOf(span)), newNote()
 	}
 	for try.writer.Next() <= lastOf(span) {
-		block, err := a.local.Block(try.writer.Next())
+		block, err := a.ownBlock(ctx, try.writer.Next())
 		if err == nil {
 			err = try.writer.Add(ctx, block)
 		}
 		if err == nil {
-			err = try.summary.add(block)
+			err = try.note.add(block)
 		}
 		if err != nil {
 			return none, err
 		}
 	}
-	if err := try.writer.Finish(ctx, try.summary.encode()); err != nil {
+	if err := try.writer.Finish(ctx, try.note.encode()); err != nil {
 		return none, err
 	}
 	// If two nodes wrote at once, both take the same copy.
@@ -229,46 +226,14 @@ func (a *archiver) awaitTurn(span uint64, try *attempt) error {
 		return nil
 	}
 	if try.due.IsZero() {
-		first, errFirst := a.local.Block(firstOf(span))
-		last, errLast := a.local.Block(lastOf(span))
-		if err := errors.Join(errFirst, errLast); err != nil {
-			return err
-		}
+		// A block that cannot be read only makes the turn the shortest or the longest.
+		first, _ := a.local.Block(firstOf(span))
+		last, _ := a.local.Block(lastOf(span))
 		lasted := time.Duration(last.GetTimeUnixMs()-first.GetTimeUnixMs()) * time.Millisecond
 		try.due = time.Now().Add(time.Duration(a.config.Rank) * min(max(lasted/4, shortestTurn), longestTurn))
 	}
 	if time.Now().Before(try.due) {
 		return errWait
-	}
-	return nil
-}
-
-// check compares an archived span with this node's blocks.
-func (a *archiver) check(ctx context.Context, span uint64, manifest archive.Manifest) error {
-	own := newSummary()
-	for height := firstOf(span); height <= lastOf(span); height++ {
-		block, err := a.local.Block(height)
-		if err != nil {
-			return err
-		}
-		kept, err := a.archive.Block(ctx, manifest.Allowing(int64(proto.Size(block))), height)
-		if err != nil {
-			return err
-		}
-		if !alike(block, kept) {
-			return fmt.Errorf("%w block %d than this node", errFalse, height)
-		}
-		if !bytes.Equal(block.GetAttestation(), kept.GetAttestation()) {
-			if err := a.verify(kept); err != nil {
-				return err
-			}
-		}
-		if err := own.add(block); err != nil {
-			return err
-		}
-	}
-	if !bytes.Equal(own.encode(), manifest.Note) {
-		return fmt.Errorf("%w summary of them than this node", errFalse)
 	}
 	return nil
 }

@@ -3,11 +3,11 @@ package history
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 const damagedHeight = 3
@@ -65,12 +65,77 @@ func TestADamagedBlockThatIsNeededKeepsNoOtherOnTheNode(t *testing.T) {
 
 func TestALoneNodeArchivesPastADamagedBlock(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	dir := t.TempDir()
-	n := startOn(t, Config{Archive: openArchive(t, dir)}, scratched{&disk{blocks: blocks}}, blocks[chainBlocks])
-	n.awaitLog(t, "cannot archive")
-	var wrong error
-	if n.archived.Load() == 0 {
-		wrong = errors.New("it has given up on the first span, and tries no later one")
+	dir, d := t.TempDir(), &disk{blocks: blocks}
+	n := startOn(t, Config{Archive: openArchive(t, dir)}, scratched{d}, blocks[chainBlocks])
+	awaitForgotten(t, n, d)
+	n.stop()
+
+	// This one has only the archive to go by.
+	n = start(t, Config{Archive: openArchive(t, dir)}, d)
+	n.awaitIndex(t)
+	for _, want := range blocks[1:] {
+		got, err := n.Block(t.Context(), want.GetHeight())
+		if lost := want.GetHeight() == damagedHeight; lost && !errors.Is(err, ErrLost) || !lost && !alike(got, want) {
+			t.Fatalf("block %d came back as %v: %v", want.GetHeight(), got, err)
+		}
 	}
-	openbug.Shows(t, "A damaged block stops a one-node ledger's archiving", wrong)
+	found := n.Find(&ledgerv1.FindRequest{
+		From: 1, To: chainBlocks, Services: []string{"none"}, SinceUnixMs: blocks[damagedHeight].GetTimeUnixMs(),
+	})
+	if !slices.Equal(found.GetHeights(), []uint64{damagedHeight}) {
+		t.Errorf("it names the blocks %v", found.GetHeights())
+	}
+}
+
+// flaky is a disk that is scratched until it is mended.
+type flaky struct {
+	*disk
+	mended atomic.Bool
+}
+
+func (d *flaky) Block(height uint64) (*ledgerv1.Block, error) {
+	if d.mended.Load() {
+		return d.disk.Block(height)
+	}
+	return scratched{d.disk}.Block(height)
+}
+
+func TestABlockThatCanBeReadAgainIsArchivedBeforeItLeaves(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	d := &flaky{disk: &disk{blocks: blocks}}
+	n := startOn(t, Config{Archive: openArchive(t, t.TempDir())}, d, blocks[SpanBlocks])
+	until(t, "the first span is archived", func() bool { return n.archived.Load() == 1 })
+	d.mended.Store(true)
+	n.Published(blocks[chainBlocks])
+	awaitForgotten(t, n, d.disk)
+	checkReads(t, n, blocks)
+}
+
+func TestNodesArchivePastABlockOnlyIfAllHaveItDamaged(t *testing.T) {
+	for name, test := range map[string]struct {
+		damaged int
+		want    error
+	}{"two have it": {2, nil}, "none has it": {4, ErrLost}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t)
+			g.needed.Store(new([]uint64))
+			nodes := map[*node]*disk{}
+			for rank := range 4 {
+				if d := (&disk{blocks: g.blocks}); rank < test.damaged {
+					nodes[g.startOn(rank, scratched{d})] = d
+				} else {
+					nodes[g.startOn(rank, d)] = d
+				}
+			}
+			for n, d := range nodes {
+				awaitForgotten(t, n, d)
+			}
+			for n := range nodes {
+				if _, err := n.Block(t.Context(), damagedHeight); !errors.Is(err, test.want) {
+					t.Errorf("the block gave %v", err)
+				}
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // keptBlocks is how many the node has when the oldest span of them leaves. The rest stay though they are archived, for
@@ -30,10 +32,10 @@ func (a *archiver) free(ctx context.Context) error {
 		}
 		a.gathered = true
 	}
-	if len(a.links) > 0 && !a.config.Versioned {
-		return a.coverDropped(ctx, height)
+	if a.keepsAll() {
+		return errors.Join(a.coverForgotten(), a.coverDropped(ctx, height))
 	}
-	freeable, err := a.local.Cover(height)
+	freeable, err := a.cover(height)
 	if err != nil || freeable <= a.forgotten {
 		return err
 	}
@@ -54,14 +56,41 @@ func (a *archiver) free(ctx context.Context) error {
 	return nil
 }
 
-// coverDropped takes the place of freeing where any node could destroy the archive's copy. The node deletes nothing,
-// and fetches every block that it lacks, but for those up to a height that its siblings have let go of too.
+// keepsAll reports whether any of the node's siblings could destroy the archive's copy.
+func (h *History) keepsAll() bool { return len(h.links) > 0 && !h.config.Versioned }
+
+// cover is Local.Cover, and outlasts a restart. A node that has answered without some blocks need then wait for
+// no sibling and no archive to do so again.
+func (h *History) cover(height uint64) (freeable uint64, err error) {
+	if height > h.covered.Load() {
+		if err := h.pins.set(key(coveredKind, nil, 0), number(height)); err != nil {
+			return 0, err
+		}
+		defer wake.Raise(h.coveredMore)
+		defer h.covered.Store(height)
+	}
+	return h.local.Cover(height)
+}
+
+func (h *History) resumeCover() error {
+	stored, err := h.pins.get(key(coveredKind, nil, 0))
+	if stored == nil {
+		return err
+	}
+	h.covered.Store(binary.BigEndian.Uint64(stored))
+	_, err = h.local.Cover(h.covered.Load())
+	return err
+}
+
+// coverDropped takes the place of freeing on a node that keeps all. It answers only once it has every block that its
+// siblings have. The rest is left to refill.
 func (a *archiver) coverDropped(ctx context.Context, height uint64) error {
 	spans := height / SpanBlocks
+	a.accounted = max(a.accounted, a.covered.Load()/SpanBlocks)
 	for a.accounted < spans && a.holdsWhole(a.accounted) {
 		a.accounted++
 	}
-	if a.accounted == spans {
+	if a.accounted >= spans {
 		return nil
 	}
 	if !a.isDropped(ctx, a.accounted) {
@@ -70,10 +99,9 @@ func (a *archiver) coverDropped(ctx context.Context, height uint64) error {
 	// Nodes let go of their oldest blocks first.
 	next := a.accounted + 1
 	next += uint64(sort.Search(int(spans-next), func(i int) bool { return !a.isDropped(ctx, next+uint64(i)) }))
-	if _, err := a.local.Cover(next * SpanBlocks); err != nil {
+	if _, err := a.cover(next * SpanBlocks); err != nil {
 		return err
 	}
-	a.accounted = next
 	return a.coverDropped(ctx, height)
 }
 
@@ -98,6 +126,9 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 		to = lastOf(span)
 	}
 	lost, err := a.archive.Lost(ctx, manifest, from, to)
+	if err == nil && len(manifest.Note) == 0 {
+		lost, err = a.withMendedHoles(ctx, span, manifest, lost)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -112,6 +143,24 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	return fmt.Errorf("the archive has lost block %d, so restore its objects: %w", lost[0], archive.ErrMissing)
 }
 
+// withMendedHoles adds to a span's lost blocks its holes that the node can read by now. The store keeps the file of
+// any block that fails this read.
+func (h *History) withMendedHoles(
+	ctx context.Context, span uint64, m archive.Manifest, lost []uint64,
+) ([]uint64, error) {
+	for height := firstOf(span); height <= lastOf(span); height++ {
+		if _, err := h.local.Block(height); err != nil {
+			continue
+		}
+		if _, err := h.archive.Block(ctx, m, height); errors.Is(err, archive.ErrHole) {
+			lost = append(lost, height)
+		} else if err != nil && !archive.IsLoss(err) {
+			return nil, err
+		}
+	}
+	return lost, nil
+}
+
 // holds counts a block that cannot be read, so that a failing disk is never taken for a gap.
 func (h *History) holds(height uint64) bool {
 	_, err := h.local.Block(height)
@@ -119,5 +168,8 @@ func (h *History) holds(height uint64) bool {
 }
 
 func (h *History) holdsWhole(span uint64) bool {
+	if disk, can := h.local.(refillable); can {
+		return disk.Lacking(firstOf(span)) > lastOf(span)
+	}
 	return h.holds(firstOf(span)) && h.holds(lastOf(span))
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // awaitAccounted returns once a node has done all that it will about the spans that could be freed.
@@ -58,21 +57,20 @@ func TestANodeThatKeepsAllFetchesWhatItsSiblingsStillHave(t *testing.T) {
 	}
 }
 
-func TestBlocksThatAnEarlierReleaseDroppedSurviveAFaultyNode(t *testing.T) {
-	g := newGroup(t)
-	d := &disk{blocks: g.blocks}
-	awaitForgotten(t, start(t, Config{Archive: g.archiveOf(0)}, d), d)
-	g.unversioned = true
-	var n *node
-	for rank := range 4 {
-		n, _ = g.start(rank, forgettable)
+func TestANodeThatHasAnsweredWithAGapWaitsForNobodyToDoSoAgain(t *testing.T) {
+	for _, unversioned := range []bool{true, false} {
+		g := newGroup(t)
+		g.startThree()
+		g.unversioned = unversioned
+		n, d := g.start(3, forgettable)
+		until(t, "it has covered the gap", func() bool { return d.covered.Load() == forgettable })
+		n.stop()
+
+		// It is told of no block, so it asks neither its siblings nor the archive.
+		d = &disk{blocks: g.blocks, forgotten: forgettable}
+		startOn(t, n.config, d, nil)
+		if d.covered.Load() != forgettable {
+			t.Errorf("after a restart, it waits for the blocks after %d", d.covered.Load())
+		}
 	}
-	n.awaitIndex(t)
-	must(t, os.WriteFile(objects(g.dir, "blocks")[0], []byte("junk"), 0o600))
-	manifest, err := n.pins.pinned(0)
-	must(t, err)
-	_, err = n.archive.Lost(t.Context(), manifest, 1, 1) // This empties the cache.
-	must(t, err)
-	_, err = n.Block(t.Context(), 1)
-	openbug.Shows(t, "Blocks that an earlier release let go of are only in the archive", err)
 }

@@ -6,7 +6,7 @@
 // Invariants:
 //   - No block waits for the index or the archive.
 //   - A block leaves the node only just after the node has read it back from the archive, and only if no
-//     other node could then destroy it.
+//     other node could then destroy it. If one could, the node takes back those that have left.
 //   - An archived block is read only by a pinned manifest: one that the node compared with its own blocks, or that
 //     more of its siblings vouch for than may lie. If too few are left to vouch, it must lead to the node's own blocks.
 //   - The proofs that the ledger still needs stay on the node.
@@ -95,12 +95,15 @@ type History struct {
 	// links lead to the siblings.
 	links []*rpc.Client
 
-	latest                                         atomic.Pointer[ledgerv1.Block]
-	published, indexedMore, pinnedMore, wantedMore wake.Signal
-	stop                                           context.CancelFunc
-	workers                                        sync.WaitGroup
+	latest                             atomic.Pointer[ledgerv1.Block]
+	published, indexedMore, pinnedMore wake.Signal
+	coveredMore, wantedMore            wake.Signal
+	stop                               context.CancelFunc
+	workers                            sync.WaitGroup
 	// archived counts the pinned spans. lostFrom, unless 0, starts one of them that must stay on the node.
 	archived, lostFrom atomic.Uint64
+	// covered is the height that coveredKind has. Only the archiver raises it.
+	covered atomic.Uint64
 	// moving means that some objects may be only in the archive's former places, which are formers.
 	moving  atomic.Bool
 	formers []string
@@ -126,7 +129,7 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 		config: config, local: local, archive: config.Archive, logger: logger,
 		open: newSummary(), lineage: newLineage(),
 		published: wake.NewSignal(), indexedMore: wake.NewSignal(), pinnedMore: wake.NewSignal(),
-		wantedMore: wake.NewSignal(),
+		coveredMore: wake.NewSignal(), wantedMore: wake.NewSignal(),
 	}
 	err := h.openTables()
 	if errors.Is(err, store.ErrCorrupt) {
@@ -145,6 +148,13 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 		a := newArchiver(h)
 		h.workers.Go(func() { h.work(ctx, h.indexedMore, "cannot archive, so blocks stay on this node", a.run) })
 		h.workers.Go(func() { h.work(ctx, h.pinnedMore, "cannot make the archive whole", newArchiver(h).tend) })
+	}
+	if disk, can := local.(refillable); can && h.archive != nil && h.keepsAll() {
+		wake.Raise(h.coveredMore)
+		h.workers.Go(func() {
+			h.work(ctx, h.coveredMore, "some blocks are only in the archive, where any node could overwrite them",
+				func(ctx context.Context) error { return h.refill(ctx, disk) })
+		})
 	}
 	h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	return h, nil
@@ -179,7 +189,7 @@ func (h *History) resume() error {
 	if h.archive == nil {
 		return nil
 	}
-	return h.resumeTending()
+	return errors.Join(h.resumeCover(), h.resumeTending())
 }
 
 // Published tells of the last block. It does not wait.

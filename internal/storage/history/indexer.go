@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -30,12 +31,9 @@ func (h *History) indexPublished(ctx context.Context) error {
 		case err == nil:
 			err = h.extendSpan(block)
 		case errors.Is(err, store.ErrCorrupt):
-			err = h.passOver(next, err)
+			err = h.passOver(ctx, next, err)
 		case h.archive != nil && errors.Is(err, store.ErrNoBlock):
-			var whole *summary
-			if whole, err = h.archivedSummary(ctx, h.indexed); err == nil {
-				err = h.closeSpan(whole)
-			}
+			err = h.indexArchived(ctx, next)
 		}
 		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, errUnpinned) {
 			return nil // The node is still fetching these blocks from its peers.
@@ -46,12 +44,40 @@ func (h *History) indexPublished(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// indexArchived takes the summary of a block's whole span from its pin. If that has none, it reads the block.
+func (h *History) indexArchived(ctx context.Context, height uint64) error {
+	manifest, err := h.pins.pinned(spanOf(height))
+	if err != nil {
+		return err
+	}
+	if len(manifest.Note) > 0 {
+		whole, err := decodeSummary(manifest.Note)
+		if err != nil {
+			return err
+		}
+		return h.closeSpan(whole)
+	}
+	block, err := h.archivedBlock(ctx, height)
+	if errors.Is(err, archive.ErrHole) {
+		return h.passOver(ctx, height, err)
+	} else if err != nil {
+		return err
+	}
+	return h.extendSpan(block)
+}
+
 // passOver indexes a damaged block as one that may answer any question, at the latest time that it can have.
-func (h *History) passOver(height uint64, damage error) error {
+func (h *History) passOver(ctx context.Context, height uint64, damage error) error {
 	h.logger.Error("an old block is damaged on this node", "height", height, "error", damage)
 	later := h.latest.Load()
 	for next := height + 1; next < later.GetHeight(); next++ {
-		if block, err := h.local.Block(next); err == nil {
+		block, err := h.local.Block(next)
+		if h.archive != nil && errors.Is(err, store.ErrNoBlock) {
+			if block, err = h.archivedBlock(ctx, next); err != nil && !archive.IsLoss(err) {
+				return err
+			}
+		}
+		if err == nil {
 			later = block
 		}
 	}

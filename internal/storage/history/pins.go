@@ -18,6 +18,8 @@ import (
 const (
 	// archivedKind holds the manifest that this node has pinned, and reads the span by.
 	archivedKind = 'a'
+	// coveredKind has one key, which holds the height up to which the node answers whether it has the blocks or not.
+	coveredKind = 'c'
 	// keptKind has a height in place of the span. It holds what Keep returns.
 	keptKind = 'k'
 	// tendingKind has one key, which holds a tending.

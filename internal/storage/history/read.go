@@ -70,6 +70,14 @@ func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*
 			return nil, errors.Join(damage, err)
 		}
 	}
+	if !h.noSiblingHas(ctx, height) {
+		return nil, damage
+	}
+	return nil, fmt.Errorf("block %d is %w: %w", height, ErrDamaged, damage)
+}
+
+// noSiblingHas reports whether every sibling says that it has no sound copy of a block.
+func (h *History) noSiblingHas(ctx context.Context, height uint64) bool {
 	lacking := 0
 	for range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*struct{}, error) {
 		_, err := s.Proof(ctx, &historyv1.ProofRequest{Height: height})
@@ -80,10 +88,7 @@ func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*
 	}) {
 		lacking++
 	}
-	if lacking < len(h.links) {
-		return nil, damage
-	}
-	return nil, fmt.Errorf("block %d is %w: %w", height, ErrDamaged, damage)
+	return lacking == len(h.links)
 }
 
 // isHeldElsewhere reports whether a sound sibling has a block on its own disk.
@@ -113,16 +118,4 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 		return nil, err
 	}
 	return block, h.verify(block)
-}
-
-// archivedSummary stands in for the blocks of a span that the node does not have.
-func (h *History) archivedSummary(ctx context.Context, span uint64) (*summary, error) {
-	manifest, err := h.pins.pinned(span)
-	if err == nil && len(manifest.Note) == 0 {
-		manifest.Note, err = h.summarize(ctx, span, manifest, h.verify)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return decodeSummary(manifest.Note)
 }

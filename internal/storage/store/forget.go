@@ -4,7 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const damagedPrefix = "damaged-"
 
 // Cover says that the records up to a height need not be fetched, so that Gap leaves them out until the store is
 // closed. It deletes nothing, and returns the last height that Forget would then delete.
@@ -25,7 +29,8 @@ func (s *Store) Cover(height uint64) (freeable uint64, err error) {
 func (s *Store) forgettable(height uint64) uint64 { return min(height, max(s.Attested(), 1)-1) }
 
 // Forget says that the records up to a height are safe elsewhere. The history drops its files that hold no
-// others, durably, and Gap no longer reports those heights.
+// others, durably, and Gap no longer reports those heights. A file in which a read has just met damage is kept under
+// another name, since it may have all that is left of a block.
 func (s *Store) Forget(height uint64) error {
 	if err := s.Err(); err != nil {
 		return err
@@ -65,6 +70,11 @@ func (h *history) forget(height uint64) error {
 	if _, err := h.last().sync(); err != nil {
 		return err
 	}
+	for _, r := range runs[:dropped] {
+		if err := h.keepIfDamaged(r); err != nil {
+			return err
+		}
+	}
 	if err := h.setRuns(slices.Clone(runs[dropped:])); err != nil {
 		return err
 	}
@@ -74,6 +84,19 @@ func (h *history) forget(height uint64) error {
 	}
 	h.using.Unlock()
 	return errors.Join(err, h.removeForgotten())
+}
+
+func (h *history) keepIfDamaged(r *run) error {
+	if !r.damaged.Load() {
+		return nil
+	}
+	for _, name := range [...]string{r.name, runFileName(offsetsName, r.first)} {
+		kept := h.dir.join(damagedPrefix + name)
+		if err := errors.Join(h.dir.fs.RemoveAll(kept), vfs.LinkOrCopy(h.dir.fs, h.dir.join(name), kept)); err != nil {
+			return err
+		}
+	}
+	return h.dir.sync()
 }
 
 // removeForgotten deletes the files of runs before the first.

@@ -156,10 +156,12 @@ func (h *history) begin(first uint64) error {
 	return err
 }
 
-// insertAfter needs the editing lock.
+// insertAfter needs the editing lock. A run that comes after nil is the first.
 func (h *history) insertAfter(before *run, first uint64) (*run, error) {
-	if _, err := before.sync(); err != nil {
-		return nil, err
+	if before != nil {
+		if _, err := before.sync(); err != nil {
+			return nil, err
+		}
 	}
 	r, err := openRun(h.dir, h.salt, first)
 	if err != nil {
@@ -197,7 +199,11 @@ func (h *history) read(height uint64) (*ledgerv1.Block, error) {
 	defer h.using.RUnlock()
 	for _, r := range slices.Backward(h.all()) {
 		if r.first <= height && height <= r.height.Load() {
-			return r.read(height)
+			record, err := r.read(height)
+			if errors.Is(err, ErrCorrupt) {
+				r.damaged.Store(true)
+			}
+			return record, err
 		}
 	}
 	return nil, ErrNoBlock
