@@ -78,3 +78,38 @@ func TestOffersOfARoundThatIsOverAreDroppedW3(t *testing.T) {
 		t.Errorf("%d offers were answered, and %d bytes are still held", answered, q.bytes)
 	}
 }
+
+func TestOnePairsQuickCallsDoNotLengthenAnothersTurn(t *testing.T) {
+	const slowCall = 2 * time.Second
+	q, now := newWaiting(), time.Now()
+	q.add(t.Context(), []*ferryv1.Run{runOf("port/quick", 0, 1, 1), runOf("bank/slow", 0, 1, 32)})
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := time.Microsecond
+		if run.Pair.From == "bank/slow" {
+			spent = slowCall * time.Duration(len(run.Offers))
+			q.add(t.Context(), []*ferryv1.Run{runOf("port/quick", 0, 1, 1)})
+		}
+		if q.took(spent, len(run.Offers)); spent > lapTime {
+			t.Fatalf("a turn of %d slow calls takes %v", len(run.Offers), spent)
+		}
+	}
+}
+
+func TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn(t *testing.T) {
+	const lanes, depth, quickEvery = 8, 16, 3
+	q, now := newWaiting(), time.Now()
+	for lane := range uint32(lanes) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+	}
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := time.Millisecond
+		for _, offer := range run.Offers {
+			if offer.Index%quickEvery != 1 {
+				spent += 2 * time.Second
+			}
+		}
+		if q.took(spent, len(run.Offers)); spent > lapTime {
+			t.Fatalf("a turn of %d calls from index %d takes %v", len(run.Offers), run.Offers[0].Index, spent)
+		}
+	}
+}
