@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
@@ -76,6 +77,31 @@ func TestR24AWorkerOfALedgerThatIsAheadIsOfferedCallsAfterARoundEnds(t *testing.
 	f.codes(f.b.Do(f.yeses(f.newShift(1), 0, 0)...), event.Done)
 	f.a.Receive(f.b)
 	f.reasons(contract.Expired, contract.Executed)
+}
+
+func TestR24ARoundThatAWrongClockEndedStallsNoLaterCall(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	right := f.b.Env.Time
+	f.b.Env.Clock = right.Add(8 * time.Hour)
+	f.b.Step()
+	f.a.Do(f.jobs(0, 1, time.Minute)...)
+	f.b.Receive(f.a)
+	f.b.Env.Clock = right
+	f.b.Step()
+
+	// The second call outlasts the wrong clock, so the old round would offer it without the first.
+	f.a.Do(append(f.jobs(0, 1, time.Minute), f.jobs(0, 1, 24*time.Hour)...)...)
+	before, err := f.b.View().Pair(&ferryv1.Pair{From: "a/app", To: "b/worker"})
+	f.equal(err, nil)
+	f.b.Receive(f.a)
+	shift := f.newShift(1)
+	votes := f.yeses(shift, 0, 0)
+	f.equal(len(votes), 2)
+	stale := votes[1]
+	stale.Round = shift.Round(before.Round)
+	f.codes(f.b.Do(append([]txn.Op{stale}, votes...)...), event.TooLate, event.Done, event.Done)
+	f.a.Receive(f.b)
+	f.reasons(contract.Expired, contract.Executed, contract.Executed)
 }
 
 func TestR24BlockTimeRisesUntilTheClockCatchesUp(t *testing.T) {

@@ -87,7 +87,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	case !service.admits(p):
 		return ruling{reason: contract.NotAllowed}
 	case service.isWorker():
-		return ruleByVote(p, call, m)
+		return b.ruleByVote(p, call, m)
 	case service.handlers.Execute == nil:
 		return ruling{reason: contract.Refused, result: []byte(codeNoHandler)}
 	}

@@ -132,10 +132,15 @@ func (b *Block) vote(op *txn.Op) event.Result {
 }
 
 // ruleByVote is the part of R3 that is for a worker's service alone.
-func ruleByVote(p *pair, call *route.Message, m *remark) ruling {
+func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 	switch {
 	case m.doom == contract.Failed:
 		return ruling{reason: contract.Failed}
+	case call.DeadlineMs < p.cutoffMs && b.cutoffIsAhead(p):
+		// The round passed this call over, so its votes did not count on it.
+		p.round, p.voting = p.round+1, voting{cutoffMs: b.clockMs}
+		b.touch(p)
+		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
 	case call.DeadlineMs < p.cutoffMs:
 		return ruling{reason: contract.Stalled}
 	case !m.voted:
@@ -144,6 +149,11 @@ func ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{result: m.result}
 	}
 	return ruling{reason: contract.Refused, result: m.result}
+}
+
+// cutoffIsAhead reports whether the clock has fallen since it set a pair's cutoff (R24).
+func (b *Block) cutoffIsAhead(p *pair) bool {
+	return b.clockMs < b.nowMs && p.cutoffMs > b.clockMs+p.marginMs
 }
 
 // noteVerdict ends the pair's round if the worker may have built later votes on a call that did not run (W3, W4).
