@@ -37,6 +37,9 @@ const (
 	SlowQueued Pool = iota
 	SlowSends
 	Untimed
+	// RestedSends is the pool SlowSends, for services whose turn has come. Calls cannot be put in order as queued work
+	// can, so the first of these that finds the pool spent may overdraw it by one run.
+	RestedSends
 )
 
 // A pooled limit has its runs in its lowest bits, then its pool, and then what one run costs of poolSize.
@@ -81,19 +84,37 @@ func splitLimits(encoded []byte, services int) (runs []uint64, orders []byte) {
 type quota struct {
 	most, used uint64
 	// Each run adds cost to what its pool has spent.
-	cost  uint64
-	spent *uint64
+	cost   uint64
+	pool   *poolUse
+	rested bool
 }
 
-func (q *quota) charge() { q.used, *q.spent = q.used+1, *q.spent+q.cost }
+type poolUse struct {
+	spent     uint64
+	overdrawn bool
+}
+
+func (q *quota) charge() {
+	q.pool.overdrawn = q.pool.overdrawn || q.rested && q.pool.spent >= poolSize
+	q.used, q.pool.spent = q.used+1, q.pool.spent+q.cost
+}
+
+func (q *quota) poolHasRun() bool {
+	return q.cost == 0 || q.pool.spent < poolSize || q.rested && q.used == 0 && !q.pool.overdrawn
+}
 
 func readQuotas(limits []byte, services int, rules uint32) (quotas []quota) {
 	if len(limits) == 0 {
 		return nil
 	}
-	spent := new([1 << poolBits]uint64)
+	pools := new([RestedSends]poolUse)
 	for _, limit := range DecodeLimits(limits, services) {
-		q := quota{most: RunsOf(limit, rules), spent: &spent[limit>>runBits%(1<<poolBits)]}
+		pool := Pool(limit >> runBits % (1 << poolBits))
+		q := quota{most: RunsOf(limit, rules), rested: pool == RestedSends}
+		if q.rested {
+			pool = SlowSends
+		}
+		q.pool = &pools[pool]
 		if PoolsLimits(rules) {
 			q.cost = min(limit>>(runBits+poolBits), poolSize)
 		}
@@ -135,7 +156,7 @@ func (b *Block) allowance(work Work) Allowance {
 	switch q := b.quotaOf(work); {
 	case q == nil || q.most == 0:
 		return Unlimited
-	case q.used < q.most && (q.cost == 0 || *q.spent < poolSize):
+	case q.used < q.most && q.poolHasRun():
 		return Limited
 	}
 	return Spent

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -82,4 +83,33 @@ func TestR9ServicesTakeTurnsAtAPoolHoweverManyPairsEachHas(t *testing.T) {
 		f.equal(f.b.Step().Stats.Decided, 1)
 	}
 	f.runs(f.b, "run1 run1 run1")
+}
+
+func TestR9OneRestedSendMayOverdrawAPoolThatAFloodHasSpent(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	for _, name := range []string{"x", "y"} {
+		service := *f.a.View().Registry().Service("app")
+		service.Name = name
+		f.equal(f.a.Admin(registry.Change{SetService: &service}).Code, event.Done)
+	}
+	services := f.a.View().Registry().Services
+	limits := make([]uint64, len(services))
+	for _, service := range services {
+		pool := broker.RestedSends
+		if service.Name == "app" {
+			pool = broker.SlowSends
+		}
+		limits = append(limits, broker.Pooled(2, pool, 2))
+	}
+	f.a.Env.Limits = broker.EncodeLimits(limits)
+	from := func(services ...string) []event.Result {
+		ops := f.calls(0, many("ok", len(services))...)
+		for i := range ops {
+			ops[i].Service = services[i]
+		}
+		return f.a.Do(ops...)
+	}
+	f.codes(from("app", "app", "app", "x", "x", "y"),
+		event.Saved, event.Saved, event.Full, event.Saved, event.Full, event.Full)
+	f.codes(from("x", "x", "app", "y"), event.Saved, event.Saved, event.Full, event.Saved)
 }

@@ -101,10 +101,27 @@ func (h *handlers) charge(took time.Duration) {
 	}
 	if h.height != h.run.Height {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0
+		h.overdrawn, h.slowSenders = false, h.countSlowSenders()
 	}
 	if t.slow() {
+		h.overdrawn = h.overdrawn || t.work.Send && h.slowSends >= h.shareOf(t.work)
 		*h.slowTime(t.work) += took
 	}
+}
+
+func (h *handlers) countSlowSenders() (count uint64) {
+	for work, t := range h.timings {
+		if work.Send && t.slow() {
+			count++
+		}
+	}
+	return count
+}
+
+// rested reports whether a slow Send may have one run beyond the share in the block at height. A refused call leaves
+// no timing, so turns go by the time since the last run. All the others together leave some blocks free.
+func (h *handlers) rested(t *timing, height uint64) bool {
+	return t.work.Send && t.height+max(2, h.slowSenders) < height
 }
 
 func (h *handlers) slowTime(work broker.Work) *time.Duration {
@@ -137,7 +154,7 @@ func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
 	switch t := h.timings[work]; {
 	case t == nil || !t.slow() || h.share == 0:
 		return broker.Unlimited
-	case h.height == height && *h.slowTime(work) >= h.shareOf(work):
+	case h.height == height && *h.slowTime(work) >= h.shareOf(work) && (h.overdrawn || !h.rested(t, height)):
 		return broker.Spent
 	}
 	return broker.Limited
@@ -178,7 +195,9 @@ func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) [
 			most[i] = limit(trialRuns, broker.Untimed, trialRuns)
 		case t != nil && t.slow():
 			inShare, pool := t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took), broker.SlowQueued
-			if work.Send {
+			if h.rested(t, height+1) {
+				pool = broker.RestedSends
+			} else if work.Send {
 				pool = broker.SlowSends
 			}
 			most[i] = limit(max(1, inShare/max(1, busy[work.Send])), pool, inShare)

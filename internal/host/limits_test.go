@@ -174,3 +174,35 @@ func TestSlowServicesShareAPoolFromRules4(t *testing.T) {
 		t.Errorf("%v is blamed, though its limit could be no lower", got)
 	}
 }
+
+// R9
+func TestASlowSendThatHasRestedGetsARunBesideAFlood(t *testing.T) {
+	h, pooling := newTimed(t), *timedServices
+	pooling.Versions.Rules = 4
+	quiet := broker.Work{Service: "two", Send: true}
+	h.ran(1, "one", "Send", 20, 25*time.Millisecond)
+	h.ran(1, "two", "Send", 20, 25*time.Millisecond)
+	for i, want := range []broker.Allowance{broker.Spent, broker.Spent, broker.Limited} {
+		height := uint64(2 + i)
+		h.ran(height, "one", "Send", 10, 25*time.Millisecond)
+		if got := h.allow(height, quiet); got != want {
+			t.Errorf("in block %d its allowance is %v, want %v", height, got, want)
+		}
+	}
+	untimed := broker.Pooled(trialRuns, broker.Untimed, trialRuns)
+	want := broker.EncodeLimits([]uint64{
+		0, untimed, untimed, 0, broker.Pooled(10, broker.SlowSends, 10), broker.Pooled(10, broker.RestedSends, 10),
+	})
+	if got := h.limits(&pooling, 4); !bytes.Equal(got, want) {
+		t.Errorf("the limits are %v, want %v", got, want)
+	}
+
+	h.ran(4, "two", "Send", 1, 25*time.Millisecond)
+	if got := h.allow(4, quiet); got != broker.Spent {
+		t.Errorf("after its run the allowance is %v", got)
+	}
+	h.ran(9, "one", "Send", 11, 25*time.Millisecond)
+	if got := h.allow(9, quiet); got != broker.Spent {
+		t.Errorf("in a block that is overdrawn already the allowance is %v", got)
+	}
+}
