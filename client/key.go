@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -25,9 +26,13 @@ type clockReading struct {
 	taken time.Time
 }
 
+// serves reports whether keys that are dated by the reading cannot be too far ahead. A ledger whose time is ahead
+// loses some, and most of any outage (R24).
+func (r *clockReading) serves() bool { return min(r.ahead, time.Since(r.taken)) < limit.KeyLead/2 }
+
 // NewKey returns a dated key, like those that the client makes for calls that have none. A ledger
-// forgets such a key some time after its call has ended, so send the call soon. Only the first key
-// waits for a gateway, to read the ledger's clock.
+// forgets such a key some time after its call has ended, so send the call soon. The first key waits for
+// a gateway, to read the ledger's clock. So does the first after a pause, if that clock is ahead of this machine's.
 func (c *Client) NewKey(ctx context.Context) (string, error) {
 	reading, err := c.clockReading(ctx)
 	if err != nil {
@@ -38,7 +43,7 @@ func (c *Client) NewKey(ctx context.Context) (string, error) {
 
 func (c *Client) clockReading(ctx context.Context) (*clockReading, error) {
 	clock := &c.clock
-	if reading := clock.reading.Load(); reading != nil {
+	if reading := clock.reading.Load(); reading != nil && reading.serves() {
 		if time.Since(reading.taken) > rereadClockAfter {
 			select {
 			case clock.asking <- struct{}{}:

@@ -13,6 +13,7 @@ in the future. Every call to it expired, and nothing that waits for time to pass
 
 Only two things compare one ledger's time with another's: a deadline, and a trust root's expiry. They go by the clock, which validators have agreed on anyway as the
 block's stamp. Stall limits, key windows, rates and sessions measure spans on one ledger, so they need only a time that moves. Contracts and apps are shown deadlines in block time.
+Two more things hold a date from a clock, and were missed at first: [sessions](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md) and [a worker's cutoff](bug-wrong-clock-stalls-a-workers-pair.md).
 
 **The pace.** At the full pace the ledger would misdate its listings for ever. At half, stall limits would double. Apps date their keys by a reading of block time that they
 carry forward, and a key may be a minute ahead. So at 15/16 a reading lasts a quarter of an hour, and eight hours take five days to lose.

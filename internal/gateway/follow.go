@@ -59,6 +59,7 @@ func (g *gateway) start(ctx context.Context) error {
 		return fmt.Errorf("the ledger answers from block %d, before block %d", info.Height, last)
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
+	g.submitter.Date(info.TimeUnixMs)
 	g.feed.start(info, asked)
 	return g.loadRegistry(ctx, info.Height)
 }

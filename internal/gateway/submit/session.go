@@ -52,7 +52,18 @@ func (s *session) close(answer *event.BatchResult) (closed batch, ours bool) {
 func (s *Submitter) newSession() {
 	now := time.Now()
 	s.queue.window = newWindow(s.cfg.Limits)
-	s.session = session{id: txn.NewSession(identity.Public(s.cfg.Key), now), first: 1, next: 1, progress: now}
+	id := txn.NewSession(identity.Public(s.cfg.Key), txn.SessionDate(now, s.blockTimeMs))
+	s.session = session{id: id, first: 1, next: 1, progress: now}
+}
+
+// Date takes the ledger's block time before any block has come.
+func (s *Submitter) Date(blockTimeMs int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blockTimeMs = blockTimeMs
+	if unused := s.session.end() == 1; unused {
+		s.newSession()
+	}
 }
 
 // sign turns the operations whose turn has come into batches, and returns how many there were.

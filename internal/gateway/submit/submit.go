@@ -62,6 +62,8 @@ type Submitter struct {
 	admission admission
 	queue     queue
 	session   session
+	// blockTimeMs is that of the latest block.
+	blockTimeMs int64
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
 	// polling is when Run wants to be woken in any case, or zero.
@@ -212,6 +214,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.blockTimeMs = block.TimeUnixMs
 	var first, last aim
 	var replies []Reply
 	now, answered := time.Now(), 0

@@ -63,7 +63,13 @@ func NewSession(signer [ed25519.PublicKeySize]byte, now time.Time) Session {
 	return session
 }
 
-// DateMs is when the session started, by its signer's clock. Every batch signs it. A session with no
+// SessionDate is the date for a new session on a ledger whose last block has this time. A ledger that is ahead of
+// this machine may have forgotten sessions with later dates than the present, and takes none with an earlier one (R24).
+func SessionDate(now time.Time, blockTimeMs int64) time.Time {
+	return time.UnixMilli(max(now.UnixMilli(), blockTimeMs))
+}
+
+// DateMs is when the session started, as its signer has it. Every batch signs it. A session with no
 // date, which is zero, is never forgotten.
 func (s Session) DateMs() uint64 { return binary.BigEndian.Uint64(s.ID[8:]) }
 
