@@ -50,14 +50,15 @@ var errFound = errors.New("the batch is final")
 // each operation. It fails at once if the ledger cannot be reached, but once it has submitted the batch
 // it waits out any failure. If ctx ends first, the batch may still run, at most once.
 func (c *Client) Transact(ctx context.Context, ops ...txn.Op) (height uint64, results []event.Result, err error) {
-	batch := txn.Batch{Session: txn.NewSession(identity.Public(c.config.Key), time.Now()), Sequence: 1, Ops: ops}
-	raw := batch.Sign(txn.Target{Network: c.config.Network, Ledger: c.config.Name}, c.config.Key)
-
 	// The batch is in no block up to this height, because nobody has seen it yet.
 	info, err := c.Info(ctx, &ledgerv1.InfoRequest{})
 	if err != nil {
 		return 0, nil, err
 	}
+	session := txn.NewSession(identity.Public(c.config.Key), txn.SessionDate(time.Now(), info.GetTimeUnixMs()))
+	batch := txn.Batch{Session: session, Sequence: 1, Ops: ops}
+	raw := batch.Sign(txn.Target{Network: c.config.Network, Ledger: c.config.Name}, c.config.Key)
+
 	group, ctx := errgroup.WithContext(ctx)
 	// Submitting waits for the last block to show that the stream is open, because the batch may end the
 	// right to open one. A ledger with no block yet has nothing to show.
