@@ -127,13 +127,19 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-change-on-a-full-disk](bug-admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
 - [admin-command-under-sudo](bug-admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
 - [app-mempool-and-full-block-halt-the-chain](bug-app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
+- [app-mempool-strands-calls-of-several-adapters](bug-app-mempool-strands-calls-of-several-adapters.md): With the SDK's app-side mempool and three adapters, calls stalled for minutes.
 - [app-without-the-vote-can-be-stopped](bug-app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](bug-approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [archive-refuses-true-data](bug-archive-refuses-true-data.md): A false history kept the true data from starting.
+- [attach-step-fails-with-three-adapters](bug-attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
 - [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
 - [audit-misses-a-full-half](bug-audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
+- [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
+- [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
+- [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
@@ -141,10 +147,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
+- [cold-start-with-empty-nodes-deadlocks](bug-cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [cut-off-gateway-calls-a-valid-token-bad](bug-cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
 - [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
+- [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
 - [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
 - [damaged-salt-erases-the-log](bug-damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
@@ -156,6 +164,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
@@ -163,18 +172,21 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
-- [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that falters for a few seconds is taken for overloaded.
+- [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
-- [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release is taken on one node's word.
-- [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes can supply a false state if the set grew unknown to the network file.
-- [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack cannot be stopped.
+- [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
+- [forgotten-sessions-lock-out-a-ledger-that-is-ahead](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
+- [full-disk-is-taken-for-damage](bug-full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
+- [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
+- [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
 - [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
 - [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
@@ -185,8 +197,10 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
 - [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
+- [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
+- [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
@@ -200,6 +214,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [old-reads-fail-during-a-move](bug-old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
@@ -212,10 +227,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [put-back-ledger-ignores-archive](bug-put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
+- [put-back-ledger-ignores-its-own-trace](bug-put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
 - [put-back-ledger-outruns-paused-peer](bug-put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
 - [put-back-validator-ignores-running-spare](bug-put-back-validator-ignores-running-spare.md): Validators that were put back signed a second history beside a running spare.
 - [python-caller-dies-on-an-outcome](bug-python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
 - [python-worker-cannot-keep-up](bug-python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
+- [queries-of-one-service-stop-every-app](bug-queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
+- [quick-calls-make-a-worker-stall-slow-ones](bug-quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
 - [quiet-route-keeps-old-key](bug-quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
 - [raised-accept-lets-stuck-callee-take-reserve](bug-raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
 - [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
@@ -225,6 +243,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-skip-waives-callback-later](bug-refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [relay-reads-exhaust-source-memory](bug-relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
 - [relay-talks-peer-back-to-retired-key](bug-relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
+- [relays-shun-sound-adapters](bug-relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](bug-relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
 - [removed-node-gets-new-key-from-spare](bug-removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
 - [repeated-member-add-revives-a-replaced-relay-key](bug-repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
@@ -233,6 +252,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
+- [restart-with-one-down-silences-ledger](bug-restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.
+- [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
 - [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
@@ -242,6 +263,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
 - [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashes if it starts after its ledger has left rules 2.
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
@@ -251,6 +273,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-worker-gets-healthy-pair-refused](bug-slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
@@ -268,4 +291,6 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](bug-verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
 - [waiting-gateway-exits-when-added](bug-waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
+- [woken-gateway-offers-calls-to-a-revoked-token](bug-woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-never-recovers-from-backlog](bug-worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
+- [wrong-clock-stalls-a-workers-pair](bug-wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
