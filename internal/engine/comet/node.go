@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -36,6 +37,8 @@ type shared struct {
 	forwarder *forwarder
 	// injector is nil unless the node allows faults.
 	injector *fault.Injector
+	// seatKey is the last key with which the node has had a seat.
+	seatKey atomic.Pointer[ed25519.PrivateKey]
 	// events are run by the driver, and the rest belongs to it.
 	events chan func() error
 	core   *decide.Node
@@ -154,7 +157,7 @@ func (n *node) openHost() (err error) {
 		History: past,
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
-		Validators: cfg.heldValidators,
+		Validators: n.heldValidators,
 		Cuts:       func(time.Time) []time.Time { return n.clock.cuts(cfg.pacer()) },
 		Reads:      reads,
 		GossipLag:  n.forwarder.lag,

@@ -40,7 +40,9 @@ func (s *seating) seat() {
 		s.cfg.Logger.Info("validator set", "from_height", s.chain.height()+1, "validators", len(e.Turns),
 			"member", at >= 0)
 		if at >= 0 {
-			s.signer = bft.NewSigner(s.disk.lastSigned, e, s.keys.keys[e.Turns[at]])
+			key := s.keys.keys[e.Turns[at]]
+			s.signer = bft.NewSigner(s.disk.lastSigned, e, key)
+			s.seatKey.Store(&key)
 		} else if len(s.cfg.Nodes) <= len(e.Turns) {
 			s.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its " +
 				"present key in " + s.keys.dir)

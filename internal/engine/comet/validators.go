@@ -42,9 +42,14 @@ func (k *validatorKeys) refresh() error {
 			err = errors.Join(err, keyErr)
 			continue
 		}
-		k.keys[bft.AddressOf(key.Public().(ed25519.PublicKey))], k.read[entry.Name()] = key, true
+		k.add(key)
+		k.read[entry.Name()] = true
 	}
 	return err
+}
+
+func (k *validatorKeys) add(key ed25519.PrivateKey) {
+	k.keys[bft.AddressOf(key.Public().(ed25519.PublicKey))] = key
 }
 
 // prove shows that this node, whose own key is given, has each of the keys.
@@ -58,15 +63,19 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 	return k.proofs
 }
 
-// heldValidators proves that a node has the keys that are now in its directory.
-func (c *Config) heldValidators() (*memberv1.ValidatorsResponse, error) {
+// heldValidators proves that a node has the key with which it signs, and those that it can now read in its directory.
+func (s *shared) heldValidators() (*memberv1.ValidatorsResponse, error) {
+	c := s.cfg
 	held := newValidatorKeys(c.ValidatorKeys)
-	err := held.refresh()
+	_ = held.refresh() // The seating logs what cannot be read.
+	if key := s.seatKey.Load(); key != nil {
+		held.add(*key)
+	}
 	response := &memberv1.ValidatorsResponse{Proofs: held.prove(c.Key), ConsensusAddress: c.self().ConsensusAddress}
 	for _, key := range held.keys {
 		response.Keys = append(response.Keys, key.Public().(ed25519.PublicKey))
 	}
-	return response, err
+	return response, nil
 }
 
 func (k *validatorKeys) find(public ed25519.PublicKey) ed25519.PrivateKey {
