@@ -69,6 +69,7 @@ func (b *Block) register(change registry.Change, field string) error {
 		if old := b.settings.peers[peer.Name]; old == nil || !old.Root.Equal(peer.Root) {
 			b.replaceRoot(peer)
 		}
+		b.noteRaise(peer)
 	}
 	b.setRegistry(next, field)
 	return nil

@@ -276,6 +276,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			window.calls, window.bytes = window.calls+1, window.bytes+size
 		}
 		r.undecided++
+		r.known.cover(p.window(), r.inbound)
 	case route.Receipt:
 		message.call = b.storedCall(p, message.index)
 		call, windows := decodeCall(message.call), b.windows(p)

@@ -166,7 +166,11 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	deadlineMs := b.clockMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	_, shown := h.sentWith(routes, size)
+	_, shown := h.sentWith(size)
+	// The next such run may find the route of an earlier call full, before it has shown anything.
+	for i := range h.sends {
+		h.sends[i].gain = shown
+	}
 	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent(), waitlisted, shown})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,

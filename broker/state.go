@@ -48,6 +48,7 @@ type peerRoutes struct {
 	paidUntilUs int64
 	lag         lag
 	waitlist    waitlist
+	known       peerWindows
 
 	// The rest lasts for one block.
 	dirty   bool
@@ -61,10 +62,11 @@ func (r *peerRoutes) append(out []byte) []byte {
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
-	if r.waitlist.gain == (gain{}) && r.lag.overstay == (wait{}) && r.lag.survey.overstay == (wait{}) {
+	if r.waitlist.gain == (gain{}) && r.lag.overstay == (wait{}) && r.lag.survey.overstay == (wait{}) &&
+		r.known == (peerWindows{}) {
 		return out
 	}
-	return r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))
+	return r.known.append(r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out))))
 }
 
 // unanswered counts the saved calls whose receipts have not arrived.
@@ -90,6 +92,7 @@ func (r *peerRoutes) read(in *codec.Reader) {
 		r.waitlist.read(in)
 		r.lag.overstay.read(in)
 		r.lag.survey.overstay.read(in)
+		r.known.read(in)
 	}
 }
 

@@ -16,14 +16,14 @@ type waitlist struct {
 	// pairs have such calls, and take turns.
 	pairs        queue
 	calls, bytes uint64
-	// gain is the greatest that a run has shown on this route. The list holds that many times the route's window.
+	// gain is the greatest of the runs that have sent on this route. The list holds that many of its windows.
 	gain gain
 
 	// tried counts the turns of this block, and placedBytes what they sealed.
 	tried, placedBytes uint64
 }
 
-// gain is how many times the calls, and the bytes, of its own call a run of Execute sends to one peer. It is zero for
+// gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers. It is zero for
 // a run that takes no more room than it frees.
 type gain struct{ calls, bytes uint64 }
 
@@ -46,16 +46,14 @@ func (p *pair) waitlisted() uint64 {
 	return p.outbound - p.received - p.usage.calls
 }
 
-// sentWith is what the run will have sent to a peer with one more call, and the gain that this shows.
-func (h *handlerContext) sentWith(r *peerRoutes, size uint64) (sent usage, shown gain) {
+// sentWith is what the run will have sent with one more call, and the gain that this shows.
+func (h *handlerContext) sentWith(size uint64) (sent usage, shown gain) {
 	if !h.queued || h.stepping.source || h.block.settings.versions.Rules < roomRules {
 		return sent, shown
 	}
 	sent = usage{calls: 1, bytes: size}
 	for i := range h.sends {
-		if s := &h.sends[i]; s.pair.routes == r {
-			sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(s.message.Body))
-		}
+		sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(h.sends[i].message.Body))
 	}
 	if sent.calls > 1 || sent.bytes > h.callBytes {
 		shown = gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
@@ -65,7 +63,7 @@ func (h *handlerContext) sentWith(r *peerRoutes, size uint64) (sent usage, shown
 
 // mayWaitlist reports whether the run may save a call for which there is no room.
 func (h *handlerContext) mayWaitlist(r *peerRoutes, size uint64) bool {
-	sent, shown := h.sentWith(r, size)
+	sent, shown := h.sentWith(size)
 	w, terms, most := &r.waitlist, &r.peer.Send, r.waitlist.gain.max(shown)
 	// A silent peer is not waiting for this ledger.
 	return sent.calls > 0 && w.calls < most.calls*terms.RouteCalls && w.bytes+size <= most.bytes*terms.RouteBytes &&
@@ -74,11 +72,11 @@ func (h *handlerContext) mayWaitlist(r *peerRoutes, size uint64) bool {
 
 // mayHoldUpSource reports whether a handler at an incoming pair's source could lack room to send so much.
 func (p *pair) mayHoldUpSource(more usage) bool {
-	terms, all := &p.routes.peer.Accept, &p.routes.inbound
+	known, all := p.routes.knownWindows(), &p.routes.inbound
 	// A service is barred from the reserve of its half of the route.
 	barredAt := func(limit uint64) uint64 { return limit/2 - limit/reserveParts }
-	return p.nearlyFull(more) || all.calls+more.calls >= barredAt(terms.RouteCalls) ||
-		all.bytes+more.bytes+terms.PayloadBytes >= barredAt(terms.RouteBytes)
+	return p.nearlyFull(more) || all.calls+more.calls >= barredAt(known.routeCalls) ||
+		all.bytes+more.bytes+p.routes.peer.Accept.PayloadBytes >= barredAt(known.routeBytes)
 }
 
 // addToWaitlist keeps the message of a call that is being saved.

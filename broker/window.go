@@ -113,9 +113,9 @@ func (p *pair) nearlyFull(more usage) bool {
 	if p.source {
 		return false
 	}
-	terms, use := &p.routes.peer.Accept, p.window()
-	return use.calls+more.calls >= terms.PairCalls-2*terms.PairCalls/handlerParts ||
-		use.bytes+more.bytes+terms.PayloadBytes > terms.PairBytes-terms.PairBytes/handlerParts
+	known, use := p.routes.knownWindows(), p.window()
+	return use.calls+more.calls >= known.pairCalls-2*known.pairCalls/handlerParts ||
+		use.bytes+more.bytes+p.routes.peer.Accept.PayloadBytes > known.pairBytes-known.pairBytes/handlerParts
 }
 
 // fullWindow names a window with no room for a call of this size, or returns "".

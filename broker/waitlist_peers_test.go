@@ -1,0 +1,80 @@
+package broker_test
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// allExecuted runs the ledgers for less than the stall limit, and wants so many outcomes, with no rollback.
+func (f *fixture) allExecuted(due int, ledgers ...*brokertest.Ledger) {
+	f.Helper()
+	for range 28 {
+		for i, l := range ledgers {
+			l.Receive(slices.Concat(ledgers[:i], ledgers[i+1:])...)
+		}
+	}
+	var outcomes []event.Outcome
+	for _, l := range ledgers {
+		outcomes = append(outcomes, l.Outcomes()...)
+	}
+	rolledBack := func(o event.Outcome) bool { return o.Reason != contract.Executed }
+	f.equal([]any{len(outcomes), slices.ContainsFunc(outcomes, rolledBack)}, []any{due, false})
+}
+
+// Each run sends each peer no more than it was sent, and still takes two places for the one that it frees.
+func TestR8HandlersThatCallTwoLedgersDoNotDeadlock(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	tellAll := contract.Contract{Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+		for _, name := range names {
+			if call.Payload[0] > 0 || name == call.To.Ledger {
+				continue
+			}
+			to := contract.Address{Ledger: name, Service: "app"}
+			if _, err := ctx.Send(contract.Request{To: to, Payload: []byte{1}}); err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	}}
+	terms := brokertest.Terms()
+	terms.PairCalls, terms.RouteCalls = 160, 640
+	var specs []brokertest.Spec
+	for _, name := range names {
+		specs = append(specs, brokertest.Spec{Name: name, Services: map[string]contract.Contract{"app": tellAll}})
+	}
+	ledgers := brokertest.New(t, terms, specs...)
+	f, sent := &fixture{T: t, a: ledgers[0], b: ledgers[1]}, 0
+	for _, l := range ledgers {
+		for _, peer := range names {
+			if peer != l.Name {
+				sent += f.fill(l, peer, 1)
+			}
+		}
+	}
+	f.equal(sent, 900)
+	f.allExecuted(3*sent, ledgers...)
+}
+
+// Both ledgers accept four times as much as at first, and each sends by its first terms or by higher ones.
+func TestR8HandlersThatCallBackDoNotDeadlockWhileTermsAreRaised(t *testing.T) {
+	for _, sends := range []uint64{1, 2} {
+		for _, calls := range []int{1, 2} {
+			f := brood{calls: []int{calls}}.ledgers(t)
+			for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
+				raised := *l.View().Registry().Peer(peer)
+				for terms, times := range map[*registry.Terms]uint64{&raised.Accept: 4, &raised.Send: sends} {
+					terms.PairCalls, terms.RouteCalls = times*terms.PairCalls, times*terms.RouteCalls
+				}
+				f.admin(l, registry.Change{SetPeer: &raised})
+			}
+			sent := f.fill(f.a, "b", 1) + f.fill(f.b, "a", 1)
+			f.equal(sent, 300*int(sends))
+			f.allExecuted(sent*(1+calls), f.a, f.b)
+		}
+	}
+}
