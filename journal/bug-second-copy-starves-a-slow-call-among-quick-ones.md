@@ -12,7 +12,8 @@ new holder, so it wins only if that one is dead or slower. Each further change o
 Two other ideas fell to argument. Offering every standby only the oldest call lets one that the worker leaves unanswered put off each takeover. Doubling the standby's
 wait at each change of hands takes about twice the call's time to settle, which stalls any call of over a third of the limit.
 
-A slow call may still be begun twice. If the new holder dies while such a call is open, the takeover waits for the answer to it, or for its stall. Each change
+A slow call may still be begun twice. If the new holder dies while such a call is open, the takeover waits for the answer to it,
+[unless the worker has left it aside](bug-unanswered-call-puts-off-a-takeover.md). Each change
 of hands also wastes the call in progress. With two copies and eight lanes of calls of up to 3 s, where one lap can take 24 s of the 30, one run in six still lost
 calls to the stall limit, against three in five before. That run was not traced.
 

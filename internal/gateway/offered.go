@@ -36,6 +36,8 @@ type offered struct {
 	firstSince uint64
 	// awaitsAck says that no vote could decide that call, at the last read.
 	awaitsAck bool
+	// inVain is the last call that the worker voted on too late, in the shift that held the baton.
+	inVain uint64
 }
 
 // restart forgets the offers made so far.

@@ -181,11 +181,28 @@ func (s *offerStream) answered(ballot *ferryv1.Ballot) {
 	o := s.pairs[callerOf(ballot.Pair)]
 	if o != nil && len(ballot.Votes) > 0 && ballot.Round == s.shift.Round(o.round) {
 		now := time.Now()
+		if s.shift.held {
+			s.shift.ousted.free = false // It may begin on a slow call next.
+		}
 		s.window.answer(o.answer(ballot.Votes[len(ballot.Votes)-1].Index, now), now)
 		s.review(o)
 		if o.queued {
 			wake.Raise(s.wake)
 		}
+	}
+}
+
+// voided takes a vote that had no effect. If that is of the shift that held the baton, its worker is not kept busy.
+func (s *offerStream) voided(vote *txn.Op) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A shift's high half is its name.
+	if vote.Round>>32 != uint64(s.shift.ousted.shift)>>32 {
+		return
+	}
+	s.shift.ousted.free = true
+	if o := s.pairs[caller{vote.Peer.Ledger, vote.Peer.Service, vote.Lane}]; o != nil {
+		o.inVain = max(o.inVain, vote.Index)
 	}
 }
 
@@ -305,6 +322,9 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	baton := txn.Baton{Holder: txn.Shift(res.Holder), Version: res.Version}
+	if s.shift.held && !baton.Admits(s.shift.Shift) && !s.mayBeBusy() {
+		s.shift.ousted.free = true
+	}
 	if !s.shift.follow(baton, res.Height, rand.Uint32(), voteBlocks(s.limits)) {
 		for _, o := range s.pairs {
 			o.restart()
@@ -355,17 +375,30 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 	return runs
 }
 
+// mayBeBusy reports whether one pair's call may have kept the worker from another that it was offered.
+func (s *offerStream) mayBeBusy() bool {
+	waiting := 0
+	for _, o := range s.pairs {
+		if o.unanswered() > 0 {
+			waiting++
+		}
+	}
+	return waiting > 1 || s.shift.unseen
+}
+
 // bidSince is the last block from which a call must have waited for a wary stream to offer it.
 //
 // A copy that is busy with a slow call can lose the baton over a quick one. The other copy is then busy with that same
 // call, and would lose it in the same way. So while a call from before its loss is open, it bids only with the oldest.
+// Once it is free again, that holds only for the calls on which it has worked. It may never answer the others.
 func (s *offerStream) bidSince() uint64 {
 	since := uint64(math.MaxUint64)
 	if !s.shift.wary() {
 		return since
 	}
 	for _, o := range s.pairs {
-		if o.firstSince < s.shift.oustedAt && !o.awaitsAck {
+		ousted := s.shift.ousted
+		if o.firstSince < ousted.height && !o.awaitsAck && (!ousted.free || o.inVain > o.decided) {
 			since = min(since, o.firstSince)
 		}
 	}

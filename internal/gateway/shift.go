@@ -20,11 +20,19 @@ type shift struct {
 	unseen bool
 	// losses counts the shifts in a row whose offers were in vain.
 	losses uint64
-	// oustedAt is the height at which it last found that another had taken a baton that it held.
-	oustedAt uint64
+	ousted ousting
 	// The baton has had this version since the height quietSince.
 	version    uint32
 	quietSince uint64
+}
+
+// ousting is the last loss of a baton that a stream held.
+type ousting struct {
+	shift txn.Shift
+	// height is where the stream found it, or zero while it holds the baton.
+	height uint64
+	// free says that no slow call keeps the worker from its other offers.
+	free bool
 }
 
 // paced is false for a holder whose calls are decided by votes that this gateway has not seen.
@@ -44,17 +52,17 @@ func (s *shift) follow(baton txn.Baton, height uint64, name uint32, maxQuietBloc
 		s.version, s.quietSince = baton.Version, height
 	}
 	if s.begun && baton.Admits(s.Shift) {
-		if baton.Holder == s.Shift {
-			s.held, s.losses = true, 0
+		if baton.Holder == s.Shift && !s.held {
+			s.held, s.losses, s.ousted = true, 0, ousting{shift: s.Shift}
 		}
 		return true
 	}
 	if s.used {
 		losses := s.losses + 1
 		if s.held {
-			losses, s.oustedAt = waryLosses, height
+			losses, s.ousted.height = waryLosses, height
 		}
-		*s = shift{losses: losses, oustedAt: s.oustedAt, version: s.version, quietSince: s.quietSince}
+		*s = shift{losses: losses, ousted: s.ousted, version: s.version, quietSince: s.quietSince}
 		return false
 	}
 	s.begun = false

@@ -54,19 +54,16 @@ func (o *offering) add(s *offerStream) (remove func()) {
 	return func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		// The list is copied, since answered may be reading it.
+		// The list is copied, since a vote may be reading it.
 		o.streams[s.service] = slices.DeleteFunc(slices.Clone(o.streams[s.service]),
 			func(open *offerStream) bool { return open == s })
 	}
 }
 
-func (o *offering) answered(service string, ballot *ferryv1.Ballot) {
+func (o *offering) of(service string) []*offerStream {
 	o.mu.Lock()
-	streams := o.streams[service]
-	o.mu.Unlock()
-	for _, s := range streams {
-		s.answered(ballot)
-	}
+	defer o.mu.Unlock()
+	return o.streams[service]
 }
 
 // Vote implements the API.
@@ -95,7 +92,9 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 			}
 			entries = append(entries, e)
 		}
-		g.offering.answered(service.Name, ballot)
+		for _, s := range g.offering.of(service.Name) {
+			s.answered(ballot)
+		}
 	}
 	res := &ferryv1.VoteResponse{}
 	// Votes that found no room follow those that did. A worker can only send the whole request again, and
@@ -106,6 +105,9 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 			switch {
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void++
+				for _, s := range g.offering.of(entries[i].Op.Service) {
+					s.voided(&entries[i].Op)
+				}
 			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
 				left = append(left, entries[i])
 			case r.Failure != nil:

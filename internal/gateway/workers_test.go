@@ -133,44 +133,8 @@ func awaitArrival(n *testnet.Net, bank *client.Link, lane uint32, count uint64) 
 func TestACopyThatLostTheBatonOverASlowCallBidsOnlyWithThatCallW2(t *testing.T) {
 	t.Parallel()
 	const quickLane, slowLane, blocksToBid = 0, 1, 20
-	n, _ := start(t, func(l *netfile.LedgerPlan) { l.BlockMS = 50 })
-	bank, port := n.Link("bank", n.Token("bank")), n.Client("port")
-	send := func(lane uint8) {
-		_, err := port.Send(n.Ctx, client.Call{From: "echo", To: "bank/clerk", Lane: lane})
-		n.Must(err)
-	}
-	startCopy := func() <-chan *ferryv1.Run {
-		offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
-		n.Must(err)
-		runs := make(chan *ferryv1.Run, 100)
-		go func() {
-			defer close(runs)
-			for res, err := offers.Receive(); err == nil; res, err = offers.Receive() {
-				for _, run := range res.Runs {
-					runs <- run
-				}
-			}
-		}()
-		return runs
-	}
-	next := func(runs <-chan *ferryv1.Run, lane uint32) *ferryv1.Run {
-		for run := range runs {
-			if run.Pair.Lane == lane {
-				return run
-			}
-		}
-		t.Fatalf("the stream has ended with no offer on lane %d", lane)
-		return nil
-	}
-	vote := func(run *ferryv1.Run) (height uint64) {
-		res, err := bank.Vote(n.Ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{{
-			Pair: run.Pair, Round: run.Round, Votes: []*ferryv1.Vote{{Index: run.Offers[0].Index}},
-		}}})
-		if n.Must(err); res.Void > 0 {
-			t.Fatalf("the vote on %v is void", run)
-		}
-		return res.Height
-	}
+	n := startCopies(t)
+	bank, startCopy, send, next, vote := n.bank, n.start, n.send, n.next, n.vote
 
 	first := startCopy()
 	send(quickLane)
@@ -194,4 +158,32 @@ func TestACopyThatLostTheBatonOverASlowCallBidsOnlyWithThatCallW2(t *testing.T) 
 	// The second copy may be dead, and then the first takes over.
 	vote(bid)
 	vote(next(first, quickLane))
+}
+
+// The first copy leaves one call unanswered, but its late vote on another shows that this does not keep it busy.
+func TestACallThatIsLeftUnansweredPutsOffNoTakeoverW2(t *testing.T) {
+	t.Parallel()
+	const quickLane, leftLane = 0, 1
+	c := startCopies(t)
+	first := c.start()
+	c.send(quickLane)
+	c.vote(c.next(first, quickLane))
+	c.send(leftLane)
+	c.next(first, leftLane)
+	c.send(quickLane)
+	late := c.next(first, quickLane)
+	c.vote(c.next(c.start(), quickLane))
+	if c.cast(late).Void != 1 {
+		t.Fatal("the first copy's vote counts")
+	}
+
+	// The second copy answers nothing more.
+	c.send(quickLane)
+	c.vote(c.next(first, quickLane))
+	res, err := c.bank.Pairs(c.Ctx, &ferryv1.PairsRequest{
+		Pairs: []*ferryv1.Pair{{From: "port/echo", To: "bank/clerk", Lane: leftLane}},
+	})
+	if c.Must(err); res.Pairs[0].Inbound > 0 {
+		t.Error("the first copy took over only once the unanswered call had stalled")
+	}
 }
