@@ -135,6 +135,6 @@ func (b *Block) dropCall(p *pair, index uint64, c *callRecord) {
 	if dateMs, dated := txn.KeyDate(c.key); dated && txn.SettledNearDate(dateMs, b.nowMs) {
 		b.forgetLater(new(idOf(p.name.From, c.key)))
 	} else if index <= p.lastPlain {
-		b.setKey(new(idOf(p.name.From, c.key)), p, index, c)
+		b.setKey(new(idOf(p.name.From, c.key)), p, index, c, "")
 	}
 }

@@ -59,6 +59,8 @@ type keyed struct {
 	pair              *pair
 	savedHeight       uint64
 	digest            shortDigest
+	// after is zero if the call named none, or was saved before txn.StrictAfterRules.
+	after txn.AfterDigest
 
 	barred, forgotten bool
 }
@@ -76,6 +78,9 @@ func (s *state) keyed(id *keyID, service, key string) keyed {
 		r := codec.NewReader(stored)
 		k := keyed{pairNumber: r.Uint(), index: r.Uint(), savedHeight: r.Uint()}
 		copy(k.digest[:], r.Take(uint64(len(k.digest))))
+		if r.Len() > 0 {
+			copy(k.after[:], r.Take(uint64(len(k.after))))
+		}
 		mustDecode("key", r.Done())
 		return k
 	case stored != nil:
@@ -111,9 +116,31 @@ func (s *state) pairOf(k *keyed) *pair {
 	return k.pair
 }
 
-func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord) {
+func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord, after string) {
 	value := codec.AppendUints(b.value[:0], p.number, index, call.savedHeight)
-	b.set(b.keys.whole(id.bytes[:]), append(value, call.digest[:len(shortDigest{})]...))
+	value = append(value, call.digest[:len(shortDigest{})]...)
+	if after != "" && b.settings.versions.Rules >= txn.StrictAfterRules {
+		digest := txn.DigestAfter(after)
+		value = append(value, digest[:]...)
+	}
+	b.set(b.keys.whole(id.bytes[:]), value)
+}
+
+// unmetAfter says why a call on this pair may not follow the one that it names, or returns "" (R7).
+func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
+	key, itsAfter, strict := txn.CutStrictAfter(op.After)
+	if strict = strict && b.settings.versions.Rules >= txn.StrictAfterRules; !strict {
+		key = op.After
+	}
+	switch before := b.keyed(new(idOf(op.Service, key)), op.Service, key); {
+	case before.forgotten:
+		return "the after key is forgotten: look it up, and if it has a call, send this one with no after"
+	case !before.on(p):
+		return "the after key has no saved call on this pair"
+	case strict && before.after != itsAfter:
+		return "the after key's call was saved with another after of its own"
+	}
+	return ""
 }
 
 // numberPair gives a source's pair the number by which keys name it. Its calls up to lastPlain were

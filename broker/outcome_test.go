@@ -140,6 +140,17 @@ func TestR7Keys(t *testing.T) {
 	f.runs(f.a, "lock1 pay1 lock2")
 }
 
+func TestR7AStrictAfterIsMetOnlyByACallThatWasSavedInItsTurn(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, many("ok", 5)...)
+	first, second, third, otherLine, behindFirst := ops[0], ops[1], ops[2], ops[3], ops[4]
+	second.After, third.After = first.Key, txn.StrictAfter(second.Key, first.Key)
+	otherLine.After, behindFirst.After = txn.StrictAfter(second.Key, "other"), txn.StrictAfter(first.Key, "other")
+	f.codes(f.a.Do(first, third, second, otherLine, behindFirst, third), event.Saved, event.AfterMissing, event.Saved,
+		event.AfterMissing, event.AfterMissing, event.Saved)
+	f.equal(third.After, "~=6ab9f1eb8f7d3388k2")
+}
+
 func TestABatchRunsOnceAndInTurn(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	first, second := f.a.Sign("gateway", f.calls(0, "ok")...), f.a.Sign("gateway", f.calls(0, "ok")...)

@@ -19,6 +19,7 @@ type send struct {
 	pair    *pair
 	message route.Message
 	key     string
+	after   string
 	id      keyID
 	digest  route.Hash
 	parent  []byte
@@ -135,11 +136,8 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	p := b.readPair(t.pair, routes)
 	if op.After != "" {
-		if before := b.keyed(new(idOf(op.Service, op.After)), op.Service, op.After); before.forgotten {
-			return contract.Call{}, refuse(event.AfterMissing,
-				"the after key is forgotten: look it up, and if it has a call, send this one with no after")
-		} else if !before.on(p) {
-			return contract.Call{}, refuse(event.AfterMissing, "the after key has no saved call on this pair")
+		if why := b.unmetAfter(op, p); why != "" {
+			return contract.Call{}, event.Result{Code: event.AfterMissing, Detail: why}
 		}
 	}
 	full := b.fullWindow(p, size, h.claimant())
@@ -167,7 +165,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	deadlineMs := b.clockMs + timeout.Milliseconds()
 	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
 	_, shown := h.sentWith(routes, size)
-	h.sends = append(h.sends, send{p, message, op.Key, t.key, op.Digest, h.parent(), waitlisted, shown})
+	h.sends = append(h.sends, send{p, message, op.Key, op.After, t.key, op.Digest, h.parent(), waitlisted, shown})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
@@ -205,7 +203,7 @@ func (b *Block) save(s *send) {
 		ahead: index - 1 - p.received,
 	}
 	b.addCall(p, index, &record)
-	b.setKey(&s.id, p, index, &record)
+	b.setKey(&s.id, p, index, &record, s.after)
 	b.noteKey(&s.id)
 	if s.waitlisted {
 		b.addToWaitlist(s)

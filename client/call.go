@@ -78,8 +78,9 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 // its key has no call, the sender's later calls on that pair fail too. They are refused as out of order, which
 // bars no key, so a new Sender can send them again.
 //
-// A key that has a call already may be sent at any place, and changes no other call's turn. To know of such keys,
-// the client looks up those that the app supplies before it lets later calls go.
+// A key that has a call already, or that is being sent elsewhere, may be sent at any place, and changes no other
+// call's turn. A block saves only two of a pair's calls whose keys have over 110 bytes. Before rules 4 that goes for
+// all keys that the app supplies, and one that the client made may be sent again only through the same Client.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.
@@ -123,14 +124,13 @@ type Pending struct {
 	// open counts the attempts that may still save the call, with one for an earlier process's if the key is the app's.
 	open     int
 	finished bool
-	// follows says that the call must name the one before it on its chain, and link is what its follower names.
+	// follows says that the call must name the one before it on its chain, and after is what it last named.
 	follows bool
-	link    string
-	use     keyUse
-	// checkedInPass is the pass of its chain in which its key was last looked up.
-	checkedInPass int
-	// twin is an earlier call under the same key, which had no answer when this one came.
-	twin *Pending
+	after   string
+	// name is the key by which its follower names it, and strict says that the follower names its after too. Only a key
+	// that the client made goes without, where the ledger would otherwise save two calls a block.
+	name   string
+	strict bool
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
 }
@@ -154,12 +154,12 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 // own says that the key is the app's.
 func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
-	p := &Pending{done: make(chan struct{}), link: call.Key, use: keyUnused, call: &ferryv1.Call{
+	p := &Pending{done: make(chan struct{}), name: call.Key, strict: own, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
 	}}
 	if own {
-		p.open, p.use = 1, keyUnchecked
+		p.open = 1
 	}
 	// Unless the key or its service is impossible, an earlier process may have saved a call under it.
 	unknown := own && utf8.ValidString(call.From)

@@ -15,9 +15,7 @@ import (
 type flight struct {
 	call    *Pending
 	attempt int
-	// number counts the attempts at all of the client's calls.
-	number uint64
-	after  string
+	after   string
 }
 
 func (f flight) message() *ferryv1.Call {
@@ -153,7 +151,7 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		delete(c.flights, a.Position)
 		c.answer(f, a)
 		if a.Height > 0 {
-			progress, c.keys.answered = true, max(c.keys.answered, f.number)
+			progress = true
 		}
 		cause := a.Failure.GetCause()
 		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
@@ -161,7 +159,6 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 			err = errors.New(a.Failure.GetMessage())
 		}
 	}
-	c.startChecks()
 	if len(c.flights) == 0 {
 		c.silence.Stop()
 	} else if progress {

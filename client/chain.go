@@ -1,8 +1,11 @@
 package client
 
-import ferryv1 "tidewater.example/ferry/api/ferry/v1"
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/txn"
+)
 
-// After a refusal for want of room a chain has at least leastAllowed calls out, and each call that
+// After a refusal for want of room or of order a chain has at least leastAllowed calls out, and each call that
 // ends makes way for allowedGrowth more. So a stuck pair resends little, and a freed one is soon at full rate.
 const (
 	leastAllowed  = 16
@@ -12,8 +15,8 @@ const (
 // chain is calls that must be saved in order: a Sender's on one pair, or a single call. After a
 // refusal it goes back to that call, because all that follow will be refused too.
 //
-// Each call names only the one before it, and a key that already has a call satisfies whoever names it. So a call
-// goes out only once the one before it cannot be saved ahead of its own turn. See journal/sender-order.md.
+// Each call names only the one before it, whose key may have been saved out of turn by another attempt. So unless
+// that cannot be, it names that call's own after too. See journal/sender-order.md.
 type chain struct {
 	calls []*Pending
 	// gone counts the calls that have left its front, and next is the first of calls yet to be sent.
@@ -25,10 +28,10 @@ type chain struct {
 	// failed is the link of the call that broke the chain, which the first of calls must follow. It is empty while
 	// all that have left the front are saved.
 	failed string
-	// passes counts the times that it has gone back.
-	passes int
-	sender *Sender
-	pair   pairName
+	// keyWasUsed says that the last call to leave the front found its key used, so that it met no strict after.
+	keyWasUsed bool
+	sender     *Sender
+	pair       pairName
 }
 
 func (c *chain) broken() bool { return c.failed != "" }
@@ -36,23 +39,21 @@ func (c *chain) broken() bool { return c.failed != "" }
 // inTurn reports whether every call before the one at place i is known to be saved.
 func (c *chain) inTurn(i int) bool { return i == 0 && !c.broken() }
 
-// allows reports whether the chain has a call at place i, and room for it to be out.
-func (c *chain) allows(i int) bool {
-	return !c.paused && i < len(c.calls) && (c.allowed == 0 || i < c.allowed)
-}
-
 // hasSendable reports whether the next call may go out now.
 func (c *chain) hasSendable() bool {
-	switch {
-	case !c.allows(c.next):
-		return false
-	case c.next == 0, c.calls[c.next].keyIsUsed():
-		return true
-	}
-	return c.calls[c.next-1].keyIsUnused() || c.inTurn(c.next-1)
+	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed)
 }
 
-// after is the key that the call at place i names. It is none that is known to be saved: the ledger may have
+// link is what names the call at place i, and is met only once that call and all before it are saved.
+func (c *chain) link(i int) string {
+	p := c.calls[i]
+	if c.inTurn(i) || !p.strict && !c.broken() {
+		return p.name
+	}
+	return txn.StrictAfter(p.name, p.after)
+}
+
+// after is what the call at place i names. It is no key that is known to be saved: the ledger may have
 // forgotten that by now.
 func (c *chain) after(i int) string {
 	switch p := c.calls[i]; {
@@ -61,16 +62,22 @@ func (c *chain) after(i int) string {
 	case i == 0:
 		return c.failed
 	}
-	return c.calls[i-1].link
+	return c.link(i - 1)
+}
+
+// mayYetFollow reports whether a call that was refused as out of order is worth sending again. Waiting helps only if
+// it is this client that is still saving the call before, or if the call would now name another.
+func (c *chain) mayYetFollow(p *Pending) bool {
+	return p.follows && (p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed)
 }
 
 // goBack makes p the next call to be sent, unless an earlier one is.
-func (c *chain) goBack(p *Pending, full bool) {
+func (c *chain) goBack(p *Pending, shrink bool) {
 	if p.place-c.gone >= c.next {
 		return
 	}
-	c.next, c.passes = p.place-c.gone, c.passes+1
-	if full {
+	c.next = p.place - c.gone
+	if shrink {
 		c.allowed, c.goneAtRefusal = max(leastAllowed, c.next+2*(c.gone-c.goneAtRefusal)), c.gone
 	}
 }
@@ -79,11 +86,13 @@ func (c *chain) goBack(p *Pending, full bool) {
 // before a later one may yet be saved.
 func (c *chain) dropFinished() {
 	for len(c.calls) > 0 && c.calls[0].finished {
-		switch p := c.calls[0]; {
-		case c.broken() && p.foundKeyUsed():
+		p := c.calls[0]
+		p.after, c.keyWasUsed = c.after(0), p.foundKeyUsed()
+		switch {
+		case c.broken() && c.keyWasUsed:
 			// The ledger did not look at its After, so its answer says nothing of the call that failed.
 		case p.err != nil:
-			c.failed = p.link
+			c.failed = c.link(0)
 		default:
 			c.failed = ""
 		}
@@ -97,5 +106,5 @@ func (c *chain) dropFinished() {
 
 // foundKeyUsed reports whether the call's answer shows that its key had a call already.
 func (p *Pending) foundKeyUsed() bool {
-	return p.saved.Duplicate || p.err != nil && p.use == keyUsed || hasCause(p.err, ferryv1.Cause_CAUSE_CONFLICT)
+	return p.saved.Duplicate || hasCause(p.err, ferryv1.Cause_CAUSE_CONFLICT)
 }

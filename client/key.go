@@ -23,6 +23,8 @@ type clockReading struct {
 	// ahead is the ledger's time less this machine's, at the time taken.
 	ahead time.Duration
 	taken time.Time
+	// strictAfter came with it, and says that the ledger can meet a strict after.
+	strictAfter bool
 }
 
 // NewKey returns a dated key, like those that the client makes for calls that have none. A ledger
@@ -67,7 +69,7 @@ func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now()}
+	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetStrictAfter()}
 	c.clock.reading.Store(reading)
 	return reading, nil
 }

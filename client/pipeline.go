@@ -35,7 +35,8 @@ type pipeline struct {
 	mu     sync.Mutex
 	chains map[*chain]struct{}
 	ready  []*chain
-	keys   keyChecks
+	// lax has the unanswered calls that are not strict, by key. One becomes so if the app sends its key again.
+	lax map[string]*Pending
 	// addedCalls and addedBytes count what was added since the last request.
 	addedCalls, addedBytes int
 	closed                 bool
@@ -46,7 +47,7 @@ type pipeline struct {
 func newPipeline(c *Client) *pipeline {
 	return &pipeline{
 		client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1),
-		chains: map[*chain]struct{}{}, keys: keyChecks{unanswered: map[serviceKey]*Pending{}},
+		chains: map[*chain]struct{}{}, lax: map[string]*Pending{},
 	}
 }
 
@@ -62,6 +63,8 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	p, invalid := newPending(call, own)
 	if err != nil {
 		invalid = &CallError{Err: err}
+	} else if !own {
+		p.strict = l.client.clock.reading.Load().strictAfter
 	}
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
@@ -100,7 +103,11 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 	p.place = p.chain.gone + len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
-	l.noteKey(p)
+	if twin := l.lax[p.name]; twin != nil {
+		twin.strict = true
+	} else if !p.strict && p.follows {
+		l.lax[p.name] = p
+	}
 }
 
 // reject answers a call that cannot be sent. Left unknown, it would be sent again for ever. It takes
@@ -110,7 +117,7 @@ func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, inval
 	p.withdrawing = true
 	if !invalid.unknown {
 		// No call has this key, which may not even be fit to send. None has a random one either.
-		p.link, p.use = rand.Text(), keyUnused
+		p.name, p.strict = rand.Text(), false
 	}
 	l.join(p, sender)
 	l.mu.Unlock()
@@ -129,11 +136,7 @@ func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, inval
 }
 
 func (l *pipeline) enqueue(c *chain) {
-	if c.queued {
-		return
-	}
-	if !c.hasSendable() {
-		l.recheck(c)
+	if c.queued || !c.hasSendable() {
 		return
 	}
 	c.queued = true
@@ -157,11 +160,12 @@ func (l *pipeline) take() (flights []flight, more bool) {
 		c := l.ready[0]
 		l.ready, c.queued = l.ready[1:], false
 		for ; c.hasSendable() && size < maxRequestBytes; c.next++ {
-			if p := c.calls[c.next]; !p.finished && !p.withdrawing {
+			p := c.calls[c.next]
+			p.after = c.after(c.next)
+			if !p.finished && !p.withdrawing {
 				p.attempts++
 				p.open++
-				l.keys.sent++
-				f := flight{call: p, attempt: p.attempts, number: l.keys.sent, after: c.after(c.next)}
+				f := flight{call: p, attempt: p.attempts, after: p.after}
 				flights, size = append(flights, f), size+p.size()+len(f.after)
 			}
 		}
@@ -194,13 +198,13 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	cause := a.Failure.GetCause()
 	again := a.Failure.GetRetry() == ferryv1.Retry_RETRY_SAME_KEY
 	if cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER {
-		// Waiting helps only if it is this client that is still saving the call before.
-		again = p.follows && (p.place > p.chain.gone || !p.chain.broken())
+		again = p.chain.mayYetFollow(p)
 	}
 	switch {
 	case again:
 		l.trouble = errors.New(a.Failure.GetMessage())
-		p.chain.goBack(p, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
+		p.chain.goBack(p, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL ||
+			cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER)
 		l.pause(p.chain, max(retryAfter(a.Failure), minPause))
 	case cause == ferryv1.Cause_CAUSE_FORGOTTEN && p.open == 0:
 		// The client made the key, and has heard every attempt under it fail.
@@ -286,7 +290,9 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 		return
 	}
 	p.finished, p.saved, p.err = true, saved, err
-	l.forgetKey(p)
+	if l.lax[p.name] == p {
+		delete(l.lax, p.name)
+	}
 	l.client.hear(saved.Height)
 	close(p.done)
 	if p.share != nil {
@@ -340,7 +346,7 @@ func (l *pipeline) rewind(trouble error) {
 	defer l.mu.Unlock()
 	l.trouble = trouble
 	for c := range l.chains {
-		c.next, c.passes = 0, c.passes+1
+		c.next = 0
 		l.enqueue(c)
 	}
 }

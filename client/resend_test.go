@@ -7,10 +7,11 @@ import (
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func keyed(lane uint8, key, payload string) client.Call {
@@ -108,27 +109,103 @@ func TestAnAppsOwnKeysShareBlocksWhetherNewOrResent(t *testing.T) {
 	}
 }
 
-// The other process's attempt has no block yet when the key is looked up, and gets one before the sender's calls.
-func TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
+func underRules(rules uint32) func(*netfile.LedgerPlan) {
+	return func(l *netfile.LedgerPlan) { l.Rules = rules }
+}
+
+func underEachRules(t *testing.T, test func(*testing.T, func(*netfile.LedgerPlan))) {
 	t.Parallel()
-	n, port := start(t)
-	open := keyed(0, "open", "open")
-	_, err := port.Send(n.Ctx, keyed(1, "earlier", ""))
-	n.Must(err)
-	halt(n, "port", true)
-	awaitHeld := func(count float64) {
-		n.Until("the gateway holds the calls", func() bool {
-			return n.Metric("port.gateway0", "ferry_gateway_held_calls") >= count
+	for _, rules := range []uint32{txn.StrictAfterRules - 1, broker.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			t.Parallel()
+			test(t, underRules(rules))
 		})
 	}
-	sendAll(n, n.Client("port").NewSender(), open)
-	awaitHeld(1)
-	pending := sendAll(n, port.NewSender(), keyed(0, "debit", "decline"), open, keyed(0, "release", ""))
-	awaitHeld(4)
-	halt(n, "port", false)
-	var wrong error
-	if saved, err := pending[2].Wait(n.Ctx); err == nil {
-		wrong = fmt.Errorf("the debit was declined, and the release behind it is saved as index %d", saved.Index)
-	}
-	openbug.Shows(t, "Two processes that send one key at once can break a Sender's order", wrong)
+}
+
+// The other process's attempt has no block yet when the sender's calls go out, and gets one before them.
+func TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*netfile.LedgerPlan)) {
+		n, port := start(t, rules)
+		open := keyed(0, "open", "open")
+		_, err := port.Send(n.Ctx, keyed(1, "earlier", ""))
+		n.Must(err)
+		halt(n, "port", true)
+		awaitHeld := func(count float64) {
+			n.Until("the gateway holds the calls", func() bool {
+				return n.Metric("port.gateway0", "ferry_gateway_held_calls") >= count
+			})
+		}
+		sendAll(n, n.Client("port").NewSender(), open)
+		awaitHeld(1)
+		pending := sendAll(n, port.NewSender(), keyed(0, "debit", "decline"), open, keyed(0, "release", ""))
+		awaitHeld(4)
+		halt(n, "port", false)
+		saved, err := pending[2].Wait(n.Ctx)
+		refusal, ok := errors.AsType[*client.Refusal](err)
+		if !ok || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
+			t.Errorf("the debit was declined, and the release behind it gives %+v, %v", saved, err)
+		}
+	})
+}
+
+func TestAKeyThatTheClientMadeMayBeSentAgainBesideItsSenderR8(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*netfile.LedgerPlan)) {
+		n, port := start(t, rules, func(l *netfile.LedgerPlan) { l.Terms.PayloadBytes, l.Terms.PairBytes = 4096, 4096 })
+		halt(n, "bank", true)
+		_, err := port.Send(n.Ctx, echo("open"))
+		n.Must(err)
+		// The pair's window has room for all but the debit.
+		sender, note := port.NewSender(), echo("note")
+		pending := sendAll(n, sender, echo(string(make([]byte, 4096))), note)
+		resender := port
+		if info, _ := port.Info(n.Ctx); info.GetStrictAfter() {
+			resender = n.Client("port")
+		}
+		note.Key = pending[1].Key()
+		_, err = resender.Send(n.Ctx, note)
+		n.Must(err)
+		pending = append(pending, sendAll(n, sender, echo("release"))...)
+		refused := func() float64 {
+			return n.Metric("port.gateway0", `ferry_gateway_operations_total\{answer="refused_by_ledger"\}`)
+		}
+		before := refused()
+		n.Until("the sender has made a few more passes", func() bool { return refused() >= before+6 })
+		halt(n, "bank", false)
+		for i, want := range []uint64{3, 2, 4} {
+			if saved, err := pending[i].Wait(n.Ctx); err != nil || saved.Index != want {
+				t.Errorf("call %d: %+v, %v; want index %d", i+1, saved, err, want)
+			}
+		}
+	})
+}
+
+func TestKeysThatNoStrictAfterCanNameAreStillSavedInOrder(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*netfile.LedgerPlan)) {
+		n, port := start(t, rules)
+		var calls []client.Call
+		for i := range 40 {
+			calls = append(calls, keyed(0, fmt.Sprintf("%0*d", 100+i%28, i), ""))
+		}
+		for i, p := range sendAll(n, port.NewSender(), calls...) {
+			if saved, err := p.Wait(n.Ctx); err != nil || saved.Index != uint64(i+1) {
+				t.Fatalf("call %d: %+v, %v", i+1, saved, err)
+			}
+		}
+	})
+}
+
+func TestCallsBehindAConflictOnTheirOwnPairAreSaved(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules func(*netfile.LedgerPlan)) {
+		n, port := start(t, rules)
+		_, err := port.Send(n.Ctx, keyed(0, "open", "open"))
+		n.Must(err)
+		pending := sendAll(n, port.NewSender(), keyed(0, "first", ""), keyed(0, "open", "other content"),
+			keyed(0, "second", ""), keyed(0, "third", ""))
+		for i, want := range []uint64{2, 0, 3, 4} {
+			if saved, err := pending[i].Wait(n.Ctx); saved.Index != want {
+				t.Errorf("%s: %+v, %v; want index %d", pending[i].Key(), saved, err, want)
+			}
+		}
+	})
 }

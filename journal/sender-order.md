@@ -11,24 +11,17 @@ became of the calls before it. The client cannot tell such a key by itself, sinc
 | `after` must be the pair's last call | Two senders on one pair would refuse each other. |
 | Wait for all earlier answers behind each supplied key | Two calls for each wait for finality. |
 | Remember the keys that this Sender has sent | It grows for ever, and misses an earlier process's. |
-| **Look each supplied key up before its follower goes** | Chosen. It needs nothing of the ledger's rules or the gateway's version. |
+| Look each supplied key up before its follower goes | Built, and deleted. No read sees another process's attempt that is still waiting for its block, or one that comes later. It also took one pair from about 170,000 calls a second to 12,000. |
+| A random name for each pass of a chain, in the operation and the key's record | It needs a new operation, which old gateways cannot make. |
+| **A follower names its predecessor's `after` too** | Chosen. |
 
-A call goes out if the one before it has an unused key, or is first in a chain with nothing failed before it. A call whose own key is
-used goes at once, since it saves nothing, so a replay of a long queue is as quick as before. If a look-up fails, the follower waits
-for the earlier answers. Keys that the client makes need no look-up.
+From rules 4 a key's record keeps 8 bytes of the hash of the `after` that its call was saved with. A *strict* `after` is that hash and the key. If it is met, the call before was saved with a strict
+`after` that was met, and so on back to a call whose predecessors the client knows to be saved. The induction holds whichever process saved each call.
 
-A look-up does not see an attempt that is still on its way. The client's own are covered: it knows its unanswered keys. For those that
-it gave up, and an earlier process's, look-ups begin only after a block has answered a later attempt, since a gateway submits a
-service's calls in order.
+It travels in the field that exists, under a prefix that no key can have. So old gateways carry it, and older rules refuse it as unmet, which is safe. A refused follower is sent again when the calls before it
+have their answers, and names none of them then. That one path serves a used key, a key of over 110 bytes, which leaves no room for the hash, and older rules. Such a refusal shrinks the chain's window as backpressure does.
 
-The first version looked each key up once. But a chain may wait out backpressure for minutes, in which a second consumer of the same queue may save one of its keys.
-So a look-up holds only until the chain next goes back.
+Under older rules that is two calls for each wait for finality, which no client can better: a call names one key, and only the first unanswered one is sure to be saved in its turn. That is too dear for keys that
+the client makes, which nobody else knows unless the app passes them on. So `Info` says whether the ledger knows the form. If not, those keys go plain, unless their chain is broken or the app sends one again through the same client.
 
-What remains is another process whose attempt under one of the keys has no final block at the look-up, and is saved before the follower, in another order than this
-Sender's. No read can see that attempt. Closing it needs the ledger to know which attempt a follower means, and so a new field in operations and in each key's record, or
-else a wait for finality at every second call. `TestAKeyThatAnotherProcessIsSavingLetsNoLaterCallPassARefusedOneR7` shows it.
-
-The cost is one `Lookup` for each supplied key that has unanswered calls before it, again at each resend, and one more wait for finality in a client's first burst.
-It is large at full rate. `BenchmarkCallStream/100B`, one pair with supplied keys, fell from 161,000 and 190,000 calls a second to 11,400 and 12,900, and a call's cost
-at the gateway rose from 5 to over 300 µs. With keys that the client makes it gave 146,000 and 175,000, against 121,000 and 196,000 before. These are two runs of each, in turn, on a
-shared machine of 32 cores. Looking many keys up in one request should win most of it back, but needs an addition to the API.
+The cost is 8 bytes in the record of each key that names an `after`, and one more wait for finality where a new key follows a used one.

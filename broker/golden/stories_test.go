@@ -51,6 +51,7 @@ var stories = map[string]story{
 	"pooled limits":   {play: pooledLimits},
 	"oversized votes": {play: oversizedVotes},
 	"closed members":  {play: closedMembers},
+	"strict afters":   {play: strictAfters},
 	"clock falls":     {play: clockFalls},
 }
 

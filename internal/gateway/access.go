@@ -21,12 +21,14 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // access is the registry as of one finalized block. It is replaced whole.
 type access struct {
 	grants   map[registry.Key]*grant
 	services map[string]*registry.Service
+	rules    uint32
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -52,6 +54,7 @@ type grant struct {
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
 func (g *gateway) replace(r *registry.Registry) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
+	next.rules = r.InForce().Rules
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}
@@ -141,6 +144,7 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
 	return &ferryv1.InfoResponse{
 		Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs(),
+		StrictAfter: g.access.Load().rules >= txn.StrictAfterRules,
 	}, nil
 }
 

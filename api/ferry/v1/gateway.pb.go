@@ -315,7 +315,8 @@ type Call struct {
 	// A key of the form `~tSECONDS.ANYTHING` is dated, and is forgotten some time after its call has ended.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, the call is refused unless the call with this key is already saved on the same pair. A resend of a
-	// saved call is answered whatever this says.
+	// saved call is answered whatever this says. The strict form is `~=`, the first 16 hex digits of the SHA-256 of that
+	// call's own `after`, and its key. It is met only if that call was saved with that `after`.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// 10 minutes if zero, and 7 days at most.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -2433,7 +2434,9 @@ type InfoResponse struct {
 	Height   uint64   `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Services []string `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
 	// About the time on the ledger's clock, from which a dated key takes its date.
-	TimeUnixMs    int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	TimeUnixMs int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// The ledger's rules know the strict form of a call's `after`. Otherwise that is never met.
+	StrictAfter   bool `protobuf:"varint,5,opt,name=strict_after,json=strictAfter,proto3" json:"strict_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,6 +2497,13 @@ func (x *InfoResponse) GetTimeUnixMs() int64 {
 		return x.TimeUnixMs
 	}
 	return 0
+}
+
+func (x *InfoResponse) GetStrictAfter() bool {
+	if x != nil {
+		return x.StrictAfter
+	}
+	return false
 }
 
 type OffersRequest struct {
@@ -3425,13 +3435,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"\r\n" +
-	"\vInfoRequest\"|\n" +
+	"\vInfoRequest\"\x9f\x01\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"x\n" +
+	"timeUnixMs\x12!\n" +
+	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\"x\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
