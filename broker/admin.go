@@ -35,6 +35,8 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		return b.askReseal(change.Reseal)
 	case change.Waive != nil:
 		err = b.waive(change.Waive)
+	case change.VoidOrder != nil:
+		b.voidOrder(*change.VoidOrder, field)
 	case change.Rotate != nil:
 		err = b.rotate(*change.Rotate)
 	case change.RetireKey:

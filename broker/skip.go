@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/skip"
@@ -44,11 +46,20 @@ func (b *Block) skips(run Run) bool {
 	if !found {
 		return false
 	}
-	if !order.SignedBy(txn.Target{Network: config.Network, Ledger: config.Ledger}, b.skipping.admin) {
+	target := txn.Target{Network: config.Network, Ledger: config.Ledger}
+	if order.VoidIn(b.settings.Registry) || !order.SignedBy(target, b.skipping.admin) {
 		delete(b.skipping.orders, call)
 		return false
 	}
 	b.skipping.rested[run.Work()] = true
 	b.notice(event.Waived, "", call.String())
 	return true
+}
+
+func (b *Block) voidOrder(id registry.OrderID, field string) {
+	next := *b.settings.Registry
+	next.VoidOrders = append(slices.DeleteFunc(slices.Clone(next.VoidOrders), func(old registry.OrderID) bool {
+		return old == id || old.Height < b.env.Height && !skip.Order{Height: old.Height}.Reaches(b.env.Height)
+	}), id)
+	b.setRegistry(&next, field)
 }

@@ -1,14 +1,13 @@
 package broker_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -50,22 +49,49 @@ func TestR23ASkippedCallbackOrRollbackIsWaived(t *testing.T) {
 	}
 }
 
-// Sound nodes let go of an order once its handler has returned, and the command then says that nothing was skipped.
+// Sound nodes let go of an order once its handler has returned. The command then takes it back, and says that nothing
+// was skipped.
 func TestR23AnOrderThatALiarKeptWaivesNothing(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.failing = true
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
 	f.equal(len(f.a.Outcomes()), 0)
-	f.failing, f.a.Env.Orders = false, signed(orderFor("Callback", 1, ""), "a", "admin")
+	kept, other := orderFor("Callback", 1, ""), orderFor("Callback", 2, "")
+	f.equal(f.a.Admin(registry.Change{VoidOrder: new(kept.ID())}).Code, event.Done)
+	f.equal(f.a.Admin(registry.Change{VoidOrder: new(other.ID())}).Code, event.Done)
+	f.failing, f.a.Env.Orders = false, signed(kept, "a", "admin")
 	for range 30 {
 		f.a.Step()
 	}
-	var wrong error
-	if f.a.Outcomes()[0].Waived {
-		wrong = errors.New("the callback is waived")
+	f.equal(f.a.Outcomes()[0].Waived, false)
+	f.runs(f.a, "lock1 pay1")
+
+	// A later order for the same call is another order.
+	other.Height++
+	f.a.Env.Orders = signed(other, "a", "admin")
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	f.equal(f.a.Outcomes()[1].Waived, true)
+}
+
+func TestR23AVoidOrderIsRememberedWhileItIsInReach(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	void := func(height uint64) (heights []uint64) {
+		f.a.Admin(registry.Change{VoidOrder: new(skip.Order{Height: height}.ID())})
+		for _, id := range f.a.View().Registry().VoidOrders {
+			heights = append(heights, id.Height)
+		}
+		return heights
 	}
-	openbug.Shows(t, "A faulty validator can use an order to skip a handler after the command said no", wrong)
+	const far = 3 * skip.Reach
+	void(1)
+	void(far)
+	for f.a.Env.Height < skip.Reach-1 {
+		f.a.Step()
+	}
+	f.equal(void(far), []uint64{1, far})
+	f.equal(void(2), []uint64{far, 2})
 }
 
 func TestR23ASkippedSendRefusesItsKeyAndUsesNoIndex(t *testing.T) {

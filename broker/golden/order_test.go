@@ -1,11 +1,28 @@
 package golden_test
 
-import "tidewater.example/ferry/internal/wire/txn"
+import (
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/skip"
+	"tidewater.example/ferry/internal/wire/txn"
+)
 
 func strictAfters(w *world) {
 	ops := w.calls("app", 0, "", "", "", "", "")
 	ops[1].After, ops[2].After = ops[0].Key, txn.StrictAfter(ops[1].Key, ops[0].Key)
 	ops[3].After, ops[4].After = txn.StrictAfter(ops[2].Key, ops[1].Key), "~=no digits, and no key"
 	w.do(w.a, ops...)
+	w.carry(2)
+}
+
+func voidOrders(w *world) {
+	order := skip.Order{Height: 1, Call: skip.Call{Handler: "Execute", Index: 1, Pair: contract.Pair{
+		From: contract.Address{Ledger: "a", Service: "app"}, To: contract.Address{Ledger: "b", Service: "app"},
+	}}}
+	w.change(w.b, registry.Change{VoidOrder: new(order.ID())})
+	w.b.Env.Orders = skip.Encode(
+		order.Sign(txn.Target{Network: brokertest.Network, Ledger: "b"}, brokertest.Key("admin")))
+	w.do(w.a, w.calls("app", 0, "")...)
 	w.carry(2)
 }

@@ -109,7 +109,8 @@ func (o *orders) inForce(height uint64, wanted func(skip.Order) bool) (found []s
 	}
 	o.passOver(latest.block.GetHeight())
 	for _, order := range *o.held.Load() {
-		if order.Reaches(height) && wanted(order) && order.SignedBy(o.target, latest.roles.registry.Admin) {
+		if current := latest.roles.registry; order.Reaches(height) && wanted(order) && !order.VoidIn(current) &&
+			order.SignedBy(o.target, current.Admin) {
 			found = append(found, order)
 		}
 	}

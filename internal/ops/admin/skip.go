@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -22,6 +23,8 @@ import (
 const (
 	// offerAgain is the pause before the nodes are asked again.
 	offerAgain = 200 * time.Millisecond
+	// voidWait is short, since the ledger may be stuck in the call that the order was meant for.
+	voidWait = 10 * time.Second
 	// unfinalSlack is more blocks than a simulated ledger cuts beyond those that its finality explains.
 	unfinalSlack = 16
 )
@@ -33,14 +36,28 @@ var ErrSkipOpen = errors.New("not skipped yet")
 // the final block that skipped the handler, and how many nodes recorded the order. Any error but ErrSkipOpen means
 // that the handler is not skipped, and that the order will have no effect.
 func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, recorded int, err error) {
+	// An order that is signed too early could be used after the upgrade. A ledger that is stuck may not be readable.
+	if current, err := a.Current(ctx); err == nil && current.InForce().Rules < skip.FirstRules {
+		return 0, 0, fmt.Errorf("not skipped: an order to skip a call needs rules %d, and %s is under rules %d",
+			skip.FirstRules, a.Ledger.Name, current.InForce().Rules)
+	}
 	signed := order.Sign(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
 	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
 	// A simulated ledger that restarts loses its blocks that are not final, and may meet the call in one of those.
 	unfinal := uint64(a.Ledger.Finality()/a.Ledger.Interval()) + unfinalSlack
 	watch := skipWatch{Admin: a, order: order, next: order.Height - min(order.Height, unfinal)}
+	open := func(why error) error {
+		return errors.Join(fmt.Errorf("%w: the order was recorded by %d of %d nodes, and %s may obey it until block %d",
+			ErrSkipOpen, offer.recorded, len(a.Ledger.Nodes), a.Ledger.Name, order.Height+skip.Reach-1),
+			why, offer.failures)
+	}
 	for {
-		// The ledger is read second, so it shows any skip for which a node has let go of the order.
+		// The ledger is read last, so it shows any skip for which a node has let go of the order.
 		a.offer(ctx, &offer)
+		var usable error
+		if offer.dead {
+			watch.least, usable = a.void(ctx, order)
+		}
 		err := watch.look(ctx)
 		switch {
 		case watch.skippedIn > 0:
@@ -48,15 +65,40 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, reco
 		case watch.passedIn > 0:
 			return 0, offer.recorded, fmt.Errorf("not skipped: the call got past that handler in block %d of %s, "+
 				"and the result stands", watch.passedIn, a.Ledger.Name)
+		case usable != nil:
+			return 0, offer.recorded, open(fmt.Errorf("no node that answers holds it, but a faulty one may: %w", usable))
 		case offer.dead && (err == nil || ledger.Refusal(err) && offer.recorded == 0):
-			return 0, offer.recorded, fmt.Errorf("not skipped, and no node of %s that answers holds the order: %w",
-				a.Ledger.Name, offer.failures)
+			return 0, offer.recorded, fmt.Errorf("not skipped, and the order is void on %s: %w", a.Ledger.Name,
+				offer.failures)
 		case !wake.Sleep(ctx, offerAgain):
-			return 0, offer.recorded, errors.Join(fmt.Errorf("%w: the order was recorded by %d of %d nodes, and %s "+
-				"may obey it until block %d", ErrSkipOpen, offer.recorded, len(a.Ledger.Nodes), a.Ledger.Name,
-				order.Height+skip.Reach-1), offer.failures)
+			return 0, offer.recorded, open(nil)
 		}
 	}
+}
+
+// void makes sure that no block after the one that it returns obeys an order which the nodes have refused. A node that
+// refuses has seen the order all the same, and a faulty one could propose it.
+func (a *Admin) void(ctx context.Context, order skip.Order) (height uint64, err error) {
+	// A ledger's only node is believed, and an attached ledger obeys no order.
+	if len(a.Ledger.Nodes) == 1 || len(a.Ledger.Validators) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, voidWait+2*a.Ledger.Interval())
+	defer cancel()
+	response, err := a.Registry(ctx, &ledgerv1.RegistryRequest{})
+	if err != nil {
+		return 0, err
+	}
+	current, err := registry.Decode(response.GetRegistry())
+	switch height = response.GetHeight(); {
+	case err != nil:
+		return 0, err
+	case order.VoidIn(current), order.Height <= height && !order.Reaches(height+1):
+		return height, nil
+	case current.InForce().Rules < registry.VoidRules:
+		return 0, fmt.Errorf("taking an order back needs rules %d", registry.VoidRules)
+	}
+	return a.Admin(ctx, registry.Change{VoidOrder: new(order.ID())})
 }
 
 // orderOffer is what the nodes have said to an order.
@@ -106,15 +148,15 @@ func (a *Admin) offer(ctx context.Context, o *orderOffer) {
 type skipWatch struct {
 	*Admin
 	order skip.Order
-	// next is the first block that has not been read.
-	next uint64
+	// next is the first block that has not been read, and least one that must be.
+	next, least uint64
 	// skippedIn is the block that skipped the handler, and passedIn one that took the call past it without that.
 	skippedIn, passedIn uint64
 }
 
 // look reads up to the latest block that any node has.
 func (w *skipWatch) look(ctx context.Context) error {
-	highest := w.Highest(ctx)
+	highest := max(w.least, w.Highest(ctx))
 	if highest == 0 {
 		return errors.New("no node tells its height")
 	}

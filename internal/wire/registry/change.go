@@ -52,6 +52,8 @@ type Change struct {
 	Thaw    *Thaw    `json:"thaw_and_pardon,omitempty"`
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	Waive   *Waiver  `json:"waive,omitempty"`
+	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
+	VoidOrder *OrderID `json:"void_order,omitempty"`
 
 	// Basis, if set, has the change refused unless the ledger's own registry gives the same BasisOf.
 	Basis *Key `json:"basis,omitempty"`
@@ -80,9 +82,20 @@ type Waiver struct {
 	Index uint64 `json:"index"`
 }
 
+// VoidRules is the first version under which an admin can take an order back.
+const VoidRules = 4
+
+// OrderID names an order to skip a call, by its height and the hash of its content.
+type OrderID struct {
+	Height uint64 `json:"height"`
+	Hash   Key    `json:"hash"`
+}
+
 // Rules is the first version of the rules that has the change.
 func (c Change) Rules() uint32 {
 	switch {
+	case c.VoidOrder != nil:
+		return VoidRules
 	case c.Basis != nil:
 		return BasisRules
 	case c.DropRecord != "":

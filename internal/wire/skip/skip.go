@@ -5,8 +5,10 @@ package skip
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"slices"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -63,6 +65,14 @@ type Order struct {
 func (o Order) Reaches(height uint64) bool {
 	return max(height, o.Height)-min(height, o.Height) < Reach
 }
+
+// ID leaves the signature out.
+func (o Order) ID() registry.OrderID {
+	return registry.OrderID{Height: o.Height, Hash: sha256.Sum256(o.appendUnsigned([]byte(domain)))}
+}
+
+// VoidIn reports whether the admin has taken the order back.
+func (o Order) VoidIn(r *registry.Registry) bool { return slices.Contains(r.VoidOrders, o.ID()) }
 
 // Sign returns the order under the admin's key.
 func (o Order) Sign(target txn.Target, admin ed25519.PrivateKey) Order {
