@@ -9,8 +9,6 @@ A node now lets go of an order, on its disk too, when that handler returns in a 
 them, since it cannot tell. That also keeps a lagging node from proposing an old order, or refusing others' blocks for one. The command says *not skipped* only when no
 node that recorded the order still holds it, and [reads the ledger](bug-skip-is-accepted-after-handler-ran.md) after that.
 
-A node that copies its way past a stuck block may have to be given a new order. A faulty validator can still keep a signed order, and propose it within its reach.
-Barring that in the broker was considered: a held pair would obey an order only at its own height. But a node that held the order would then refuse blocks that had it, and
-the reach is part of what blocks under rules 3 mean.
+A node that copies its way past a stuck block may have to be given a new order. A faulty validator could still [keep a signed order](bug-liar-keeps-a-skip-order.md).
 
 `TestAnOrderLapsesOnceItsHandlerMayHaveReturned` fails without the fix.
