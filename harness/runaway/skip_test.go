@@ -207,7 +207,7 @@ func TestTheCommandSaysNoOnlyOfAnOrderThatNoValidatorCanUse(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
-	o.OK(append([]string{"init", "--relays", "1", "--engine", "comet"}, testnet.Quick...)...)
+	o.OK("init", "--relays", "1", "--engine", "comet", "--block-ms", "200")
 	file, err := os.ReadFile(o.Layout.File)
 	o.Must(err)
 	o.Must(os.WriteFile(o.Layout.File, regexp.MustCompile(`rules = \d+`).ReplaceAll(file, []byte("rules = 3")), 0o600))

@@ -66,7 +66,7 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, reco
 			return 0, offer.recorded, fmt.Errorf("not skipped: the call got past that handler in block %d of %s, "+
 				"and the result stands", watch.passedIn, a.Ledger.Name)
 		case usable != nil:
-			return 0, offer.recorded, open(fmt.Errorf("no node that answers holds it, but a faulty one may: %w", usable))
+			return 0, offer.recorded, open(fmt.Errorf("no node admits to holding it, but a liar may: %w", usable))
 		case offer.dead && (err == nil || ledger.Refusal(err) && offer.recorded == 0):
 			return 0, offer.recorded, fmt.Errorf("not skipped, and the order is void on %s: %w", a.Ledger.Name,
 				offer.failures)

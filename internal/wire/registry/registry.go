@@ -51,7 +51,7 @@ type Registry struct {
 	Members []*member.Record `json:"members,omitempty"`
 	// Dropped has the relays of the records that were dropped, so that a later approval brings only new ones.
 	Dropped []Node `json:"dropped,omitempty"`
-	// VoidOrders are the orders to skip a call that the admin has taken back. Those out of reach go when the next comes.
+	// VoidOrders are the orders to skip a call that the admin has taken back. Each drops those out of reach.
 	VoidOrders []OrderID `json:"void_orders,omitempty"`
 	// KeyWindowS is DefaultKeyWindowS if zero.
 	KeyWindowS int64 `json:"key_window_s,omitempty"`
