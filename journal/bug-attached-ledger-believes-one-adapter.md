@@ -10,4 +10,7 @@ One or two adapters are still believed singly. Two that disagree are word agains
 which is what the second is there to prevent. The way out is a proof with every answer. A block's attestation covers its statements but not its
 events, and the state has no proof that every engine can give, so that would be a new interface for all attached ledgers. `ferry init` makes four.
 
+Wanting both of two was later tried. It ends the lie, and `TestNoAdapterThatIsBehindHidesTheLastBlock` then fails: one adapter that is down, or whose node lags, stops every read, so two are less available than one. A liar beside a
+silent adapter and a sound one beside a dead adapter give a reader the same bytes, so no rule serves both. Nor would proofs be enough, since a query's answer and a refusal come from running code, and only a second node can check that.
+
 `TestThreeAdaptersWithstandOne` shows the fix, and `TestOneOfTwoAdaptersIsNotBelieved` what is left.

@@ -5,4 +5,8 @@ This is open, and [the thaw's design](thaw.md) named it. If the false history's 
 Such a seal is byte for byte what the peer would make if it were put back to the same backup once more, after the thaw, and that must freeze it. So no rule of the destination can tell them apart. Pardoning seals that
 are dated in the future would only put the second freeze off until their date.
 
+Dropping the clock from the rule was tried, so that only the ack of a later segment ends a pardon. It ends this bug, and `TestR15AThawPardonsAllOfALostHistoryAndNothingLater` then fails: a peer that is put back
+again can take no later segment, so it is never frozen, and calls to it go on being saved. A seal could only prove that it is new by holding something made after the thaw, and a ledger that has been put back and has heard from
+nobody has nothing of the kind. One of the two mistakes must stay. This one only refuses, and the other would hide a contradiction.
+
 Nothing of the seal takes effect, and a second thaw pardons it. New validators, with `peer trust`, void the false history altogether. `TestR15NoSealFromBeforeAThawFreezesAgain` shows it.
