@@ -198,6 +198,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
 - [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
+- [liar-keeps-a-skip-order](bug-liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
@@ -245,6 +246,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [relay-talks-peer-back-to-retired-key](bug-relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
 - [relays-shun-sound-adapters](bug-relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](bug-relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
+- [removed-node-counts-as-a-witness](bug-removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](bug-removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
 - [repeated-member-add-revives-a-replaced-relay-key](bug-repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](bug-repeated-removals-fail.md): Repeating a removal failed.
@@ -283,6 +285,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
 - [thaw-needs-the-archive](bug-thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
+- [true-copy-with-no-summary-is-called-wrong](bug-true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
+- [two-senders-of-one-key](bug-two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.

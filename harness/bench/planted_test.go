@@ -33,8 +33,8 @@ func plant(t *testing.T, file, sound, broken string) (binary string) {
 
 // R5, W4. Such a broker answers sooner than a sound one, so only the checker can tell.
 func TestABrokerThatStallsEveryWorkersCallFailsTheRun(t *testing.T) {
-	binary := plant(t, "broker/worker.go", "ruling{hold: ferryv1.Hold_HOLD_WORKER}",
-		"ruling{hold: ferryv1.Hold_HOLD_UNSPECIFIED, reason: contract.Stalled}")
+	binary := plant(t, "broker/worker.go", "!m.voted:\n\t\treturn ruling{hold: ferryv1.Hold_HOLD_WORKER}",
+		"!m.voted:\n\t\treturn ruling{hold: ferryv1.Hold_HOLD_UNSPECIFIED, reason: contract.Stalled}")
 	file := filepath.Join(t.TempDir(), "planted.toml")
 	if err := os.WriteFile(file, []byte(`name = "planted"
 load_s = 1

@@ -77,6 +77,7 @@ func TestALedgerMadeAfreshEndsItsGatewayAndItsCursors(t *testing.T) {
 	n.Process("port.node0").Kill()
 	n.Must(os.RemoveAll(n.Layout.NodeData("port.node0")))
 	n.Must(os.Remove(filepath.Join(n.Layout.ProcessKeys("port.node0"), "watermark")))
+	n.OK("vouch", "port") // The machine remembers the blocks, and would refuse to start without them.
 	n.Revive("port.node0")
 
 	gateway := n.Process("port.gateway0")

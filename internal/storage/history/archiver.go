@@ -174,8 +174,7 @@ func (a *archiver) candidates(ctx context.Context, span uint64) iter.Seq2[archiv
 		}
 		for answer := range a.askSpan(ctx, span) {
 			pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
-			// A sibling that came back empty may have pinned no summary.
-			if err == nil && len(pin.Note) > 0 && !yield(pin, nil) {
+			if err == nil && !yield(pin, nil) {
 				return
 			}
 		}

@@ -244,3 +244,22 @@ func restartAfterArchiving(t *testing.T, index string) {
 		t.Errorf("with the archive down, the kept block is %v: %v", kept, err)
 	}
 }
+
+// The second release pinned no summaries, and a node publishes what it has pinned.
+func TestATrueCopyWithNoSummaryIsNotWrittenAgain(t *testing.T) {
+	blocks, topics := drawChain(chainBlocks)
+	a, d := openArchive(t, t.TempDir()), &disk{blocks: blocks}
+	bare := forgeFirstSpan(t, a, blocks, func([]*ledgerv1.Block, *summary) {})
+	bare.Note = nil
+	must(t, a.Put(t.Context(), bare, 0))
+	n := start(t, Config{Archive: a, Verify: verifyUnspoiled}, d)
+	awaitForgotten(t, n, d)
+	n.awaitIndex(t)
+	checkReads(t, n, blocks)
+	checkFind(t, n, blocks, topics)
+	copies, err := offered(t.Context(), a, 0)
+	must(t, err)
+	if len(copies) != 1 || len(n.warnings) > 0 {
+		t.Errorf("the archive has %d copies, and the node gave %d warnings", len(copies), len(n.warnings))
+	}
+}

@@ -55,7 +55,8 @@ func (h *History) check(ctx context.Context, span uint64, manifest archive.Manif
 			return err
 		}
 	}
-	if !bytes.Equal(own.encode(), manifest.Note) {
+	// A manifest with no summary hides nothing, since its readers make one from the blocks.
+	if len(manifest.Note) > 0 && !bytes.Equal(own.encode(), manifest.Note) {
 		return fmt.Errorf("%w summary of them than this node", errFalse)
 	}
 	return nil
