@@ -24,6 +24,8 @@ type clockReading struct {
 	// ahead is the ledger's time less this machine's, at the time taken.
 	ahead time.Duration
 	taken time.Time
+	// strictAfter came with it, and says that the ledger can meet a strict after.
+	strictAfter bool
 }
 
 // serves reports whether keys that are dated by the reading cannot be too far ahead. A ledger whose time is ahead
@@ -72,7 +74,7 @@ func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now()}
+	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetStrictAfter()}
 	c.clock.reading.Store(reading)
 	return reading, nil
 }

@@ -51,6 +51,8 @@ var stories = map[string]story{
 	"pooled limits":   {play: pooledLimits},
 	"oversized votes": {play: oversizedVotes},
 	"closed members":  {play: closedMembers},
+	"strict afters":   {play: strictAfters},
+	"void orders":     {play: voidOrders},
 	"clock falls":     {play: clockFalls},
 }
 
