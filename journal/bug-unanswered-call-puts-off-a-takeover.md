@@ -14,6 +14,9 @@ It does not hold at all for a copy that was never offered the call by which it l
 | Offer the other calls after the oldest | `Work` gives a waiting caller an extra turn, so a quick call would still come first. |
 | Exempt a call once a later offer is answered | A copy that takes its pairs in turns does that too, and then begins on the call. |
 
-A copy that has left calls on two pairs, and loses the baton with no vote in progress, still waits for the older one. That takes a gateway which misses the other copy's first call.
-
 `TestACallThatIsLeftUnansweredPutsOffNoTakeoverW2` fails without the change.
+
+## What remains
+
+A copy that has left calls on two pairs, and casts no vote after it loses the baton, looks just like one that is busy with the older call. If the holder dies, it still waits for that call.
+A restart of the copy ends the wait. `TestACopyThatHasLeftTwoCallsTakesOverW2` shows it, as an expected failure.

@@ -68,3 +68,9 @@ func (c copies) vote(run *ferryv1.Run) (height uint64) {
 	}
 	return res.Height
 }
+
+func (c copies) height() uint64 {
+	info, err := c.bank.Info(c.Ctx, &ferryv1.InfoRequest{})
+	c.Must(err)
+	return info.Height
+}

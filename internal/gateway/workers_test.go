@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -186,4 +188,29 @@ func TestACallThatIsLeftUnansweredPutsOffNoTakeoverW2(t *testing.T) {
 	if c.Must(err); res.Pairs[0].Inbound > 0 {
 		t.Error("the first copy took over only once the unanswered call had stalled")
 	}
+}
+
+// The second copy answers one of the two calls that the first has left, and then nothing more.
+func TestACopyThatHasLeftTwoCallsTakesOverW2(t *testing.T) {
+	t.Parallel()
+	const quickLane, leftLane, blocksToBid = 0, 1, 20
+	c := startCopies(t)
+	first := c.start()
+	c.send(quickLane)
+	c.vote(c.next(first, quickLane))
+	for _, lane := range []uint8{leftLane, quickLane} {
+		c.send(lane)
+		c.next(first, uint32(lane))
+	}
+	c.vote(c.next(c.start(), quickLane))
+	c.next(first, leftLane)
+	c.send(quickLane)
+	awaitArrival(c.Net, c.bank, quickLane, 3)
+	arrived := c.height()
+	c.Until("the quick call has waited", func() bool { return c.height() > arrived+blocksToBid })
+	var wrong error
+	if len(first) == 0 {
+		wrong = errors.New("the first copy is offered only the call that it has left")
+	}
+	openbug.Shows(t, "A standby that has left two calls unanswered takes over only once the older has ended", wrong)
 }
