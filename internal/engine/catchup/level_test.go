@@ -272,10 +272,11 @@ func TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers(t *testing.T) {
 	nodes[0].restart()
 	advance(2, nodes[0])
 	advance(150, nodes[1:3]...)
+	seats.Peers = seats.Peers[:1]
 	if nodes[0].attempt(150) == nil {
-		t.Fatal("the holders of retired keys were believed")
+		t.Fatal("the holder of one retired key was believed")
 	}
-	seats.Root, seats.Peers = c.root(1), seats.Peers[:1]
+	seats.Root = c.root(1)
 	if nodes[0].attempt(150) == nil {
 		t.Fatal("a validator and a spare were believed")
 	}

@@ -206,20 +206,44 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 	}
 }
 
-// The two peers are sound, and nothing that node 0 has tells them from two liars who hold its validators' keys.
 func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
-	c := newChain()
-	nodes := newLedger(t, c, 7)
-	for _, away := range nodes[3:] {
-		away.stop()
+	for from, to := range map[uint64]uint64{rotationHeight - 1: rotationHeight + 1, 2: 150} {
+		c := newChain()
+		nodes := newLedger(t, c, 7)
+		for _, away := range nodes[3:] {
+			away.stop()
+		}
+		seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
+		nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
+		nodes[0].restart()
+		advance(from, nodes[:3]...)
+		advance(to, nodes[1:3]...)
+		nodes[0].catchUp(to)
+		nodes[0].check(to)
 	}
-	seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
-	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
-	nodes[0].restart()
-	advance(rotationHeight-1, nodes[:3]...)
-	advance(rotationHeight+1, nodes[1:3]...)
-	openbug.Shows(t, "A validator that missed a rotation needs over a third of all nodes",
-		nodes[0].attempt(rotationHeight+1))
+}
+
+// Nodes 1 and 2 have retired keys, and name the true validators for a false history.
+func TestHoldersOfRetiredKeysAreNotBelievedAgainstOneSoundNode(t *testing.T) {
+	for _, forkAfter := range []uint64{2, rotationHeight - 2} {
+		c := newChain()
+		forged := *c
+		forged.flavour, forged.forkAfter = 1, forkAfter
+		nodes := newLedger(t, c, 10)
+		for _, away := range nodes[4:] {
+			away.stop()
+		}
+		seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
+		nodes[0].config.Validators, nodes[0].config.Seats = 10, func() Seats { return seats }
+		nodes[0].restart()
+		nodes[1].chain, nodes[2].chain = &forged, &forged
+		advance(forkAfter, nodes[0])
+		advance(rotationHeight+1, nodes[1:4]...)
+		if nodes[0].attempt(rotationHeight+1) == nil {
+			t.Error("the holders of retired keys were believed")
+		}
+		nodes[0].check(forkAfter)
+	}
 }
 
 // grownSet has ten validators by now, of which nodes 1 to 3 lie, and the sound ones are out of reach. Node 0 is empty

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -40,7 +39,7 @@ func (s *session) amongStocked(ctx context.Context) *session {
 }
 
 // amongValidators returns a session in which over a third of the validators are enough, or nil. It is for a ledger
-// whose spares are away: too few nodes answer, and none of them knows of other validators than this node does.
+// whose spares are away: too few nodes answer, and they all name the same validators.
 // See journal/bug-absent-spares-keep-ledger-halted.md.
 func (s *session) amongValidators(ctx context.Context) *session {
 	if s.config.Seats == nil {
@@ -60,14 +59,29 @@ func (s *session) amongValidators(ctx context.Context) *session {
 	if err != nil || len(tips) >= s.witnesses() {
 		return nil
 	}
-	var seated []*link
+	var seated, answering []*link
+	named, answeringSeats := map[string]bool{}, 0
 	for _, peer := range s.links {
-		if tip := tips[peer]; tip != nil && !bytes.Equal(tip.GetRoot(), seats.Root.Encode()) {
-			return nil
-		}
-		if slices.Contains(seats.Peers, peer.name) {
+		isSeated := slices.Contains(seats.Peers, peer.name)
+		if isSeated {
 			seated = append(seated, peer)
 		}
+		if tip := tips[peer]; tip != nil {
+			answering, named[string(tip.GetRoot())] = append(answering, peer), true
+			if isSeated {
+				answeringSeats++
+			}
+		}
 	}
-	return s.takingTheWordOf(enough, seated)
+	switch {
+	case len(named) > 1:
+		return nil
+	case named[string(seats.Root.Encode())]:
+		return s.takingTheWordOf(enough, seated)
+	case answeringSeats < enough:
+		return nil
+	}
+	// This node has missed a rotation, so the keys that they have proved are retired, and all that answer must agree.
+	// If all of those lie, they could as well have said that there was none.
+	return s.takingTheWordOf(len(answering), answering)
 }

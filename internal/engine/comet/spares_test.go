@@ -40,6 +40,22 @@ func TestThreeValidatorsOfFourGoOnWithoutTheirSpares(t *testing.T) {
 	s.audit(3, s.save(3))
 }
 
+func TestThreeValidatorsOfFourGoOnWithoutTheirSparesAfterOneMissedARotation(t *testing.T) {
+	s := withSpares(t, 3)
+	s.stop(3, 4, 5, 6)
+	set := slices.Clone(s.ledger.Validators[:4])
+	for node := range 3 {
+		var err error
+		set[node], err = s.layout.Successor(s.ledger, set[node])
+		s.check(err)
+	}
+	s.change(registry.Change{Rotate: new(s.network.TrustRoot(s.ledger, set))})
+	s.awaitBlocks(0, 20)
+	s.stop(2)
+	s.start(3)
+	s.audit(3, s.save(3))
+}
+
 // Validator 3 and the spare say that the ledger is far ahead, and the spare that it is another validator.
 func TestALyingSpareAndALyingValidatorStopNobody(t *testing.T) {
 	s := withSpares(t, 1)

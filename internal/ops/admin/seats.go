@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type Seats struct {
 	nodes []netfile.Node
 	// elsewhere names those that run with another consensus address than their entry has.
 	elsewhere []string
+	// away names the silent node that is known to have a key.
+	away map[identity.PublicKey]string
 }
 
 // Seats asks every node.
@@ -66,6 +69,10 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 			seats.elsewhere = append(seats.elsewhere, nodes[i].Name)
 		}
 	}
+	if !takesWord {
+		a.noteProven(seats, seats.Validators)
+	}
+	seats.away = a.awayWith(seats)
 	return seats
 }
 
@@ -95,7 +102,7 @@ func (s *Seats) Of(node string) (int, error) {
 		if own {
 			claimed = append(claimed, seat)
 		}
-		if len(holders) == 0 || own && len(holders) == 1 {
+		if len(holders) == 0 && cmp.Or(s.away[key], node) == node || own && len(holders) == 1 {
 			open = append(open, seat)
 		}
 	}

@@ -1,14 +1,13 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -66,11 +65,25 @@ func TestASpareIsRemovedWhileAValidatorIsDown(t *testing.T) {
 	o.Start("port.node4")
 	awaitNodes(o)
 	o.Stop("port.node3")
-	var wrong error
-	if _, stderr, code := o.Try("admin", "node", "remove", "port", "port.node4", "--wait", "5s"); code != 0 {
-		wrong = errors.New(stderr)
-	}
-	openbug.Shows(t, "A spare cannot be removed while a validator is down", wrong)
+	// Its keys are on its own machine, so only what it once proved tells it from a spare.
+	l := o.Network().Ledger("port")
+	o.Must(os.RemoveAll(o.Layout.SigningKeys(l, 3)))
+	notes := filepath.Join(o.Layout.LedgerKeys("port"), "seats")
+	o.Must(os.Rename(notes, notes+".away"))
+	o.Eventually("admin node remove port port.node4 --wait 3s", "nothing shows which validator key is whose")
+	o.Must(os.RemoveAll(notes))
+	o.Must(os.Rename(notes+".away", notes))
+	o.Expect("admin node remove port port.node3", 1, "is a validator")
+	o.Expect("admin node remove port port.node4", 0, "record: 2")
+}
+
+func TestAValidatorThatHidesItsKeyDoesNotPassForASpareThatIsDown(t *testing.T) {
+	o := soleMember(t, "--engine", "comet")
+	o.Expect(fmt.Sprintf("admin node add port port.node4 %s --consensus %s", spareAddress(o), spareAddress(o)), 0)
+	keys := o.Layout.SigningKeys(o.Network().Ledger("port"), 3)
+	o.Must(os.RemoveAll(keys))
+	o.Must(os.Mkdir(keys, 0o700))
+	o.Eventually("admin node remove port port.node3 --wait 3s", "nothing shows which validator key is whose")
 }
 
 func TestNoSlipStopsAReplicatedLedger(t *testing.T) {
