@@ -46,7 +46,7 @@ type admission struct {
 
 func newAdmission(limits Limits) admission {
 	return admission{
-		limits: limits, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
+		limits: limits, ledger: flow{capped: true}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
 		refusals: map[*flow]*ferryv1.Failure{},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",

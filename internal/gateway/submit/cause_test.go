@@ -149,3 +149,20 @@ func TestWhatSlowsDownForGoodIsSoonLimitedR8(t *testing.T) {
 		}
 	}
 }
+
+// The app keeps a fixed number of calls unanswered, so the queue is at its longest before any call is late.
+func TestALedgerWhoseLongQueueStandsIsLimitedR8(t *testing.T) {
+	const window = 12 * capacity
+	m := newModel(t)
+	m.blockRoom = capacity
+	m.run(10, capacity/10)
+	for second := range 60 {
+		if second == 30 {
+			m.reset()
+		}
+		m.run(1, window-len(m.held))
+	}
+	if m.settled < 29*capacity || m.lateness() > 4*time.Second {
+		t.Errorf("%d calls settled, up to %v late", m.settled, m.lateness())
+	}
+}

@@ -9,8 +9,9 @@ import (
 // progress alone that the stretch is overloaded, whatever is short there. See journal/refusing-early.md.
 //
 // An outage makes calls late too. But nothing leaves during one, and afterwards the queue shrinks. So a flow is
-// overloaded only if its queue grows while late calls leave it. It is then limited to the calls that will leave, at
-// their recent pace, in the usual time and a little more. That little keeps the stretch at work.
+// overloaded only if its queue grows while late calls leave it, or cannot grow and does not shrink. It is then limited
+// to the calls that will leave, at their recent pace, in the usual time and a little more. That little keeps the
+// stretch at work.
 type flow struct {
 	// open counts the calls in it.
 	open int
@@ -21,6 +22,8 @@ type flow struct {
 	usual throughput
 	// lost is when the stretch last lost calls that then had to be sent again.
 	lost time.Time
+	// capped says that apps' windows and the gateway's shares bound its calls, so an overload may not make it grow.
+	capped bool
 	// delay is nil while calls are prompt.
 	delay *delay
 }
@@ -52,6 +55,27 @@ type delay struct {
 	interrupted bool
 	// suspected is since when the flow has looked overloaded, if it does.
 	suspected time.Time
+	// long is since when the queue has been late and too long.
+	long stint
+}
+
+// A stint is a time in which a queue may be seen to shrink.
+type stint struct {
+	began time.Time
+	// open is the queue's length at first, and left counts the calls that have left since.
+	open, left int
+}
+
+// stands takes a queue's length before some calls left it. It reports whether a whole stay has passed in which
+// new calls took the places of nearly all that left.
+func (s *stint) stands(now time.Time, open, left int, stay time.Duration) bool {
+	over := now.Sub(s.began) >= stay
+	stood := over && !s.began.IsZero() && s.open-open < s.left/standingParts
+	if over {
+		*s = stint{began: now, open: open}
+	}
+	s.left += left
+	return stood
 }
 
 // advance notes that calls have left, after the usual time and so much more.
@@ -74,7 +98,12 @@ func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, lim
 		d.fade(kept)
 		d.add(left, since, kept)
 		d.shortest = min(d.shortest, f.open)
-		overloaded := d.confirms(late && f.hasGrown() && f.isTooLong(now), now)
+		long := late && f.isTooLong(now)
+		if !long {
+			d.long = stint{}
+		}
+		stands := long && f.capped && d.long.stands(now, f.open+left, left, f.stay)
+		overloaded := d.confirms(long && f.hasGrown() || stands, now)
 		switch {
 		case d.limit > 0 && drained:
 			// With the queue gone it is the limit that sets the pace, so it must open by itself.

@@ -58,6 +58,8 @@ const (
 	// A late flow is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
 	growthToLimit = 4
 	burstWait     = 3 * time.Second
+	// A capped flow must shrink by this part of the calls that leave it.
+	standingParts = 16
 	// catchUpWait is how long a peer's flow that has stood still must look overloaded before it is limited.
 	catchUpWait = 2 * time.Second
 	// Once so many of a peer's services answer late, its limit holds for all.
