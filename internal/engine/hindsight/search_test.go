@@ -54,7 +54,7 @@ func (n *node) check(err error) {
 // took, or the last one after a day. It keeps any proof, as an engine does.
 func (n *node) start(sources ...Source) (last Finding, took time.Duration) {
 	n.disk = n.disk.CrashClone(vfs.CrashCloneCfg{})
-	search, err := Open(n.disk, "/", attest.NewVerifiers(), sources)
+	search, err := Open(n.disk, "/", attest.NewVerifiers(), Fixed(sources...))
 	n.check(err)
 	ctx, cancel := context.WithTimeout(n.t.Context(), 24*time.Hour)
 	defer cancel()
@@ -227,6 +227,43 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 		}
 		if found, _ := n.start(showing("sound", 0, n.block(10, ago(0)))); found.Proof == nil {
 			n.t.Error("a block made since did not stop it")
+		}
+	})
+}
+
+func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
+	for name, putBack := range map[string]func(*node){
+		"the machine remembers a later block": func(n *node) { n.tip.Continuity = watermark.WentBack },
+		"it has booted, and an hour has gone": func(*node) { time.Sleep(time.Hour) },
+	} {
+		onNode(t, func(n *node) {
+			n.check(Vouch(n.disk, "/"))
+			putBack(n)
+			slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
+			if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
+				n.t.Errorf("%s, and it went on: %+v", name, found)
+			}
+		})
+	}
+}
+
+func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing.T) {
+	onNode(t, func(n *node) {
+		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, errNotYet }}
+		replaced := time.Now().Add(time.Minute)
+		search, err := Open(n.disk, "/", attest.NewVerifiers(), func() []Source {
+			second := gone
+			if time.Now().After(replaced) {
+				second = showing("new", 0)
+			}
+			return []Source{of("customs", 2, showing("kept", 0)), of("customs", 2, second)}
+		})
+		n.check(err)
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Hour)
+		defer cancel()
+		n.check(search.Run(ctx, n.tip, func(found Finding) bool { return found.Awaited != "" }))
+		if late := time.Since(replaced); late < 0 || late > longestUrgentWait {
+			n.t.Errorf("it went on %v after the change", late)
 		}
 	})
 }

@@ -1,10 +1,12 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -120,4 +122,53 @@ func TestRestoreLeavesItsSourceAloneAndItsCopiesToTheirOwner(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// Promise 1: a call that no peer has heard of is known only to the machines that signed its block.
+func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
+	for _, engine := range []string{"sim", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			o := testnet.Running(t, "--engine", engine)
+			defer o.LogOnFailure()
+			port := nodesOf(o, "port")
+			o.Expect("call port/echo customs/echo first", 0, "executed")
+			o.Stop(append(port, "relay-0")...)
+			// The operator's word goes into the backup, and must not count when that is put back.
+			o.OK("vouch", "port")
+			putBack := snapshot(o, port...)
+			o.Start(port...)
+			o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+			o.Stop(port...)
+			latest := snapshot(o, port...)
+
+			putBack()
+			if engine == "sim" {
+				o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
+			} else {
+				o.Start(port...)
+				o.Eventually("doctor", "its machine remembers signing block")
+				o.Stop(port...)
+			}
+			latest()
+			o.Start()
+			o.Expect("call port/echo customs/echo last", 0, "executed", "index 3")
+		})
+	}
+}
+
+// Each ledger needs the word of three of the other's nodes, and one of those has yet to copy its state.
+func TestTwoLedgersBootWithOneNodeOffAndOneEmptyEach(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	port, customs := nodesOf(o, "port"), nodesOf(o, "customs")
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	// Those that keep their data stop last, so that they have every block.
+	o.Stop(port[3], customs[3])
+	o.Expect("call port/echo customs/echo second", 0, "executed")
+	o.Stop(port[2], customs[2], port[1], customs[1], port[0], customs[0])
+	reboot(o, "port")
+	reboot(o, "customs")
+	o.Must(errors.Join(os.RemoveAll(o.Layout.NodeData(port[2])), os.RemoveAll(o.Layout.NodeData(customs[2]))))
+	o.Start(slices.Concat(port[:3], customs[:3])...)
+	o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 3")
 }

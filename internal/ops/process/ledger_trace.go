@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ const traceLife = 7 * 24 * time.Hour
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
 func traceOf(p *process) string {
-	dir := fmt.Sprint("/dev/shm/ferry-", os.Geteuid())
+	dir := filepath.Join(cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", os.Geteuid()))
 	_ = os.Mkdir(dir, 0o700) // It is usually there already.
 	if owner := ownerOf(os.Lstat(dir)); owner == nil || int(owner.Uid) != os.Geteuid() {
 		return ""
@@ -28,7 +29,7 @@ func traceIn(dir, key string, genesisMs int64) string {
 	for _, trace := range traces {
 		info, err := trace.Info()
 		stale := err == nil && time.Since(info.ModTime()) > traceLife
-		if name := trace.Name(); name != own && (stale || strings.HasPrefix(name, key+"-")) {
+		if name := trace.Name(); !strings.HasPrefix(name+"@", own+"@") && (stale || strings.HasPrefix(name, key+"-")) {
 			_ = os.Remove(filepath.Join(dir, name))
 		}
 	}
