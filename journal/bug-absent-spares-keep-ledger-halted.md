@@ -9,6 +9,12 @@ That number stays. When fewer answer, and all of them name the validators that t
 validators, each of which has proved its key on the link for consensus. To misuse that takes a lying validator, a lying spare, retired keys, and every
 sound node out of reach. The same four could already feed a node false decisions on that link.
 
-It needs rules 3, for the proofs. A node that also missed a rotation still waits for a third node: two liars with no keys at all could otherwise
-invent a set. `TestThreeValidatorsOfFourGoOnWithoutTheirSpares` and `TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers` show it.
-`TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares` shows what remains, as an expected failure.
+It needs rules 3, for the proofs. `TestThreeValidatorsOfFourGoOnWithoutTheirSpares` and `TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers` show it.
+
+## After a missed rotation
+
+A node that had also missed a rotation still waited for a third node, since the keys that its peers proved were retired. But that refusal stopped only sound peers: liars with those keys could say that
+there had been no rotation. What does protect it is a sound node that contradicts them. So it now goes on if over a third of the validators that it knows have proved their keys, and **every** node
+that answers names the same later validators and confirms the same data. A false state still takes those keys and every sound node out of reach. Validators that have deleted their retired keys cannot prove them, and a spare must then be started.
+
+`TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares` fails without the change, and `TestHoldersOfRetiredKeysAreNotBelievedAgainstOneSoundNode` guards the rest.

@@ -13,6 +13,7 @@ never returns is killed when another run needs its place, or after a minute. It 
 | An overdue run is not killed at once | Its input is refused while it runs, and a run that was only starved of CPU frees its input by returning. A list of killed inputs would have refused those too. |
 | The child runs a whole broker view | It finds the contract's version in the state, and words errors as before. |
 | It is started from `/proc/self/exe` | An upgrade replaces the file while the old node runs. |
+| A tenth of a second with few reads counts for only a part | With every one counted, a network of 420 processes on two cores had a sound query blamed. Each read waits for two processes to get a core. |
 | Its replies are read by the handler's own thread | A goroutine in between made a `Get` take 120 µs in place of 20, both on a busy machine. |
 
 **Cost:** a `Get` takes about 20 µs, so a query that reads over some tens of thousands of records no longer fits its second. The first query after an idle minute starts a process.

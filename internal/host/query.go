@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -19,6 +20,8 @@ import (
 const (
 	// A run of a Query handler is left behind after queryLooks. Looks are counted, so a pause is not a hang.
 	queryLooks = 10
+	// readsToALook is far fewer than a machine with a core to spare makes between two.
+	readsToALook = 64
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2
 	// awaitedQueries bounds the runs of all services that are not left behind, since each is a process.
@@ -102,7 +105,9 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 			refusal = refuseQuery(service, refusal.Error())
 		}
 	}()
-	if awaitQuery(ended) {
+	looks := time.NewTicker(lookEvery)
+	defer looks.Stop()
+	if awaitQuery(ctx, ended, looks.C, state.takeCount) {
 		if unreadable != nil {
 			panic(unreadable)
 		}
@@ -115,15 +120,20 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 	return nil, refuseQuery(service, "has not returned for this input")
 }
 
-// awaitQuery reports whether a run ends in time.
-func awaitQuery(ended <-chan struct{}) bool {
-	looks := time.NewTicker(lookEvery)
-	defer looks.Stop()
-	for range queryLooks {
+// awaitQuery reports whether a run ends in time. reads returns how many it has made since it was last asked.
+//
+// On a starved machine each read waits for two processes to get a core, which is no fault of the handler's. So while
+// the caller waits, a look that finds only a few counts for only a part.
+func awaitQuery(ctx context.Context, ended <-chan struct{}, looks <-chan time.Time, reads func() int) bool {
+	for counted, silent := 0, 0; counted/readsToALook+silent < queryLooks; {
 		select {
 		case <-ended:
 			return true
-		case <-looks.C:
+		case <-looks:
+		}
+		silent++
+		if made := reads(); made > 0 && ctx.Err() == nil {
+			counted, silent = counted+min(made, readsToALook), 0
 		}
 	}
 	return false
@@ -194,7 +204,10 @@ func (q *queries) change(service string, edit func(runs map[queryID]*queryRun)) 
 type lentState struct {
 	mu     sync.Mutex
 	reader kv.Reader
+	reads  atomic.Int64
 }
+
+func (s *lentState) takeCount() int { return int(s.reads.Swap(0)) }
 
 func (s *lentState) Get(key []byte) []byte {
 	s.mu.Lock()
@@ -202,6 +215,7 @@ func (s *lentState) Get(key []byte) []byte {
 	if s.reader == nil {
 		panic(kv.Failure{Err: errors.New("the query is overdue")})
 	}
+	s.reads.Add(1)
 	return s.reader.Get(key)
 }
 

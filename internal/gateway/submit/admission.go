@@ -15,7 +15,30 @@ import (
 )
 
 // Usage is what a token or a service holds of the limits. Only its Submitter touches it.
-type Usage struct{ calls, bytes int }
+type Usage struct {
+	tally
+	// finishing is the part that is not new calls. Votes, cancels and withdrawals finish work that ledgers have, so
+	// they have the limits to themselves, and no overload refuses them.
+	finishing tally
+}
+
+type tally struct{ calls, bytes int }
+
+// add counts an operation in, or with a sign of -1 out.
+func (u *Usage) add(t ticket, sign int) {
+	u.tally = tally{u.calls + sign, u.bytes + sign*t.size}
+	if t.peer == nil {
+		u.finishing = tally{u.finishing.calls + sign, u.finishing.bytes + sign*t.size}
+	}
+}
+
+// like is the part that an operation competes with.
+func (u *Usage) like(t ticket) tally {
+	if t.peer == nil {
+		return u.finishing
+	}
+	return tally{u.calls - u.finishing.calls, u.bytes - u.finishing.bytes}
+}
 
 // ticket is what is remembered of an admitted operation until its block.
 type ticket struct {
@@ -69,7 +92,6 @@ func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Tim
 	a.forgetIdle()
 	size := op.MaxSize()
 	t := ticket{box: box, service: entryOf(a.services, op.Service), size: size, weight: max(size, a.limits.stepBytes())}
-	// Votes, cancels and withdrawals finish work that ledgers have, so no overload refuses them.
 	if op.Kind == txn.Send {
 		t.peer = entryOf(a.peers, op.Peer.Ledger)
 	}
@@ -87,7 +109,7 @@ func (a *admission) admit(op *txn.Op, box *Mailbox, maxOpBytes int, now time.Tim
 		return t, a.refusal(&t.peer.flow, op.Peer.Ledger)
 	}
 	for _, u := range [...]*Usage{t.service, box.token, &a.held} {
-		u.calls, u.bytes = u.calls+1, u.bytes+size
+		u.add(t, 1)
 	}
 	a.ledger.open++
 	if t.peer != nil {
@@ -109,8 +131,9 @@ func (a *admission) forgetIdle() {
 // A token of many services meets a bound of its own first, so that other tokens have room too.
 func (a *admission) hasRoom(t ticket) bool {
 	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
-	return t.service.calls+1 <= left(a.limits.Calls-a.held.calls, t.box.token.calls) &&
-		t.service.bytes+t.size <= left(a.limits.Bytes-a.held.bytes, t.box.token.bytes)
+	service, token, all := t.service.like(t), t.box.token.like(t), a.held.like(t)
+	return service.calls+1 <= left(a.limits.Calls-all.calls, token.calls) &&
+		service.bytes+t.size <= left(a.limits.Bytes-all.bytes, token.bytes)
 }
 
 // refusal explains the limit of a peer's flow, or with no peer that of the ledger's.
@@ -130,7 +153,7 @@ func (a *admission) refusal(f *flow, peer string) *ferryv1.Failure {
 // release frees an answered operation's room.
 func (a *admission) release(t ticket, r *Reply, now time.Time) {
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
-		u.calls, u.bytes = u.calls-1, u.bytes-t.size
+		u.add(t, -1)
 	}
 	a.ledger.open--
 	switch {

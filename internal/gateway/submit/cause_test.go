@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestALimitThatShortensNoWaitEndsR8(t *testing.T) {
@@ -164,5 +166,24 @@ func TestALedgerWhoseLongQueueStandsIsLimitedR8(t *testing.T) {
 	}
 	if m.settled < 29*capacity || m.lateness() > 4*time.Second {
 		t.Errorf("%d calls settled, up to %v late", m.settled, m.lateness())
+	}
+}
+
+func TestAServiceWhoseCallsFillItsShareCanStillFinishItsWork(t *testing.T) {
+	for _, limits := range []Limits{{Calls: 64, Bytes: 1 << 30}, {Calls: 1 << 20, Bytes: 1 << 14}} {
+		for _, kind := range []txn.Kind{txn.Vote, txn.Cancel, txn.Withdraw} {
+			m := newModel(t)
+			m.admission = newAdmission(limits)
+			m.offer("busy", "bank", 1000)
+			op, taken := &txn.Op{Kind: kind, Service: "busy"}, 0
+			for range 1000 {
+				if _, failure := m.admit(op, m.box, maxBatchBytes, m.now); failure == nil {
+					taken++
+				}
+			}
+			if m.refused["busy"] == 0 || taken < len(m.held) || taken == 1000 {
+				t.Errorf("beside %d calls, %d operations of kind %d were taken", len(m.held), taken, kind)
+			}
+		}
 	}
 }
