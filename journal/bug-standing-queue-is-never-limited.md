@@ -7,3 +7,6 @@ The ledger's flow is now also overloaded if it is late and too long for a whole 
 since its backlog after an outage is promised a whole window.
 
 **Cost:** after an outage, a ledger that is offered over 94% of what it carries now has calls refused until its queue is short. `TestALedgerWhoseLongQueueStandsIsLimitedR8` fails without the change.
+
+One of three runs after that failed in another way: a ledger was silent for 28 s after all its validators lost power, waiting for every peer as one does whose disks went back. The imitated power loss took the
+last, unsynced watermarks but left their traces in the machine's memory, which no real one can. Each imitated host now has a memory of its own, which it loses with its power.

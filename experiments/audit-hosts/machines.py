@@ -91,7 +91,9 @@ def install(hosts: Hosts) -> None:
 
 
 def launch(host: int, role: str, name: str) -> subprocess.Popen[bytes]:
-    env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock", "AIM_FILE": f"{name}.aim"}
+    Path(f"{host}.memory").mkdir(exist_ok=True)
+    env = {"GOMAXPROCS": "4" if role == "ledger" else "2", "CLOCK_FILE": f"{host}.clock", "AIM_FILE": f"{name}.aim",
+           "FERRY_MEMORY": f"{host}.memory"}
     program = f"./auditliar liar {host}/net" if name in liars else "./released" if name in outdated else "./audit"
     with open(f"{name}.log", "a") as log:
         # The hosts' users share the archive, whose files are private to the one that wrote them.
@@ -170,13 +172,14 @@ def unplug(hosts: Hosts) -> None:
         return before - int(sh(f"du -sb {h}/net").split()[0])
 
     assert not kill(hosts), "a process had ended by itself"
+    each(hosts, "rm -rf {0}.memory")
     print("   bytes lost:", list(ThreadPoolExecutor().map(drop, hosts)), flush=True)
 
 
 def destroy(hosts: Hosts) -> None:
     assert not kill(hosts), "a process had ended by itself"
     for h in hosts:
-        sh(f"umount {h} && rm {h}.img")
+        sh(f"umount {h} && rm -rf {h}.img {h}.memory")
 
 
 def replace(hosts: Hosts) -> None:

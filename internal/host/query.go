@@ -84,7 +84,7 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 	}
 	q.awaited <- struct{}{}
 	defer func() { <-q.awaited }()
-	query, err := querier.Prepare(ctx, q.broker)
+	query, err := querier.Prepare(q.broker)
 	if err != nil {
 		leave()
 		q.logger.Warn("a query cannot run", "service", service, "error", err)

@@ -18,8 +18,11 @@ import (
 // ErrCrashed means that the handler ended its process.
 var ErrCrashed = errors.New("overflowed its stack, or ended its process in another way")
 
-// idleFor is how long a process waits for another query.
-const idleFor = time.Minute
+const (
+	startWithin = 30 * time.Second
+	// idleFor is how long a process waits for another query.
+	idleFor = time.Minute
+)
 
 // idle has the processes that wait, the last used last.
 var idle struct {
@@ -33,7 +36,7 @@ var idle struct {
 type Run func(ctx context.Context, state kv.Reader, service string, input []byte) ([]byte, error)
 
 // Prepare returns a Run that can begin at once. In a program that has not called Main, it is one in this process.
-func Prepare(ctx context.Context, b *broker.Broker) (Run, error) {
+func Prepare(b *broker.Broker) (Run, error) {
 	if !idle.enabled {
 		return func(_ context.Context, state kv.Reader, service string, input []byte) ([]byte, error) {
 			return b.View(state).QueryContract(service, input)
@@ -44,7 +47,8 @@ func Prepare(ctx context.Context, b *broker.Broker) (Run, error) {
 	}
 	p, err := start()
 	if err == nil {
-		defer context.AfterFunc(ctx, p.kill)()
+		// It is not given up with its request, or a node that is slower than the others would never have one.
+		defer time.AfterFunc(startWithin, p.kill).Stop()
 		err = p.in.Decode(new(toNode))
 	}
 	if err != nil {

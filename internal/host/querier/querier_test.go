@@ -43,7 +43,7 @@ func newLedger(t testing.TB) *brokertest.Ledger {
 }
 
 func ask(t testing.TB, state kv.Reader, service, input string) (output []byte, err error) {
-	run, err := Prepare(t.Context(), nil)
+	run, err := Prepare(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
