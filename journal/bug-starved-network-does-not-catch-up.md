@@ -9,7 +9,7 @@ confined to two cores 6 s into a load of 50,000 calls a second, and never releas
 | 150 to 290 | mostly 5,000 to 11,000 | The backlog of 1.3 million saved calls drains. |
 | to 353 | none is left | Clients learn that the rest were refused. |
 
-Of 2.8 million calls 1.46 million were refused, none was left open or expired, and the checker found nothing. A first run was cut off by the scenario's 180 s of draining, at a like pace, so that is now 480 s.
+Of 2.8 million calls 1.46 million were refused, none was left open or expired, and the checker found nothing. That took `drain_s = 480`. With the scenario's own 180 s, which stays, a first run ended with 554,000 calls still draining at a like pace.
 A third of the network on one core, at three times what it carries, drained 50 s after its load.
 
 So it does catch up, and nothing was changed for that. The fall in rate is real, and remains: gateways take calls until their ledgers' first late blocks, and refusing costs CPU. Withdrawals in batches
