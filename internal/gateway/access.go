@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,14 +171,15 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer context.AfterFunc(t.life, cancel)()
 
 		body := ctx.Value(uploadKey{}).(*upload)
-		err := next(ctx, spec, meteredStream{stream, body, &t.uploads})
-		rpcErr, isRPC := errors.AsType[*connect.Error](err)
-		if connect.CodeOf(err) == connect.CodePermissionDenied {
-			// The token may have been given the service in a block that the gateway has yet to see.
-			if failure := g.levelNow(ctx); failure != nil || t.ended() != nil {
-				return cmp.Or(t.ended(), cause.Error(cmp.Or(failure, g.unreachable())))
-			}
+		stream = meteredStream{stream, body, &t.uploads}
+		if unaryReads[spec.Procedure] {
+			stream = g.recheckedStream(ctx, stream)
 		}
+		err := next(ctx, spec, stream)
+		if late := g.recheck(ctx, spec, err); late != nil {
+			return late
+		}
+		rpcErr, isRPC := errors.AsType[*connect.Error](err)
 		switch {
 		case err == nil, isRPC && len(rpcErr.Details()) > 0:
 			return err

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// The blocks between may have revoked the token.
+func TestNoReadIsSentFromABlockThatTheGatewayHasNotFollowed(t *testing.T) {
+	t.Parallel()
+	g := gatewayOf(t, nodeAt{height: 9})
+	g.feed.start(&ledgerv1.InfoResponse{Height: 5}, time.Now())
+	g.feed.setLost(true)
+	ctx := asAnyService(t, g)
+	res, err := g.Pairs(ctx, &ferryv1.PairsRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// It has no connection, so an answer would end the test with a panic.
+	if err := g.recheckedStream(ctx, nil).Send(res); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("the read ends with %v", err)
+	}
+}
