@@ -48,6 +48,8 @@ type grant struct {
 	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
+	// reads has one for each of its reads in turn.
+	reads chan struct{}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -60,7 +62,10 @@ func (g *gateway) replace(r *registry.Registry) {
 	for _, token := range r.Tokens {
 		t := next.grants[token.Hash]
 		if t == nil {
-			t = &grant{ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads)}
+			t = &grant{
+				ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads),
+				reads: make(chan struct{}, maxTokenReads),
+			}
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Hash] = t
 		}

@@ -45,8 +45,10 @@ func (n nodeAt) Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsR
 // asAnyService returns the context of a request whose token covers every service.
 func asAnyService(t *testing.T, g *gateway) context.Context {
 	g.access.Store(&access{})
-	return context.WithValue(t.Context(), grantKey{},
-		&grant{ledger: g.name, all: true, life: t.Context(), historyReads: make(chan struct{}, 1)})
+	return context.WithValue(t.Context(), grantKey{}, &grant{
+		ledger: g.name, all: true, life: t.Context(), historyReads: make(chan struct{}, 1),
+		reads: make(chan struct{}, maxTokenReads),
+	})
 }
 
 func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -107,7 +108,12 @@ func archiveFailure(err error) *ferryv1.Failure {
 
 // beginHistoryRead waits for one of the token's turns to read old blocks. The caller must call done.
 func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error) {
-	return g.takeTurn(ctx, grantOf(ctx).historyReads, "too many of the token's requests are reading old blocks")
+	done, failure := g.takeTurn(ctx, grantOf(ctx).historyReads,
+		"too many of the token's requests are reading old blocks")
+	if failure != nil {
+		return nil, cmp.Or(ctx.Err(), cause.Error(failure))
+	}
+	return done, nil
 }
 
 func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {

@@ -25,6 +25,10 @@ const (
 	// too, while it waits for its service's others.
 	maxServiceQueries = 64
 	maxQueries        = 512
+	// maxTokenReads bounds one token's look-ups that share no read, with its reads of pairs, and maxReads those of all.
+	// Each takes one of those calls too, for as long as the archive or a busy node takes to answer.
+	maxTokenReads = 64
+	maxReads      = 256
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16
 	maxPairsRead     = 1024

@@ -24,6 +24,8 @@ const (
 // the records in it. A look-up that comes alone waits for nothing.
 type lookups struct {
 	slots chan struct{}
+	// alone has a value for each read in turn.
+	alone chan struct{}
 	mu    sync.Mutex
 	// next is the read that has not begun, if there is one with room.
 	next *sharedRead
@@ -38,7 +40,9 @@ type sharedRead struct {
 	archived bool
 }
 
-func newLookups() *lookups { return &lookups{slots: make(chan struct{}, lookupReads)} }
+func newLookups() *lookups {
+	return &lookups{slots: make(chan struct{}, lookupReads), alone: make(chan struct{}, maxReads)}
+}
 
 // lookup returns a call's record, and the height that it was read at.
 func (g *gateway) lookup(
@@ -54,7 +58,7 @@ func (g *gateway) lookup(
 	if alone || r.archived {
 		r, place = &sharedRead{}, 0
 		r.req.Calls = append(r.req.Calls, ref)
-		r.res, r.failure = read(ctx, g, minHeight, g.ledger.Lookup, &r.req)
+		r.res, r.failure = readInTurn(ctx, g, minHeight, g.ledger.Lookup, &r.req)
 	}
 	if r.failure != nil {
 		return nil, 0, r.failure

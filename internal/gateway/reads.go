@@ -113,7 +113,7 @@ func (g *gateway) Pairs(ctx context.Context, req *ferryv1.PairsRequest) (*ferryv
 			return nil, cause.Error(failure)
 		}
 	}
-	res, failure := read(ctx, g, 0, g.ledger.Pairs, &ledgerv1.PairsRequest{Pairs: pairs})
+	res, failure := readInTurn(ctx, g, 0, g.ledger.Pairs, &ledgerv1.PairsRequest{Pairs: pairs})
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
@@ -134,9 +134,9 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 		return nil, cause.InvalidError("%d bytes is over the limit of %d for a query",
 			len(input), limit.PayloadBytes)
 	}
-	done, err := g.beginQuery(ctx, service.Name)
-	if err != nil {
-		return nil, err
+	done, failure := g.beginQuery(ctx, service.Name)
+	if failure != nil {
+		return nil, cause.Error(failure)
 	}
 	defer done()
 	answer, failure := read(ctx, g, 0, g.query,

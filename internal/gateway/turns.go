@@ -11,15 +11,44 @@ import (
 
 // takeTurn waits for room in turns, which has a value for each request that may stay long on the link to the ledger.
 // Unless it fails, the caller must call done.
-func (g *gateway) takeTurn(ctx context.Context, turns chan struct{}, whyFull string) (done func(), err error) {
+func (g *gateway) takeTurn(ctx context.Context, turns chan struct{}, whyFull string) (done func(), _ *ferryv1.Failure) {
 	select {
 	case turns <- struct{}{}:
 		return func() { <-turns }, nil
 	case <-time.After(readWait):
-		return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, whyFull))
+		return nil, cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, whyFull)
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, cause.Unavailable("the request ended before its turn")
 	}
+}
+
+// takeTurns waits for one of a requester's own turns, and then for one of all, so that a flood queues behind itself.
+func (g *gateway) takeTurns(
+	ctx context.Context, own, all chan struct{}, what, whose string,
+) (done func(), failure *ferryv1.Failure) {
+	ownDone, failure := g.takeTurn(ctx, own, "too many "+what+" of "+whose+" are in progress")
+	if failure != nil {
+		return nil, failure
+	}
+	allDone, failure := g.takeTurn(ctx, all, "too many "+what+" are in progress")
+	if failure != nil {
+		ownDone()
+		return nil, failure
+	}
+	return func() { allDone(); ownDone() }, nil
+}
+
+// readInTurn is read for a request of which one app may have thousands, each slow to answer.
+func readInTurn[Request any, Response interface{ GetHeight() uint64 }](
+	ctx context.Context, g *gateway, minHeight uint64,
+	method func(context.Context, Request) (Response, error), req Request,
+) (res Response, failure *ferryv1.Failure) {
+	done, failure := g.takeTurns(ctx, grantOf(ctx).reads, g.lookups.alone, "reads", "the token")
+	if failure != nil {
+		return res, failure
+	}
+	defer done()
+	return read(ctx, g, minHeight, method, req)
 }
 
 // queryTurns makes queries queue at the gateway, where they hold up nothing else.
@@ -30,16 +59,7 @@ type queryTurns struct {
 }
 
 // beginQuery waits for one of a service's turns to run a query. Unless it fails, the caller must call done.
-func (g *gateway) beginQuery(ctx context.Context, service string) (done func(), err error) {
+func (g *gateway) beginQuery(ctx context.Context, service string) (done func(), failure *ferryv1.Failure) {
 	turns, _ := g.queries.byService.LoadOrStore(service, make(chan struct{}, maxServiceQueries))
-	ownDone, err := g.takeTurn(ctx, turns.(chan struct{}), "too many queries of service "+service+" are in progress")
-	if err != nil {
-		return nil, err
-	}
-	allDone, err := g.takeTurn(ctx, g.queries.all, "too many queries are in progress")
-	if err != nil {
-		ownDone()
-		return nil, err
-	}
-	return func() { allDone(); ownDone() }, nil
+	return g.takeTurns(ctx, turns.(chan struct{}), g.queries.all, "queries", "service "+service)
 }

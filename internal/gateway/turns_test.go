@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// hungNode answers no look-up, as when its archive hangs, and only an empty read of pairs.
+type hungNode struct {
+	nodeAt
+	waiting, most atomic.Int32
+}
+
+func (n *hungNode) hang(ctx context.Context) error {
+	defer n.waiting.Add(-1)
+	for now := n.waiting.Add(1); now > n.most.Load(); {
+		n.most.Store(now)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (n *hungNode) Lookup(ctx context.Context, _ *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	return nil, n.hang(ctx)
+}
+
+func (n *hungNode) Pairs(ctx context.Context, req *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error) {
+	if len(req.Pairs) == 0 {
+		return n.nodeAt.Pairs(ctx, req)
+	}
+	return nil, n.hang(ctx)
+}
+
+func TestOneTokensReadsLeaveTheLinkToTheLedgerFreeForOthers(t *testing.T) {
+	t.Parallel()
+	const flood, linkCalls = 2000, 1024
+	pair := &ferryv1.Pair{From: "echo", To: "bank/echo"}
+	for name, ask := range map[string]func(context.Context, *gateway) error{
+		"Lookup": func(ctx context.Context, g *gateway) error {
+			_, err := g.Lookup(ctx, &ferryv1.LookupRequest{Pair: pair, Index: 1})
+			return err
+		},
+		"Pairs": func(ctx context.Context, g *gateway) error {
+			_, err := g.Pairs(ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{pair}})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := &hungNode{}
+			g := gatewayOf(t, node)
+			flooder, other := asAnyService(t, g), asAnyService(t, g)
+			var asking sync.WaitGroup
+			var refused, ended atomic.Int32
+			for range flood {
+				asking.Go(func() {
+					defer ended.Add(1)
+					if connect.CodeOf(ask(flooder, g)) == connect.CodeResourceExhausted {
+						refused.Add(1)
+					}
+				})
+			}
+			for node.waiting.Load() == 0 && ended.Load() == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			if _, err := g.Pairs(other, &ferryv1.PairsRequest{}); err != nil {
+				t.Errorf("another token's read: %v", err)
+			}
+			asking.Wait()
+			if node.most.Load() > linkCalls/2 || refused.Load() == 0 {
+				t.Errorf("%d reads waited at the node at once, and %d were told that the gateway is full",
+					node.most.Load(), refused.Load())
+			}
+		})
+	}
+}
