@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/broker"
@@ -24,9 +25,18 @@ const (
 	idleFor = time.Minute
 )
 
+// program says whether queries can have processes. Each runs all that its program does before Main again, which may
+// fail, as at a port or a lock that the node has. Once one has started, a failure is the machine's and will pass.
+var program atomic.Int32
+
+const (
+	single = iota
+	untried
+	proven
+)
+
 // idle has the processes that wait, the last used last.
 var idle struct {
-	enabled   bool
 	mu        sync.Mutex
 	processes []*process
 }
@@ -35,26 +45,32 @@ var idle struct {
 // kv.Failure if the state cannot be read, or the process is lost through no fault of the handler's.
 type Run func(ctx context.Context, state kv.Reader, service string, input []byte) ([]byte, error)
 
-// Prepare returns a Run that can begin at once. In a program that has not called Main, it is one in this process.
+// Prepare returns a Run that can begin at once. In a program that has not called Main, or that cannot reach it a second
+// time, it is one in this process.
 func Prepare(b *broker.Broker) (Run, error) {
-	if !idle.enabled {
-		return func(_ context.Context, state kv.Reader, service string, input []byte) ([]byte, error) {
-			return b.View(state).QueryContract(service, input)
-		}, nil
+	if program.Load() == single {
+		return runHere(b), nil
 	}
 	if p := takeIdle(); p != nil {
 		return p.run, nil
 	}
 	p, err := start()
-	if err == nil {
-		// It is not given up with its request, or a node that is slower than the others would never have one.
-		defer time.AfterFunc(startWithin, p.kill).Stop()
-		err = p.in.Decode(new(toNode))
-	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot start a process for queries: %w", err)
 	}
-	return p.run, nil
+	// It is not given up with its request, or a node that is slower than the others would never have one.
+	giveUp := time.AfterFunc(startWithin, p.kill)
+	err = p.in.Decode(new(toNode))
+	late := !giveUp.Stop()
+	if err == nil {
+		program.Store(proven)
+		return p.run, nil
+	}
+	if (p.exited() || late) && program.CompareAndSwap(untried, single) {
+		return nil, errors.New("a second process of this program does not reach node.Main, so queries run in the " +
+			"node's own, which one that overflows its stack ends; call node.Main first")
+	}
+	return nil, fmt.Errorf("a process for queries did not start: %v", p.cmd.ProcessState)
 }
 
 type process struct {
@@ -68,10 +84,10 @@ type process struct {
 
 func start() (*process, error) {
 	// An upgrade replaces the program's file while the node still runs the old one.
-	program := "/proc/self/exe"
-	_, err := os.Stat(program)
+	path := "/proc/self/exe"
+	_, err := os.Stat(path)
 	if err != nil {
-		if program, err = os.Executable(); err != nil {
+		if path, err = os.Executable(); err != nil {
 			return nil, err
 		}
 	}
@@ -80,7 +96,7 @@ func start() (*process, error) {
 	defer theirIn.Close()
 	defer theirOut.Close()
 	cmd := &exec.Cmd{
-		Path: program, Args: []string{os.Args[0], command}, Stdout: os.Stderr, Stderr: os.Stderr,
+		Path: path, Args: []string{os.Args[0], command}, Stdout: os.Stderr, Stderr: os.Stderr,
 		ExtraFiles: []*os.File{theirIn, theirOut},
 	}
 	// cmd keeps this open until the process has ended.
@@ -103,6 +119,13 @@ func start() (*process, error) {
 }
 
 func (p *process) kill() { _ = p.cmd.Process.Kill() } // It may have ended.
+
+// exited ends the process, and reports whether it had done so itself.
+func (p *process) exited() bool {
+	p.kill()
+	<-p.ended
+	return p.cmd.ProcessState != nil && p.cmd.ProcessState.Exited()
+}
 
 func takeIdle() *process {
 	idle.mu.Lock()
@@ -150,8 +173,7 @@ func (p *process) run(ctx context.Context, state kv.Reader, service string, inpu
 	}
 	switch {
 	case err != nil:
-		p.kill()
-		if <-p.ended; p.cmd.ProcessState != nil && p.cmd.ProcessState.Exited() {
+		if p.exited() {
 			return nil, ErrCrashed
 		}
 		panic(kv.Failure{Err: fmt.Errorf("the query's process has ended: %v", p.cmd.ProcessState)})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 
 	"tidewater.example/ferry/broker"
@@ -14,6 +15,9 @@ import (
 )
 
 var contracts = map[string]contract.Contract{"app": {Query: query}, "mute": {}}
+
+// hanging tells that a run in this process hangs, and released lets it go.
+var hanging, released = make(chan struct{}), make(chan struct{})
 
 func query(state contract.Reader, input []byte) ([]byte, error) {
 	switch string(input) {
@@ -25,6 +29,9 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 		panic("on purpose")
 	case "exit":
 		os.Exit(1)
+	case "hang":
+		hanging <- struct{}{}
+		<-released
 	case "read":
 		for range 100 {
 			state.Get("key")
@@ -33,7 +40,13 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 	return input, nil
 }
 
+// portTaken makes a child exit before Main, as a program does that opens a port first.
+const portTaken = "QUERIER_TEST_PORT_TAKEN"
+
 func TestMain(m *testing.M) {
+	if os.Getenv(portTaken) != "" {
+		os.Exit(1)
+	}
 	Main(contracts)
 	os.Exit(m.Run())
 }
@@ -88,6 +101,56 @@ func TestOnlyAProcessThatHasEndedIsReplaced(t *testing.T) {
 	}
 	if next, err := ask(t, l.State, "app", "pid"); err != nil || bytes.Equal(next, first) {
 		t.Errorf("process %s answered after %s had ended: %v", next, first, err)
+	}
+}
+
+// afresh is as if no process had been started, and from now on each exits before Main.
+func afresh(t *testing.T, state int32) {
+	for p := takeIdle(); p != nil; p = takeIdle() {
+		p.exited()
+	}
+	t.Setenv(portTaken, "yes")
+	program.Store(state)
+	t.Cleanup(func() { program.Store(untried) })
+}
+
+func TestAProgramThatCannotRunTwiceAnswersItsQueriesItself(t *testing.T) {
+	l := newLedger(t)
+	afresh(t, untried)
+	_, _ = Prepare(l.Broker) // The gateway asks again.
+	run, err := Prepare(l.Broker)
+	if err != nil {
+		t.Fatal(err)
+	}
+	askHere := func(input string) (output []byte, err error) {
+		defer kv.Catch(&err)
+		return run(t.Context(), l.State, "app", []byte(input))
+	}
+	if got, err := askHere("pid"); string(got) != strconv.Itoa(os.Getpid()) {
+		t.Errorf("process %s answered: %v", got, err)
+	}
+
+	var endless sync.WaitGroup
+	for range mostHere {
+		endless.Go(func() { _, _ = askHere("hang") })
+		<-hanging
+	}
+	if _, err := askHere("pid"); !errors.As(err, new(kv.Failure)) {
+		t.Errorf("beside %d endless runs, another gave %v", mostHere, err)
+	}
+	for range mostHere {
+		released <- struct{}{}
+	}
+	endless.Wait()
+}
+
+func TestAProgramThatHasRunTwiceNeverAnswersItsQueriesItself(t *testing.T) {
+	l := newLedger(t)
+	afresh(t, proven)
+	for range 2 {
+		if _, err := Prepare(l.Broker); err == nil {
+			t.Fatal("a query would run in the node")
+		}
 	}
 }
 

@@ -40,7 +40,7 @@ type toNode struct {
 // for its queries. In any other, it lets nodes start those.
 func Main(contracts map[string]contract.Contract) {
 	if len(os.Args) != 2 || os.Args[1] != command {
-		idle.enabled = true
+		program.Store(untried)
 		return
 	}
 	// It ends when its node does, which closes its input, whatever the handler is doing.
