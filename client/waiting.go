@@ -17,6 +17,10 @@ const (
 	leastTurn = time.Second
 	// callerTurnEvery spaces the extra turns, of one offer, for the caller that has waited longest.
 	callerTurnEvery = 250 * time.Millisecond
+	// Calls may turn slow at any time, so a run is only as long as it must be to make up for a handler's cost for each
+	// run: shortRun offers, or shortRun times that cost in work. A cost under freeRun needs no making up for.
+	shortRun = 8
+	freeRun  = 50 * time.Microsecond
 	// maxTimedPairs is where the pairs' speeds are forgotten.
 	maxTimedPairs = 1 << 16
 )
@@ -48,6 +52,8 @@ type speed struct {
 	perOffer time.Duration
 	// timed counts the offers that it rests on. No run is longer.
 	timed int
+	// perRun is the time of its quickest run. Each slower run of one offer may double it.
+	perRun time.Duration
 }
 
 type waitingPair struct {
@@ -148,7 +154,9 @@ func (q *waiting) turnOffers(p *waitingPair) int {
 	if s.timed == 0 {
 		return 1
 	}
-	return min(max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/s.perOffer)), s.timed)
+	fitting := max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/s.perOffer))
+	needed := max(shortRun, int(shortRun*(s.perRun-freeRun)/s.perOffer))
+	return min(fitting, needed, s.timed)
 }
 
 // take removes up to so many of a pair's first offers, as one run.
@@ -177,7 +185,18 @@ func (q *waiting) took(spent time.Duration, offers int) {
 	if len(q.speeds) >= maxTimedPairs {
 		clear(q.speeds)
 	}
-	if s := q.speeds[q.taken]; offers > 0 && !q.extra {
-		q.speeds[q.taken] = speed{max(spent/time.Duration(offers), s.perOffer/2, 1), s.timed + offers}
+	if offers == 0 {
+		return
 	}
+	s := q.speeds[q.taken]
+	if offers == 1 {
+		s.perRun *= 2
+	}
+	if s.perRun == 0 || spent < s.perRun {
+		s.perRun = max(spent, 1)
+	}
+	if !q.extra {
+		s.perOffer, s.timed = max(spent/time.Duration(offers), s.perOffer/2, 1), s.timed+offers
+	}
+	q.speeds[q.taken] = s
 }

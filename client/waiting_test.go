@@ -113,3 +113,38 @@ func TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit(t *testing.T) {
+	const quick, slow, slowCall = 3000, 300, 2 * time.Second
+	for _, quickCall := range []time.Duration{time.Microsecond, time.Millisecond} {
+		q, now := newWaiting(), time.Now()
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, quick+slow)})
+		for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+			spent := time.Duration(0)
+			for _, offer := range run.Offers {
+				if spent += quickCall; offer.Index > quick {
+					spent += slowCall
+				}
+			}
+			q.took(spent, len(run.Offers))
+			if now = now.Add(spent); spent > 20*time.Second {
+				t.Fatalf("after calls of %v, a turn of %d takes %v", quickCall, len(run.Offers), spent)
+			}
+		}
+	}
+}
+
+func TestAHandlerThatPaysForEachRunGetsLongOnes(t *testing.T) {
+	const depth, perRun, perOffer = 100_000, 50 * time.Millisecond, 20 * time.Microsecond
+	q, began := newWaiting(), time.Now()
+	q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, depth)})
+	now := began
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := perRun + perOffer*time.Duration(len(run.Offers))
+		q.took(spent, len(run.Offers))
+		now = now.Add(spent)
+	}
+	if took := now.Sub(began); took > 2*depth*perOffer {
+		t.Errorf("%v of work took %v", depth*perOffer, took)
+	}
+}

@@ -10,6 +10,6 @@ The speed is now kept for each pair. That alone stalled 4 of 64 calls on eight l
 long turn. So a pair's runs begin at one offer and at most double, and its time for an offer falls only by halves. That costs a quick handler a dozen short runs
 for each busy pair of a stream.
 
-A pair whose own calls suddenly take a hundred times as long still gets a long run or two, and can lose a call to each. No cut made before the handler runs can know that.
+A pair whose own calls suddenly turn slow needed [a further cut](bug-calls-that-turn-slow-stall-a-worker.md).
 
 `TestOnePairsQuickCallsDoNotLengthenAnothersTurn` and `TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn` show it.
