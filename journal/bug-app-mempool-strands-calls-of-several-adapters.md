@@ -8,8 +8,8 @@ the module's admission called it a gap, and the SDK removed it from the app's me
 nothing, and made each new offer a duplicate until it expired. The [earlier fix](bug-app-mempool-and-full-block-halt-the-chain.md) had taken the
 admission out of the vote alone.
 
-Now it has no part in the proposal either. The delivery goes into the block, which turns it down for no fee, and so out of both mempools. It is offered
-again three blocks later. No block's result changes. A [short lifetime](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md) alone would not
+Now it has no part in the proposal either. The delivery goes into the block, which turns it down for no fee, and so out of CometBFT's mempool. It is offered
+again three blocks later, unless the app's [has proposed it again](bug-duplicate-is-proposed-in-every-block.md) by then. No block's result changes. A [short lifetime](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md) alone would not
 have done: each loss would have doubled it.
 
 `TestATransactionThatTheAppsMempoolPutsTooEarlyCanBeOfferedAgain` failed without the fix.

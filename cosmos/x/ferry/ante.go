@@ -23,17 +23,32 @@ func (k *Keeper) WrapAnteHandler(inner sdk.AnteHandler) sdk.AnteHandler {
 		// The SDK's proposer may leave out a transaction that another needs, or put it later. The block then turns
 		// the other down, and it is offered again. A vote against the block would be repeated in every round, and a
 		// proposer that refused it would leave it in CometBFT's mempool alone, where it keeps its copies out.
-		if mode := ctx.ExecMode(); mode == sdk.ExecModePrepareProposal || mode == sdk.ExecModeProcessProposal {
+		admit := k.admit
+		switch ctx.ExecMode() {
+		case sdk.ExecModeProcessProposal:
 			return ctx, err
+		case sdk.ExecModePrepareProposal:
+			admit = k.refuseSpent
+		default:
 		}
 		for _, msg := range tx.GetMsgs() {
 			if err != nil {
 				break
 			}
-			err = k.admit(ctx, msg)
+			err = admit(ctx, msg)
 		}
 		return ctx, err
 	}
+}
+
+// refuseSpent refuses only what earlier blocks have made useless, which CometBFT's mempool drops too. The app's keeps
+// what a block has turned down, and would put it in every block until it expired.
+func (k *Keeper) refuseSpent(ctx sdk.Context, msg sdk.Msg) error {
+	alone, _ := ctx.CacheContext()
+	if err := k.admit(alone, msg); errors.Is(err, ErrDuplicate) || errors.Is(err, ErrFrozen) {
+		return err
+	}
+	return nil
 }
 
 // admission decides on one message.

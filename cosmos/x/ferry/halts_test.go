@@ -199,3 +199,28 @@ func TestATransactionThatTheAppsMempoolPutsTooEarlyCanBeOfferedAgain(t *testing.
 		t.Errorf("its block answers %v", f.answers())
 	}
 }
+
+// The SDK leaves in the app's mempool what a block's ante handler has turned down.
+func TestADuplicateThatABlockTurnedDownIsNotProposedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.restart(f.world.Contracts, f.execute,
+		baseapp.SetMempool(mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))))
+	f.block()
+	batch := txn.Batch{
+		Session: ledgertest.NewSession(f.world.Gateway), Sequence: 1,
+		Ops: []txn.Op{ledgertest.Send("peer", "echo", "a", nil)},
+	}
+	raw := batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
+	first, duplicate := f.submit(raw), f.submit(raw)
+	checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: duplicate})
+	if must(t, err); checked.Code != 0 {
+		t.Fatal(checked.Log)
+	}
+	f.want(f.block(first, duplicate), nil, ferry.ErrDuplicate)
+	proposed, err := f.PrepareProposal(&abci.RequestPrepareProposal{
+		Height: f.LastBlockHeight() + 1, Time: time.Now(), MaxTxBytes: 1 << 20,
+	})
+	if must(t, err); len(proposed.Txs) > 0 || f.Mempool().CountTx() > 0 {
+		t.Errorf("the next block has %d transactions, and the mempool %d", len(proposed.Txs), f.Mempool().CountTx())
+	}
+}
