@@ -131,6 +131,11 @@ type Pending struct {
 	// that the client made goes without, where the ledger would otherwise save two calls a block.
 	name   string
 	strict bool
+	// namedInDoubt says that a gateway which the client has left may still hold a follower that names the call by its
+	// key alone. resends are the calls that the app has made under that key, and twin is what each of them repeats.
+	namedInDoubt bool
+	resends      []*Pending
+	twin         *Pending
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
 }

@@ -104,7 +104,8 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
 	if twin := l.lax[p.name]; twin != nil {
-		twin.strict = true
+		twin.strict, p.twin = true, twin
+		twin.resends = append(slices.DeleteFunc(twin.resends, func(r *Pending) bool { return r.finished }), p)
 	} else if !p.strict && p.follows {
 		l.lax[p.name] = p
 	}
@@ -293,6 +294,10 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 	if l.lax[p.name] == p {
 		delete(l.lax, p.name)
 	}
+	for _, resend := range p.resends {
+		l.enqueue(resend.chain)
+	}
+	p.resends, p.twin = nil, nil
 	l.client.hear(saved.Height)
 	close(p.done)
 	if p.share != nil {
@@ -346,6 +351,11 @@ func (l *pipeline) rewind(trouble error) {
 	defer l.mu.Unlock()
 	l.trouble = trouble
 	for c := range l.chains {
+		for i, p := range c.calls {
+			if i > 0 && p.attempts > 0 && p.open > 0 {
+				c.calls[i-1].namedInDoubt = true
+			}
+		}
 		c.next = 0
 		l.enqueue(c)
 	}
