@@ -10,6 +10,8 @@ which an upgrade could have brought to life.
 The first idea was for the broker to drop an order once its handler has returned. A declined `Send` and a call that has yet to come leave nothing in the state to show that, and each retry of a held pair would
 have had to write. One height below which all orders are void would take a sound order along with a mistyped one.
 
+The command at first read the rules from the registry, and so gave up just after an upgrade that began with the next block. Its test failed now and then for that. It now lets the ledger refuse the change.
+
 The cost is one admin change for each refused order.
 
 `TestR23AnOrderThatALiarKeptWaivesNothing` shows the ledger's part, and `TestTheCommandSaysNoOnlyOfAnOrderThatNoValidatorCanUse` the command's.

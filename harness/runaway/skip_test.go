@@ -235,6 +235,28 @@ func TestASkipOfAnotherCallIsNotReportedAsDone(t *testing.T) {
 	o.Eventually("trace culprit", "failed", "skipped")
 }
 
+// R23. An order reaches both ways, so the ledger obeys one whose height was typed too high.
+func TestASkipBelowTheOrdersHeightIsReported(t *testing.T) {
+	o := running(t, "sim")
+	send(o, "hang")
+	o.Eventually("doctor", "Execute port/echo customs/desk 2`")
+	report, _, _ := o.Try("doctor")
+	stuck, err := strconv.Atoi(strings.Fields(printedOrder.FindStringSubmatch(report)[1])[2])
+	o.Must(err)
+	o.Expect(fmt.Sprintf("admin skip %d Execute port/echo customs/desk 2 --wait 30s", stuck+1000), 0, "skipped")
+	o.Eventually("trace culprit", "failed", "skipped")
+
+	// An order for a block that is signed is refused, as the first will be once it is out of reach.
+	signed := stuck + 30
+	for a, height := openApp(o), 0; height < signed; {
+		status, err := a.client.Call(a.ctx, client.Call{From: "echo", To: "customs/desk", Payload: []byte("behave")})
+		o.Must(err)
+		height, err = strconv.Atoi(string(status.Result))
+		o.Must(err)
+	}
+	o.Expect(fmt.Sprintf("admin skip %d Execute port/echo customs/desk 2", signed), 0, "skipped", "recorded by 0")
+}
+
 // R23
 func TestTheAdminSkipsASendWhoseKeyHasANUL(t *testing.T) {
 	o := running(t, "sim")

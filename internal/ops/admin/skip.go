@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -45,7 +46,10 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, reco
 	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
 	// A simulated ledger that restarts loses its blocks that are not final, and may meet the call in one of those.
 	unfinal := uint64(a.Ledger.Finality()/a.Ledger.Interval()) + unfinalSlack
-	watch := skipWatch{Admin: a, order: order, next: order.Height - min(order.Height, unfinal)}
+	first := order.Height - min(order.Height, unfinal)
+	watch := skipWatch{
+		Admin: a, order: order, first: first, next: first, nextEarly: order.Height - min(order.Height, skip.Reach-1),
+	}
 	open := func(why error) error {
 		return errors.Join(fmt.Errorf("%w: the order was recorded by %d of %d nodes, and %s may obey it until block %d",
 			ErrSkipOpen, offer.recorded, len(a.Ledger.Nodes), a.Ledger.Name, order.Height+skip.Reach-1),
@@ -57,6 +61,7 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, reco
 		var usable error
 		if offer.dead {
 			watch.least, usable = a.void(ctx, order)
+			watch.doubtsHeight = true
 		}
 		err := watch.look(ctx)
 		switch {
@@ -95,10 +100,13 @@ func (a *Admin) void(ctx context.Context, order skip.Order) (height uint64, err 
 		return 0, err
 	case order.VoidIn(current), order.Height <= height && !order.Reaches(height+1):
 		return height, nil
-	case current.InForce().Rules < registry.VoidRules:
-		return 0, fmt.Errorf("taking an order back needs rules %d", registry.VoidRules)
 	}
-	return a.Admin(ctx, registry.Change{VoidOrder: new(order.ID())})
+	// The ledger judges its own rules, since an upgrade may begin with the next block.
+	height, err = a.Admin(ctx, registry.Change{VoidOrder: new(order.ID())})
+	if err != nil && current.InForce().Rules < registry.VoidRules {
+		err = fmt.Errorf("taking an order back needs rules %d: %w", registry.VoidRules, err)
+	}
+	return height, err
 }
 
 // orderOffer is what the nodes have said to an order.
@@ -148,8 +156,12 @@ func (a *Admin) offer(ctx context.Context, o *orderOffer) {
 type skipWatch struct {
 	*Admin
 	order skip.Order
-	// next is the first block that has not been read, and least one that must be.
-	next, least uint64
+	// first is the earliest block that can hold the call if the order's height is right. next is the first from there
+	// on that has not been read, and least one that must be.
+	first, next, least uint64
+	// An order reaches earlier blocks too. They are many, and are read from nextEarly on only if doubtsHeight is set.
+	nextEarly    uint64
+	doubtsHeight bool
 	// skippedIn is the block that skipped the handler, and passedIn one that took the call past it without that.
 	skippedIn, passedIn uint64
 }
@@ -162,7 +174,8 @@ func (w *skipWatch) look(ctx context.Context) error {
 	}
 	// A callback's fate is in its call's status, and reading the latest block keeps that from being any older.
 	from, to, sections := highest, highest, []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}
-	if w.order.Handler == "Send" || w.order.Handler == "Execute" {
+	inBlocks := w.order.Handler == "Send" || w.order.Handler == "Execute"
+	if inBlocks {
 		from, to = max(1, w.next), min(highest, w.order.Height+skip.Reach)
 	}
 	if w.order.Handler == "Execute" {
@@ -174,28 +187,60 @@ func (w *skipWatch) look(ctx context.Context) error {
 			return err
 		}
 	}
-	if w.order.Handler == "Execute" {
+	if w.order.Handler != "Execute" {
+		if err := w.lookUp(ctx); !inBlocks || w.passedIn > 0 || err != nil {
+			return err
+		}
+	}
+	return w.lookEarly(ctx, highest)
+}
+
+// lookEarly finds a skip by an order whose height is too high.
+func (w *skipWatch) lookEarly(ctx context.Context, highest uint64) error {
+	w.doubtsHeight = w.doubtsHeight || highest+1 < w.first
+	from, to := max(1, w.nextEarly), min(highest, w.first)
+	if !w.doubtsHeight || from > to {
 		return nil
 	}
-	return w.lookUp(ctx)
+	request := &ledgerv1.FollowRequest{
+		From: from, To: to, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES},
+	}
+	return w.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
+		block := response.GetBlock()
+		w.nextEarly = block.GetHeight() + 1
+		skips, err := skipsIn(block)
+		if slices.Contains(skips, w.order.String()) {
+			w.skippedIn = block.GetHeight()
+			return errFound
+		}
+		return err
+	})
+}
+
+// skipsIn returns the sentences that name the calls which a block skipped.
+func skipsIn(block *ledgerv1.Block) (calls []string, err error) {
+	for notice, err := range event.Notices(block.GetNotices()) {
+		if err != nil {
+			return nil, err
+		}
+		if notice.Kind == event.Waived && notice.Peer == "" {
+			calls = append(calls, notice.Text)
+		}
+	}
+	return calls, nil
 }
 
 func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
 	block, pair := response.GetBlock(), w.order.Pair
 	w.next = block.GetHeight() + 1
-	skips := false
-	for notice, err := range event.Notices(block.GetNotices()) {
-		if err != nil {
-			return err
-		}
-		if notice.Kind == event.Waived && notice.Peer == "" {
-			skips = true
-			// Only the notice's sentence names a refused call.
-			if w.order.Handler == "Send" && notice.Text == w.order.String() {
-				w.skippedIn = block.GetHeight()
-				return errFound
-			}
-		}
+	skips, err := skipsIn(block)
+	if err != nil {
+		return err
+	}
+	// Only the notice's sentence names a refused call.
+	if w.order.Handler == "Send" && slices.Contains(skips, w.order.String()) {
+		w.skippedIn = block.GetHeight()
+		return errFound
 	}
 	place := event.Place{
 		Peer: pair.From.Ledger, Index: w.order.Index,
@@ -207,7 +252,7 @@ func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
 			return err
 		case verdict.Place != place:
 			continue
-		case skips && verdict.Reason == contract.Failed:
+		case len(skips) > 0 && verdict.Reason == contract.Failed:
 			w.skippedIn = block.GetHeight()
 		default:
 			w.passedIn = block.GetHeight()
