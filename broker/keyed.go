@@ -1,20 +1,15 @@
 package broker
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-const (
-	keyDomain  = "ferry/key/v1"
-	keyIDBytes = kv.PermanentKeyBytes
-)
+const keyIDBytes = kv.PermanentKeyBytes
 
 // keyID is where a service's key has its record: a tag and 16 bytes of the key's hash. A dated key has
 // its date in place of the first five, so that those of one time lie together on disk.
@@ -23,9 +18,10 @@ type keyID struct {
 	dateMs int64
 }
 
-func idOf(service, key string) (id keyID) {
-	var scratch [len(keyDomain) + 1 + limit.NameBytes + limit.KeyBytes]byte
-	hash := sha256.Sum256(append(codec.AppendBytes(append(scratch[:0], keyDomain...), service), key...))
+func idOf(service, key string) keyID { return hashedID(txn.HashKey(service, key), key) }
+
+// hashedID takes only the date from key.
+func hashedID(hash txn.KeyHash, key string) (id keyID) {
 	id.bytes[0] = tagOwnKey
 	copy(id.bytes[1:], hash[:])
 	if dateMs, dated := txn.KeyDate(key); dated {
@@ -132,7 +128,11 @@ func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 	if strict = strict && b.settings.versions.Rules >= txn.StrictAfterRules; !strict {
 		key = op.After
 	}
-	switch before := b.keyed(new(idOf(op.Service, key)), op.Service, key); {
+	id := idOf(op.Service, key)
+	if hash, date, is := txn.CutStandIn(key); is && strict {
+		id = hashedID(hash, date)
+	}
+	switch before := b.keyed(&id, op.Service, key); {
 	case before.forgotten:
 		return "the after key is forgotten: look it up, and if it has a call, send this one with no after"
 	case !before.on(p):

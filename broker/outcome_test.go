@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,6 +150,19 @@ func TestR7AStrictAfterIsMetOnlyByACallThatWasSavedInItsTurn(t *testing.T) {
 	f.codes(f.a.Do(first, third, second, otherLine, behindFirst, third), event.Saved, event.AfterMissing, event.Saved,
 		event.AfterMissing, event.AfterMissing, event.Saved)
 	f.equal(third.After, "~=6ab9f1eb8f7d3388k2")
+}
+
+func TestR7AStrictAfterNamesALongKeyByItsHash(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, many("ok", 5)...)
+	first, long, behind, otherLine, otherService := ops[0], ops[1], ops[2], ops[3], ops[4]
+	long.Key, long.After = strings.Repeat("x", 128), first.Key
+	standIn := txn.FitKey(long.Service, long.Key)
+	behind.After, otherLine.After = txn.StrictAfter(standIn, first.Key), txn.StrictAfter(standIn, "other")
+	otherService.After = txn.StrictAfter(txn.FitKey("other", long.Key), first.Key)
+	f.codes(f.a.Do(first, behind, long, otherLine, otherService, behind), event.Saved, event.AfterMissing, event.Saved,
+		event.AfterMissing, event.AfterMissing, event.Saved)
+	f.equal(txn.FitKey("app", "~t7."+strings.Repeat("x", 120)), "~#e1bb7675309c411779eb685a3d10e69e~t7.")
 }
 
 func TestABatchRunsOnceAndInTurn(t *testing.T) {

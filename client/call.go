@@ -79,8 +79,8 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 // bars no key, so a new Sender can send them again.
 //
 // A key that has a call already, or that is being sent elsewhere, may be sent at any place, and changes no other
-// call's turn. A block saves only two of a pair's calls whose keys have over 110 bytes. Before rules 4 that goes for
-// all keys that the app supplies, and one that the client made may be sent again only through the same Client.
+// call's turn. Before rules 4 a block saves only two of a pair's calls whose keys the app supplies, and a key that the
+// client made may be sent again only through the same Client.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.
@@ -100,8 +100,8 @@ func (c *Client) NewSender() *Sender {
 
 // Send queues the call behind the sender's earlier ones and returns. It blocks, until ctx ends, only
 // while the pair has its share of the client's unanswered calls, to withdraw the key of an invalid call, or
-// for the client's first key. A call that ctx kept out of the queue is no refusal: the sender goes on as if it
-// had not been made.
+// for the client's first word from a gateway, if the call has no key, or a long one and no From. A call that ctx
+// kept out of the queue is no refusal: the sender goes on as if it had not been made.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s)
 }
@@ -131,6 +131,8 @@ type Pending struct {
 	// that the client made goes without, where the ledger would otherwise save two calls a block.
 	name   string
 	strict bool
+	// service is the caller's name, if the key is too long for a follower to name without that.
+	service string
 	// namedInDoubt says that a gateway which the client has left may still hold a follower that names the call by its
 	// key alone. resends are the calls that the app has made under that key, and twin is what each of them repeats.
 	namedInDoubt bool

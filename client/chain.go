@@ -54,7 +54,7 @@ func (c *chain) link(i int) string {
 	if c.inTurn(i) || !p.strict && !c.broken() {
 		return p.name
 	}
-	return txn.StrictAfter(p.name, p.after)
+	return txn.StrictAfter(txn.FitKey(p.service, p.name), p.after)
 }
 
 // after is what the call at place i names. It is no key that is known to be saved: the ledger may have

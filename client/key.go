@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ type clockReading struct {
 	taken time.Time
 	// strictAfter came with it, and says that the ledger can meet a strict after.
 	strictAfter bool
+	// services came with it too, and are those that the token covers.
+	services []string
 }
 
 // serves reports whether keys that are dated by the reading cannot be too far ahead. A ledger whose time is ahead
@@ -41,6 +44,17 @@ func (c *Client) NewKey(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("reading the ledger's clock: %w", err)
 	}
 	return txn.NewDatedKey(time.Now().Add(reading.ahead)), nil
+}
+
+// serviceOf returns the name that the ledger knows a caller by. A wrong one only makes a strict after unmet.
+func (c *Client) serviceOf(ctx context.Context, from string) string {
+	if from != "" {
+		return from[strings.IndexByte(from, '/')+1:]
+	}
+	if reading, err := c.clockReading(ctx); err == nil && len(reading.services) == 1 {
+		return reading.services[0]
+	}
+	return ""
 }
 
 func (c *Client) clockReading(ctx context.Context) (*clockReading, error) {
@@ -74,7 +88,9 @@ func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetStrictAfter()}
+	reading := &clockReading{
+		time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetStrictAfter(), info.GetServices(),
+	}
 	c.clock.reading.Store(reading)
 	return reading, nil
 }

@@ -69,6 +69,9 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
 	}
+	if sender != nil && len(call.Key) > txn.StrictKeyBytes {
+		p.service = l.client.serviceOf(ctx, call.From)
+	}
 	p.share, err = l.room.take(ctx, p.pair(), p.size())
 	if err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}

@@ -3,14 +3,17 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -208,4 +211,42 @@ func TestCallsBehindAConflictOnTheirOwnPairAreSaved(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKeysOfAnyLengthShareBlocks(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.FinalityMS = 300 })
+	dated, err := port.NewKey(n.Ctx)
+	n.Must(err)
+	const token = "desk-only"
+	n.Admin("port", registry.Change{SetToken: &registry.Token{
+		Name: token, Hash: registry.Key(identity.HashToken(token)), Services: []string{"desk"},
+	}})
+	deskOnly, err := client.Open(n.Layout.File, "port", token)
+	n.Must(err)
+	defer deskOnly.Close()
+	n.Until("the gateway knows the token", func() bool {
+		_, err := deskOnly.Info(n.Ctx)
+		return err == nil
+	})
+	const count = 76
+	for lane, from := range []string{"", "desk", "port/desk"} {
+		var calls []client.Call
+		for i := range count {
+			call := keyed(uint8(lane), fmt.Sprint([]string{"", dated}[i%2], i, "-"), "")
+			call.From, call.Key = from, call.Key+strings.Repeat("x", 110+i%19-len(call.Key))
+			calls = append(calls, call)
+		}
+		blocks := map[uint64]bool{}
+		for i, p := range sendAll(n, deskOnly.NewSender(), calls...) {
+			saved, err := p.Wait(n.Ctx)
+			if err != nil || saved.Index != uint64(i+1) {
+				t.Fatalf("call %d from %q: %+v, %v", i+1, from, saved, err)
+			}
+			blocks[saved.Height] = true
+		}
+		if len(blocks) > count/4 {
+			t.Errorf("%d calls from %q took %d blocks", count, from, len(blocks))
+		}
+	}
 }

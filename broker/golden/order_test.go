@@ -1,6 +1,8 @@
 package golden_test
 
 import (
+	"strings"
+
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -12,6 +14,15 @@ func strictAfters(w *world) {
 	ops := w.calls("app", 0, "", "", "", "", "")
 	ops[1].After, ops[2].After = ops[0].Key, txn.StrictAfter(ops[1].Key, ops[0].Key)
 	ops[3].After, ops[4].After = txn.StrictAfter(ops[2].Key, ops[1].Key), "~=no digits, and no key"
+	w.do(w.a, ops...)
+	w.carry(2)
+}
+
+func longKeys(w *world) {
+	ops := w.calls("app", 0, "", "", "", "")
+	ops[1].Key, ops[1].After = strings.Repeat("x", 128), ops[0].Key
+	standIn := txn.FitKey("app", ops[1].Key)
+	ops[2].After, ops[3].After = txn.StrictAfter(standIn, ops[0].Key), standIn
 	w.do(w.a, ops...)
 	w.carry(2)
 }

@@ -52,6 +52,7 @@ var stories = map[string]story{
 	"oversized votes": {play: oversizedVotes},
 	"closed members":  {play: closedMembers},
 	"strict afters":   {play: strictAfters},
+	"long keys":       {play: longKeys},
 	"void orders":     {play: voidOrders},
 	"clock falls":     {play: clockFalls},
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -16,6 +17,43 @@ const StrictAfterRules = 4
 // under older rules therefore takes it as unmet. See journal/sender-order.md.
 const strictPrefix = BrokerKeyPrefix + "="
 
+// In a strict after, a key that is too long gives way to its stand-in: standInPrefix, its KeyHash in hex, and, if the
+// key is dated, its part up to the dot.
+const standInPrefix = BrokerKeyPrefix + "#"
+
+// StrictKeyBytes is the longest key that a strict after can hold.
+const StrictKeyBytes = limit.KeyBytes - len(strictPrefix) - 2*len(AfterDigest{})
+
+const keyDomain = "ferry/key/v1"
+
+// KeyHash is what a ledger finds a service's key by, together with its date.
+type KeyHash [16]byte
+
+// HashKey takes the service's name without its ledger's.
+func HashKey(service, key string) KeyHash {
+	var scratch [len(keyDomain) + 1 + limit.NameBytes + limit.KeyBytes]byte
+	hash := sha256.Sum256(append(codec.AppendBytes(append(scratch[:0], keyDomain...), service), key...))
+	return KeyHash(hash[:])
+}
+
+// FitKey returns the key, or its stand-in if a strict after cannot hold it.
+func FitKey(service, key string) string {
+	if len(key) <= StrictKeyBytes {
+		return key
+	}
+	hash, date := HashKey(service, key), ""
+	if _, dated := KeyDate(key); dated {
+		date = key[:strings.IndexByte(key, '.')+1]
+	}
+	return standInPrefix + hex.EncodeToString(hash[:]) + date
+}
+
+// CutStandIn takes a stand-in apart. KeyDate reads the same from date as from the key.
+func CutStandIn(standIn string) (hash KeyHash, date string, is bool) {
+	date, is = cutHex(standIn, standInPrefix, hash[:])
+	return hash, date, is
+}
+
 // AfterDigest is the start of an after's SHA-256. Only one service chooses the afters that are compared, so nobody
 // gains by a collision.
 type AfterDigest [8]byte
@@ -26,23 +64,26 @@ func DigestAfter(after string) AfterDigest {
 	return AfterDigest(hash[:])
 }
 
-// StrictAfter names the call under key, provided that it was saved with this after of its own. If the key leaves no
-// room for that, it returns an after that is never met.
+// StrictAfter names the call under key, provided that it was saved with this after of its own. It takes the key
+// as FitKey gives it.
 func StrictAfter(key, itsAfter string) string {
 	digest := DigestAfter(itsAfter)
-	if strict := strictPrefix + hex.EncodeToString(digest[:]) + key; len(strict) <= limit.KeyBytes {
-		return strict
-	}
-	return strictPrefix
+	return strictPrefix + hex.EncodeToString(digest[:]) + key
 }
 
 // CutStrictAfter takes a strict after apart.
 func CutStrictAfter(after string) (key string, itsAfter AfterDigest, strict bool) {
-	rest, strict := strings.CutPrefix(after, strictPrefix)
-	digits := hex.EncodedLen(len(itsAfter))
-	if !strict || len(rest) <= digits {
-		return "", itsAfter, false
+	key, strict = cutHex(after, strictPrefix, itsAfter[:])
+	return key, itsAfter, strict && key != ""
+}
+
+// cutHex fills out from the digits that follow the prefix.
+func cutHex(text, prefix string, out []byte) (rest string, found bool) {
+	rest, found = strings.CutPrefix(text, prefix)
+	digits := hex.EncodedLen(len(out))
+	if !found || len(rest) < digits {
+		return "", false
 	}
-	_, err := hex.Decode(itsAfter[:], []byte(rest[:digits]))
-	return rest[digits:], itsAfter, err == nil
+	_, err := hex.Decode(out, []byte(rest[:digits]))
+	return rest[digits:], err == nil
 }
