@@ -10,3 +10,13 @@ since its backlog after an outage is promised a whole window.
 
 One of three runs after that failed in another way: a ledger was silent for 28 s after all its validators lost power, waiting for every peer as one does whose disks went back. The imitated power loss took the
 last, unsynced watermarks but left their traces in the machine's memory, which no real one can. Each imitated host now has a memory of its own, which it loses with its power.
+
+## The schedule still fails now and then
+
+It passed three of six runs with the new rule, on a machine at a load of 60 to 300. Five came to the ledger's limit, against one of two before.
+
+| Failure | What was found |
+|---|---|
+| The silence above | The imitation's fault, and not seen in the three runs since. |
+| No gateway called its ledger overloaded | No call waited over 6.6 s, which is the wait that the rule allows. With 3 s of calls at 4,000 a second, the load is an overload only if the paused ledger carries under about 1,600. The schedule needs longer pauses, and was left as it is. |
+| R5: a call that is ready after 1 s still held its pair after 3.1 s | Not settled. Blocks 132, 133 and 135 were full or nearly so, and 134 was the first after a power loss of 3 s. The judge takes a pair's head to be tried in every block. A full block can pass a held pair over, and nothing shows in which block this call was first tried. |
