@@ -28,6 +28,7 @@ type Worker struct {
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
 	// Pairs take turns, and a run is cut to what Vote has lately answered of its pair in a few seconds.
+	// It has over eight offers only if Vote has shown a cost for each run, such as a round trip.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
