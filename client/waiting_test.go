@@ -1,11 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func runOf(from string, lane uint32, round uint64, count int) *ferryv1.Run {
@@ -114,24 +116,36 @@ func TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn(t *testing.T) {
 	}
 }
 
-func TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit(t *testing.T) {
+// turnSlow plays a handler whose calls go from quick to 2 s, and returns an error for a run near the stall limit.
+func turnSlow(t *testing.T, perRun, quickCall time.Duration) error {
 	const quick, slow, slowCall = 3000, 300, 2 * time.Second
-	for _, quickCall := range []time.Duration{time.Microsecond, time.Millisecond} {
-		q, now := newWaiting(), time.Now()
-		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, quick+slow)})
-		for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
-			spent := time.Duration(0)
-			for _, offer := range run.Offers {
-				if spent += quickCall; offer.Index > quick {
-					spent += slowCall
-				}
-			}
-			q.took(spent, len(run.Offers))
-			if now = now.Add(spent); spent > 20*time.Second {
-				t.Fatalf("after calls of %v, a turn of %d takes %v", quickCall, len(run.Offers), spent)
+	q, now := newWaiting(), time.Now()
+	q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, quick+slow)})
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		spent := perRun
+		for _, offer := range run.Offers {
+			if spent += quickCall; offer.Index > quick {
+				spent += slowCall
 			}
 		}
+		q.took(spent, len(run.Offers))
+		if now = now.Add(spent); spent > 20*time.Second {
+			return fmt.Errorf("after calls of %v, a turn of %d takes %v", quickCall, len(run.Offers), spent)
+		}
 	}
+	return nil
+}
+
+func TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit(t *testing.T) {
+	for _, quickCall := range []time.Duration{time.Microsecond, time.Millisecond} {
+		if err := turnSlow(t, 0, quickCall); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestCallsThatTurnSlowInALongRunKeepNoPairWaitingForTheStallLimit(t *testing.T) {
+	openbug.Shows(t, "A Go worker can stall calls when quick ones turn slow", turnSlow(t, 5*time.Millisecond, 0))
 }
 
 func TestAHandlerThatPaysForEachRunGetsLongOnes(t *testing.T) {

@@ -13,3 +13,4 @@ A handler with no such cost now keeps its calls when they jump to about 3 s each
 still outlast the stall limit with one run. The price is a ballot for every eight votes, and up to an eighth of the rate of a handler with that cost.
 
 `TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit` failed without the fix, and `TestAHandlerThatPaysForEachRunGetsLongOnes` holds the other side.
+`TestCallsThatTurnSlowInALongRunKeepNoPairWaitingForTheStallLimit` shows what is open. Ending it needs a `Vote` that can answer part of a run, which changes its contract.

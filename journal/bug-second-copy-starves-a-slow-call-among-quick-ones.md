@@ -15,6 +15,6 @@ wait at each change of hands takes about twice the call's time to settle, which 
 A slow call may still be begun twice. If the new holder dies while such a call is open, the takeover waits for the answer to it,
 [unless the worker has left it aside](bug-unanswered-call-puts-off-a-takeover.md). Each change
 of hands also wastes the call in progress. With two copies and eight lanes of calls of up to 3 s, where one lap can take 24 s of the 30, one run in six still lost
-calls to the stall limit, against three in five before. That run was not traced.
+calls to the stall limit, against three in five before. That is [still open](bug-second-copy-stalls-calls-near-the-limit.md).
 
 `TestACopyThatLostTheBatonOverASlowCallBidsOnlyWithThatCallW2` shows it.
