@@ -30,13 +30,13 @@ With fewer at work it could take no call either. Nodes answer while they are sea
 |---|---|
 | sees over a third of its validators signing | nobody: one of them has been through this |
 | has a *trace* equal to its watermark | every source for 3 s |
-| has a trace past its watermark | the traced block, and every peer that its data has met |
+| has a trace past its watermark | the traced block, and any one peer; every peer that it has met while it is more than a block short |
 | has no trace | any one peer, if its data has met one |
 | has no data, an hour or more after the genesis time | any one peer |
 
 The trace is the watermark's height, kept in the machine's memory (`/dev/shm`). Without it, a ledger of a two-ledger network could not restart after a crash
 while its peer was down, though it saves calls and answers reads then. An inode's number or change time would not do, since a file system's rollback keeps them.
-A trace is named for the last `ferry vouch`, which begins another history. Data from before that vouch may be the true one, so it waits only for its peers. A trace that
+A trace is named for the last `ferry vouch`, which begins another history. Data from before that vouch may be the true one if it goes past what was vouched for, and then waits only for its peers. A trace that
 has not moved for a week is removed.
 
 A quorum's word also waits 1.5 s after a start, unless every validator has reported. Silent sources are asked for as long as the node runs.
@@ -61,7 +61,7 @@ first handover from its next block on, of its own ledger's nodes too. The test o
 Once a false history has outgrown the true one, its blocks are later blocks too. The archive can show its own block at the data's height. If that is another
 block, and newer, the data is the first history, and that source is passed over. The node records when it learned so, since its own tip is soon the newer.
 A peer keeps only a last attestation, which does not tell the two apart. There the operator runs `ferry vouch`, which disowns every block made so far.
-It ends the wait for peers only at a start within an hour, and never for data that has gone back since.
+It ends the wait for peers only at a start within an hour, with the watermark as it was, and never for data that has gone back since.
 
 ## What remains, and why
 

@@ -13,7 +13,7 @@ import (
 func (n *node) tip() hindsight.Tip {
 	return hindsight.Tip{
 		Height: uint64(n.chain.height()), TimeMs: attestedTime(n.chain.last), Root: n.chain.epoch.Root,
-		GenesisMs: n.cfg.GenesisTime.UnixMilli(), Continuity: n.disk.continuity,
+		GenesisMs: n.cfg.GenesisTime.UnixMilli(), Start: n.disk.found,
 	}
 }
 

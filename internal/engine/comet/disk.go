@@ -20,7 +20,7 @@ type disk struct {
 	log        bft.Log
 	watermark  *watermark.File
 	hindsight  *hindsight.Search
-	continuity watermark.Continuity
+	found      watermark.Start
 	lastSigned *bft.LastSigned
 	closers    []func() error
 }
@@ -55,7 +55,7 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.continuity, err = d.watermark.Trace(cfg.Trace, d.hindsight.VouchedMs()); err != nil {
+	if d.found, err = d.watermark.Trace(cfg.Trace, d.hindsight.Word()); err != nil {
 		return nil, err
 	}
 	if signed := d.watermark.Mark().Height; alone && d.store.Signed() < signed {

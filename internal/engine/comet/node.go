@@ -91,7 +91,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer func() { err = errors.Join(err, n.disk.close()) }()
 	config := decide.Config{
 		Pacer: cfg.pacer(), Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
-		Traced: int64(n.disk.watermark.Traced()),
+		Traced: int64(n.disk.found.Traced),
 	}
 	for _, other := range cfg.others() {
 		n.peers, config.Peers = append(n.peers, &peer{name: other.Name}), append(config.Peers, other.Name)

@@ -33,8 +33,14 @@ type Tip struct {
 	Successors []route.TrustRoot
 	// Heads has the last segment for each peer that the ledger has heard from or sent to.
 	Heads map[string]uint64
-	// Continuity is that of the node's watermark when it started.
-	Continuity watermark.Continuity
+	watermark.Start
+}
+
+// lacksTraced reports whether the data is known to have gone back. Once it has the block that the machine remembers,
+// only the watermark has. One block short is as good, since no engine goes on without that block, and a node that
+// is still searching cannot help to decide it again.
+func (t Tip) lacksTraced() bool {
+	return t.Continuity == watermark.WentBack && (t.Traced == 0 || t.Height+1 < t.Traced)
 }
 
 // HeadsIn returns a Tip's Heads.
@@ -86,7 +92,7 @@ func (s *Search) Check(tip Tip, source string, untrusted []byte) *Proof {
 }
 
 func (s *Search) vouched(tip Tip) Tip {
-	tip.GenesisMs = max(tip.GenesisMs, s.vouchedMs)
+	tip.GenesisMs = max(tip.GenesisMs, s.word.TimeMs)
 	return tip
 }
 

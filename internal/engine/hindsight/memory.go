@@ -26,8 +26,7 @@ type memory struct {
 	Attestation []byte `json:"attestation,omitempty"`
 	// FirstMs is when the data was found to be the first of two histories. It has grown younger than the second since.
 	FirstMs int64 `json:"first_ms,omitempty"`
-	// VouchedMs is when an operator declared that the data was the latest.
-	VouchedMs int64 `json:"vouched_ms,omitempty"`
+	watermark.Word
 }
 
 // recall returns an empty memory if there is no file.
@@ -84,17 +83,18 @@ func (s *Search) precedes(tip Tip, rivalMs int64) (bool, error) {
 	return true, s.memory.store(s.disk, s.dir)
 }
 
-// VouchedMs is when an operator last vouched for the data, or zero.
-func (s *Search) VouchedMs() int64 { return s.vouchedMs }
+// Word is the last that an operator gave for the data.
+func (s *Search) Word() watermark.Word { return s.word }
 
 // isVouchedFor reports whether the operator's word is about this start. A backup that was made after it has it too.
+// The watermark tells whether a block has been made since, for block time may be ahead of the operator's clock.
 func (s *Search) isVouchedFor(tip Tip) bool {
-	return tip.Continuity != watermark.WentBack && s.vouchedMs > max(tip.TimeMs, tip.GenesisMs) &&
-		s.opened.Sub(time.UnixMilli(s.vouchedMs)) < vouchLife
+	return tip.Continuity != watermark.WentBack && tip.Marked == s.word.Marked && s.word.TimeMs > tip.GenesisMs &&
+		s.opened.Sub(time.UnixMilli(s.word.TimeMs)) < vouchLife
 }
 
 // Vouch records an operator's word that a stopped node's data is the latest. No block made so far counts against it,
-// and if it starts within vouchLife, it waits for no peer until it has made another.
-func Vouch(disk vfs.FS, dir string) error {
-	return memory{VouchedMs: time.Now().UnixMilli()}.store(disk, dir)
+// and if it starts within vouchLife, it waits for no peer until it has made another. marked is its watermark.
+func Vouch(disk vfs.FS, dir string, marked uint64) error {
+	return memory{Word: watermark.Word{TimeMs: time.Now().UnixMilli(), Marked: marked}}.store(disk, dir)
 }

@@ -63,7 +63,7 @@ type Search struct {
 	sources   Sources
 	disk      vfs.FS
 	dir       string
-	vouchedMs int64
+	word      watermark.Word
 	opened    time.Time
 
 	mu     sync.Mutex
@@ -79,7 +79,7 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 	}
 	recalled, err := recall(disk, dir)
 	return &Search{
-		verifiers: verifiers, sources: sources, disk: disk, dir: dir, vouchedMs: recalled.VouchedMs,
+		verifiers: verifiers, sources: sources, disk: disk, dir: dir, word: recalled.Word,
 		opened: time.Now(), memory: recalled, overdue: map[string]bool{},
 	}, err
 }
@@ -203,7 +203,7 @@ func (s *Search) awaited(tip Tip, sources []Source, unknown map[string]error) st
 			}
 		}
 	}
-	wentBack := tip.Continuity == watermark.WentBack
+	wentBack := tip.lacksTraced()
 	founding := tip.GenesisMs == 0 || time.Since(time.UnixMilli(tip.GenesisMs)) < foundingWithin
 	// Empty data cannot tell whom the ledger has met, unless it is new.
 	metAll := tip.Height == 0 && (wentBack || !founding)

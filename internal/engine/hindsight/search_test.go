@@ -31,7 +31,7 @@ func onNode(t *testing.T, test func(*node)) {
 		n := &node{t: t, key: identity.NewKey(), disk: vfs.NewCrashableMem()}
 		n.tip = Tip{
 			Height: 8, TimeMs: ago(time.Minute), GenesisMs: ago(10 * time.Minute), Root: rootOf(n.key),
-			Heads: map[string]uint64{"customs": 1},
+			Heads: map[string]uint64{"customs": 1}, Start: watermark.Start{Marked: 8},
 		}
 		test(n)
 	})
@@ -217,11 +217,11 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 	onNode(t, func(n *node) {
 		misled, dead := showing("misled", 0, n.block(50, ago(time.Second))), of("customs", 1, showing("dead", never))
 		n.start(misled)
-		n.check(Vouch(n.disk, "/"))
+		n.check(Vouch(n.disk, "/", n.tip.Marked))
 		if found, _ := n.start(misled, dead); found.Proof != nil || found.Awaited != "" {
 			n.t.Fatalf("%+v", found)
 		}
-		n.tip.Height, n.tip.TimeMs = 9, ago(0)
+		n.tip.Height, n.tip.Marked, n.tip.TimeMs = 9, 9, ago(0)
 		if found, _ := n.start(misled, dead); found.Proof != nil || found.Awaited == "" {
 			n.t.Errorf("a block later: %+v", found)
 		}
@@ -237,7 +237,7 @@ func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
 		"it has booted, and an hour has gone": func(*node) { time.Sleep(time.Hour) },
 	} {
 		onNode(t, func(n *node) {
-			n.check(Vouch(n.disk, "/"))
+			n.check(Vouch(n.disk, "/", n.tip.Marked))
 			putBack(n)
 			slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
 			if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
@@ -266,4 +266,29 @@ func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing
 			n.t.Errorf("it went on %v after the change", late)
 		}
 	})
+}
+
+func TestAnOperatorsWordCoversDataWhoseBlockTimeIsAhead(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.TimeMs = ago(-30 * 24 * time.Hour)
+		n.check(Vouch(n.disk, "/", n.tip.Marked))
+		if found, _ := n.start(of("customs", 1, showing("dead", never))); found.Awaited != "" {
+			n.t.Error(found.Awaited)
+		}
+	})
+}
+
+func TestDataWaitsForEveryPeerOnlyWhileItLacksWhatItsMachineRemembers(t *testing.T) {
+	for traced, waits := range map[uint64]bool{0: true, 8: false, 9: false, 10: true} {
+		onNode(t, func(n *node) {
+			n.tip.Heads["bank"], n.tip.Start = 1, watermark.Start{Continuity: watermark.WentBack, Traced: traced}
+			dead := of("bank", 1, showing("dead", never))
+			if found, _ := n.start(dead, of("customs", 1, showing("sound", 0))); (found.Awaited != "") != waits {
+				n.t.Errorf("with a trace of block %d: %+v", traced, found)
+			}
+			if found, _ := n.start(dead); found.Awaited == "" {
+				n.t.Errorf("with a trace of block %d it waited for no peer", traced)
+			}
+		})
+	}
 }

@@ -22,14 +22,14 @@ import (
 // chain is the running ledger.
 type chain struct {
 	Config
-	broker     *broker.Broker
-	store      *store.Store
-	signer     *signer
-	hindsight  *hindsight.Search
-	continuity watermark.Continuity
-	host       *host.Host
-	metrics    metrics
-	faults     fault.Injector
+	broker    *broker.Broker
+	store     *store.Store
+	signer    *signer
+	hindsight *hindsight.Search
+	found     watermark.Start
+	host      *host.Host
+	metrics   metrics
+	faults    fault.Injector
 	// openedMs is the time of the last block at the start, and started says that the ledger has recovered.
 	openedMs int64
 	started  bool
@@ -82,7 +82,7 @@ func (c *chain) open() (err error) {
 	if c.hindsight, err = hindsight.Open(c.Disk, c.Disk.PathDir(c.Watermark), c.Verifiers, c.Sources); err != nil {
 		return err
 	}
-	if c.continuity, err = c.signer.watermark.Trace(c.Trace, c.hindsight.VouchedMs()); err != nil {
+	if c.found, err = c.signer.watermark.Trace(c.Trace, c.hindsight.Word()); err != nil {
 		return err
 	}
 	unsigned := c.store.Unattested()

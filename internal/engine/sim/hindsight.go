@@ -65,7 +65,7 @@ func (c *chain) checkProof(proof *hindsight.Proof) error {
 // checkTrace refuses data that lacks a block which was signed on this machine, though no source has seen that block.
 // It comes after the search, whose proof outlasts a boot.
 func (c *chain) checkTrace() error {
-	if traced, height := c.signer.watermark.Traced(), c.store.Height(); traced > height {
+	if traced, height := c.found.Traced, c.store.Height(); traced > height {
 		return fmt.Errorf("its data in %s is old: it ends at block %d, but this machine remembers signing block %d: "+
 			"%s, or if that block was of a false history, use `ferry vouch`", c.DataDir, height, traced, advice)
 	}
@@ -77,7 +77,7 @@ func (c *chain) finalTip() (_ hindsight.Tip, err error) {
 	state := c.store.Final()
 	defer state.Release()
 	tip := hindsight.Tip{
-		Height: state.Height(), GenesisMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root, Continuity: c.continuity,
+		Height: state.Height(), GenesisMs: c.GenesisTime.UnixMilli(), Root: c.Genesis.Root, Start: c.found,
 	}
 	if tip.Height > 0 {
 		view := c.broker.View(state)

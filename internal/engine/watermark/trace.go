@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 )
 
@@ -21,6 +20,20 @@ const (
 	WentBack
 )
 
+// Word is an operator's, that a stopped node's data is the latest. The zero value is none.
+type Word struct {
+	TimeMs int64 `json:"vouched_ms,omitempty"`
+	// Marked is the height of the watermark at that time.
+	Marked uint64 `json:"vouched_mark,omitempty"`
+}
+
+// Start is how a node found its watermark.
+type Start struct {
+	Continuity Continuity
+	// Marked is the watermark's height. Traced is the last block of this history that the machine remembers, or zero.
+	Marked, Traced uint64
+}
+
 // trace is the highest mark's height, kept as the size of an empty file in memory. It outlasts the process, and no
 // backup or snapshot of a disk brings it back.
 //
@@ -34,60 +47,66 @@ type trace struct {
 }
 
 // Trace compares the watermark with its trace at a path, and keeps up a trace that is there. The path may be "".
-// vouchedMs is when an operator last vouched for the data, or zero.
-func (f *File) Trace(path string, vouchedMs int64) (Continuity, error) {
+// The word is the last that was given for the data.
+func (f *File) Trace(path string, word Word) (Start, error) {
+	start := Start{Marked: f.mark.Height}
 	if path == "" {
-		return Untraced, nil
+		return start, nil
 	}
 	heights, err := tracesAt(path)
 	if err != nil {
-		return Untraced, err
+		return start, err
 	}
-	f.trace.path = traceName(path, vouchedMs)
-	own, continuity := heights[vouchedMs], Untraced
-	delete(heights, vouchedMs)
-	for history, height := range heights {
-		f.trace.others = append(f.trace.others, traceName(path, history))
-		// This data is from before that word, and may be the true history.
-		if history > vouchedMs && height > f.mark.Height {
-			continuity = WentBack
+	f.trace.path = traceName(path, word)
+	own := heights[word]
+	delete(heights, word)
+	for other, height := range heights {
+		f.trace.others = append(f.trace.others, traceName(path, other))
+		if other.TimeMs <= word.TimeMs || height <= start.Marked {
+			continue
+		}
+		// This data is from before that word. Only if it goes past what was vouched for may it be the true history.
+		start.Continuity = WentBack
+		if start.Marked <= other.Marked {
+			start.Traced = max(start.Traced, height)
 		}
 	}
-	if own < f.mark.Height || own == 0 {
+	if own < start.Marked || own == 0 {
 		// These keys have signed elsewhere since.
-		return continuity, os.RemoveAll(f.trace.path)
+		return start, os.RemoveAll(f.trace.path)
 	}
-	if f.trace.height = own; own > f.mark.Height {
-		return WentBack, f.BeginTrace()
+	f.trace.height, start.Traced, start.Continuity = own, own, Unbroken
+	if own > start.Marked {
+		start.Continuity = WentBack
 	}
-	return Unbroken, f.BeginTrace()
+	return start, f.BeginTrace()
 }
 
-// Traced returns the last block of this history that the machine remembers signing, or zero.
-func (f *File) Traced() uint64 { return f.trace.height }
+// wordFormat ends the name of a trace that follows a word.
+const wordFormat = "@%d-%d"
 
-func traceName(path string, vouchedMs int64) string {
-	if vouchedMs == 0 {
+func traceName(path string, word Word) string {
+	if word == (Word{}) {
 		return path
 	}
-	return fmt.Sprint(path, "@", vouchedMs)
+	return path + fmt.Sprintf(wordFormat, word.TimeMs, word.Marked)
 }
 
 // tracesAt returns each trace's height by its history.
-func tracesAt(path string) (map[int64]uint64, error) {
+func tracesAt(path string) (map[Word]uint64, error) {
 	entries, err := os.ReadDir(filepath.Dir(path))
-	heights := map[int64]uint64{}
+	heights := map[Word]uint64{}
 	for _, entry := range entries {
-		name, word, _ := strings.Cut(entry.Name(), "@")
-		if name != filepath.Base(path) {
+		var word Word
+		_, _ = fmt.Sscanf(strings.TrimPrefix(entry.Name(), filepath.Base(path)), wordFormat, &word.TimeMs, &word.Marked)
+		if entry.Name() != filepath.Base(traceName(path, word)) {
 			continue
 		}
 		info, err := entry.Info()
 		if err != nil {
 			return nil, err
 		}
-		vouchedMs, _ := strconv.ParseInt(word, 10, 64) // A name with no word gives zero.
-		heights[vouchedMs] = uint64(info.Size())
+		heights[word] = uint64(info.Size())
 	}
 	return heights, err
 }

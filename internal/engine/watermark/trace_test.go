@@ -26,7 +26,7 @@ func TestATraceTellsARestartFromAWatermarkThatWentBack(t *testing.T) {
 	start := func(path string, want Continuity) *File {
 		t.Helper()
 		f := mustOpen(t, path)
-		if got, err := f.Trace(trace, 0); got != want || err != nil {
+		if got, err := f.Trace(trace, Word{}); got.Continuity != want || err != nil {
 			t.Fatalf("at block %d: %v, %v; want %v", f.Mark().Height, got, err, want)
 		}
 		return f
@@ -53,7 +53,7 @@ func TestAMarkThatWasNeverWrittenIsNotTraced(t *testing.T) {
 	disk, trace := disktest.Before(vfs.NewMem(), func(string) error { return failure }), filepath.Join(t.TempDir(), "t")
 	f, err := Open(disk, "watermark", true)
 	check(t, err)
-	_, err = f.Trace(trace, 0)
+	_, err = f.Trace(trace, Word{})
 	check(t, err, f.BeginTrace(), f.Advance(markAt(1)))
 	if failure = syscall.EIO; f.Advance(markAt(2)) == nil {
 		t.Fatal("the write did not fail")
@@ -62,7 +62,7 @@ func TestAMarkThatWasNeverWrittenIsNotTraced(t *testing.T) {
 	check(t, f.Close())
 	f, err = Open(disk, "watermark", false)
 	check(t, err)
-	if got, err := f.Trace(trace, 0); got != Unbroken {
+	if got, err := f.Trace(trace, Word{}); got.Continuity != Unbroken {
 		t.Errorf("got %v, %v", got, err)
 	}
 	check(t, f.Close())
@@ -70,24 +70,28 @@ func TestAMarkThatWasNeverWrittenIsNotTraced(t *testing.T) {
 
 func TestAnOperatorsWordBeginsAnotherTrace(t *testing.T) {
 	trace := filepath.Join(t.TempDir(), "trace")
+	vouched := Word{TimeMs: 70, Marked: 3}
 	for i, step := range []struct {
 		from, to, traced uint64
-		vouchedMs        int64
+		word             Word
 		want             Continuity
 	}{
 		{from: 3, to: 9, want: Untraced},
 		{from: 3, want: WentBack, traced: 9},
-		{from: 3, to: 5, vouchedMs: 70, want: Untraced},
-		{from: 5, to: 20, vouchedMs: 70, want: Unbroken, traced: 5},
+		{from: 3, to: 5, word: vouched, want: Untraced},
+		{from: 5, to: 20, word: vouched, want: Unbroken, traced: 5},
 		// This backup was made after the word.
-		{from: 3, vouchedMs: 70, want: WentBack, traced: 20},
+		{from: 3, word: vouched, want: WentBack, traced: 20},
+		// These were made before it, and have nothing that it disowned.
+		{from: 3, want: WentBack, traced: 20},
+		{from: 2, want: WentBack, traced: 20},
 		// The first history returns, and the second is forgotten.
 		{from: 9, to: 10, want: WentBack},
 		{from: 10, want: Unbroken, traced: 10},
 	} {
 		f := mustOpen(t, written(t, step.from))
-		if got, err := f.Trace(trace, step.vouchedMs); got != step.want || f.Traced() != step.traced || err != nil {
-			t.Fatalf("step %d: %v at block %d, %v", i, got, f.Traced(), err)
+		if got, err := f.Trace(trace, step.word); got != (Start{step.want, step.from, step.traced}) || err != nil {
+			t.Fatalf("step %d: %+v, %v", i, got, err)
 		}
 		if step.to > 0 {
 			check(t, f.BeginTrace(), f.Advance(markAt(step.to)))

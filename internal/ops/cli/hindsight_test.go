@@ -172,3 +172,67 @@ func TestTwoLedgersBootWithOneNodeOffAndOneEmptyEach(t *testing.T) {
 	o.Start(slices.Concat(port[:3], customs[:3])...)
 	o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 3")
 }
+
+// Promise 1: data that is no further than what was vouched for cannot be a rival history.
+func TestABackupFromBeforeAnOperatorsWordHeedsWhatItsMachineRemembers(t *testing.T) {
+	o := testnet.Running(t)
+	defer o.LogOnFailure()
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	o.Stop("port.node0", "relay-0")
+	putBack := snapshot(o, "port.node0")
+	o.OK("vouch", "port")
+	o.Start("port.node0")
+	o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+	o.Stop("port.node0")
+
+	putBack()
+	o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
+}
+
+// P5: the nodes have the block that their machines remember, so one peer's word is enough.
+func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) {
+	for _, engine := range []string{"sim", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			o := testnet.Running(t, "--engine", engine, "--ledgers", "port,customs,bank")
+			defer o.LogOnFailure()
+			port, kept := nodesOf(o, "port"), t.TempDir()
+			o.Expect("call port/echo bank/echo first", 0, "executed")
+			o.Stop(append(nodesOf(o, "bank"), port...)...)
+			for _, node := range port {
+				copyDir(o, o.Layout.ProcessKeys(node), filepath.Join(kept, node))
+			}
+			o.Start(port...)
+			o.Eventually("call port/echo customs/echo next --key next --wait 5s", "executed")
+			o.Stop(port...)
+
+			for _, node := range port {
+				mark := o.Layout.Watermark(node)
+				o.Must(os.Rename(filepath.Join(kept, node, filepath.Base(mark)), mark))
+			}
+			o.Start(port...)
+			o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 2")
+		})
+	}
+}
+
+// Promise 1: a member that has left is awaited by nobody, and is still a witness.
+func TestALedgerThatWasPutBackAsksAPeerThatHasRetired(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Eventually("call port/echo bank/echo first --key first", "executed")
+	port.Stop("port.node0")
+	putBack := snapshot(port, "port.node0")
+	port.Start()
+	port.Eventually("call port/echo bank/echo pay --key pay --wait 5s", "executed")
+	bank.Expect("member retire bank", 0)
+	port.Eventually("member list", "retired")
+	port.Stop("port.node0")
+	latest := snapshot(port, "port.node0")
+
+	putBack()
+	reboot(port, "port")
+	port.Expect("ledger port", 1, "is old", "node bank.node0 holds an attestation")
+	latest()
+	bank.Stop("bank.node0")
+	port.Start()
+	port.Eventually("trace pay", "executed")
+}

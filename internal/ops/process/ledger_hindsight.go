@@ -71,18 +71,28 @@ func sourcesOf(p *process, past history.Config, siblings []ledger.Node) hindsigh
 	}
 	return func() []hindsight.Source {
 		sources := slices.Clone(own)
-		for _, peer := range peersOf(p.Latest.withHeard(), p.Ledger) {
-			for _, node := range ledger.NodesOf(peer) {
-				sources = append(sources, hindsight.Source{
-					Name: "node " + node.Name, Peer: peer.Name, Quorum: quorumOf(peer),
-					Ask: func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
-						return p.askNode(ctx, peer.Name, node.Name, tip)
-					},
-				})
+		for _, other := range p.Latest.withHeard().Ledgers {
+			if other.Name != p.Ledger.Name {
+				sources = append(sources, p.sourcesOn(&other)...)
 			}
 		}
 		return sources
 	}
+}
+
+// sourcesOn lists another ledger's nodes. One that has retired is still a witness, but is no peer to wait for.
+func (p *process) sourcesOn(other *netfile.Ledger) (sources []hindsight.Source) {
+	for _, node := range ledger.NodesOf(other) {
+		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
+			return p.askNode(ctx, other.Name, node.Name, tip)
+		}
+		source := hindsight.Source{Name: "node " + node.Name, Ask: ask}
+		if !other.Retired {
+			source.Peer, source.Quorum = other.Name, quorumOf(other)
+		}
+		sources = append(sources, source)
+	}
+	return sources
 }
 
 // askNode follows a peer's node to its present address and key, since the wait for it may be long.

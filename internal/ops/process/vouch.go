@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,18 +23,28 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range local {
+	marks := make([]uint64, len(local))
+	for i, p := range local {
 		defer func() { err = errors.Join(err, handBack(p)) }()
-		held, err := watermark.Lock(vfs.Default, p.Layout.Watermark(p.Name))
-		if err != nil {
+		var held io.Closer
+		if marks[i], held, err = holdWatermark(p.Layout.Watermark(p.Name)); err != nil {
 			return nil, hint.Next(err, "stop %s, and run this again", p.Name)
 		}
 		defer held.Close()
 	}
-	for _, p := range local {
-		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name)); err != nil {
+	for i, p := range local {
+		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name), marks[i]); err != nil {
 			return nil, err
 		}
 	}
 	return &nodes, nil
+}
+
+// holdWatermark keeps a node from starting. A watermark that cannot be read has height zero, and is left as it is.
+func holdWatermark(path string) (height uint64, held io.Closer, err error) {
+	if signed, err := watermark.Open(vfs.Default, path, false); err == nil {
+		return signed.Mark().Height, signed, nil
+	}
+	held, err = watermark.Lock(vfs.Default, path)
+	return 0, held, err
 }
