@@ -42,8 +42,8 @@ type trace struct {
 	path   string
 	file   *os.File
 	height uint64
-	// others are the files of other histories.
-	others []string
+	// earlier and later are the files of other histories. An earlier one is kept empty, to say where it began.
+	earlier, later []string
 }
 
 // Trace compares the watermark with its trace at a path, and keeps up a trace that is there. The path may be "".
@@ -60,20 +60,31 @@ func (f *File) Trace(path string, word Word) (Start, error) {
 	f.trace.path = traceName(path, word)
 	own := heights[word]
 	delete(heights, word)
+	var next Word
+	var latest uint64
 	for other, height := range heights {
-		f.trace.others = append(f.trace.others, traceName(path, other))
-		if other.TimeMs <= word.TimeMs || height <= start.Marked {
+		if other.TimeMs <= word.TimeMs {
+			f.trace.earlier = append(f.trace.earlier, traceName(path, other))
 			continue
 		}
-		// This data is from before that word. Only if it goes past what was vouched for may it be the true history.
-		start.Continuity = WentBack
-		if start.Marked <= other.Marked {
-			start.Traced = max(start.Traced, height)
+		f.trace.later, latest = append(f.trace.later, traceName(path, other)), max(latest, height)
+		if next == (Word{}) || other.TimeMs < next.TimeMs {
+			next = other
 		}
 	}
-	if own < start.Marked || own == 0 {
+	if latest > start.Marked {
+		start.Continuity = WentBack
+		// Data that goes past what was vouched for next may be the true history.
+		if start.Marked <= next.Marked {
+			start.Traced = latest
+		}
+	}
+	if own == 0 {
+		return start, nil
+	}
+	if own < start.Marked {
 		// These keys have signed elsewhere since.
-		return start, os.RemoveAll(f.trace.path)
+		return start, os.WriteFile(f.trace.path, nil, 0o600)
 	}
 	f.trace.height, start.Traced, start.Continuity = own, own, Unbroken
 	if own > start.Marked {
@@ -116,7 +127,10 @@ func (f *File) BeginTrace() (err error) {
 	if f.trace.file != nil || f.trace.path == "" {
 		return nil
 	}
-	for _, other := range f.trace.others {
+	for _, other := range f.trace.earlier {
+		err = errors.Join(err, os.WriteFile(other, nil, 0o600))
+	}
+	for _, other := range f.trace.later {
 		err = errors.Join(err, os.RemoveAll(other))
 	}
 	if err == nil {

@@ -85,6 +85,10 @@ func TestAnOperatorsWordBeginsAnotherTrace(t *testing.T) {
 		// These were made before it, and have nothing that it disowned.
 		{from: 3, want: WentBack, traced: 20},
 		{from: 2, want: WentBack, traced: 20},
+		// A second word counts against a backup of the second history, and not against the first.
+		{from: 20, to: 30, word: Word{TimeMs: 80, Marked: 20}, want: Untraced},
+		{from: 15, word: vouched, want: WentBack, traced: 30},
+		{from: 3, want: WentBack, traced: 30},
 		// The first history returns, and the second is forgotten.
 		{from: 9, to: 10, want: WentBack},
 		{from: 10, want: Unbroken, traced: 10},

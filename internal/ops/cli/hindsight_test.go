@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -224,7 +225,11 @@ func TestALedgerThatWasPutBackAsksAPeerThatHasRetired(t *testing.T) {
 	port.Start()
 	port.Eventually("call port/echo bank/echo pay --key pay --wait 5s", "executed")
 	bank.Expect("member retire bank", 0)
-	port.Eventually("member list", "retired")
+	for deadline := time.Now().Add(time.Minute); !port.Network().Ledger("bank").Retired; time.Sleep(time.Second / 50) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node never kept the record")
+		}
+	}
 	port.Stop("port.node0")
 	latest := snapshot(port, "port.node0")
 
