@@ -292,3 +292,17 @@ func TestDataWaitsForEveryPeerOnlyWhileItLacksWhatItsMachineRemembers(t *testing
 		})
 	}
 }
+
+// The node's disk, memory and clock are just those of the start that was vouched for.
+func TestAnOperatorsWordDoesNotCoverABackupThatIsPutBackWithinTheHour(t *testing.T) {
+	var wrong error
+	onNode(t, func(n *node) {
+		n.check(Vouch(n.disk, "/", n.tip.Marked))
+		time.Sleep(time.Minute)
+		slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
+		if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
+			wrong = errors.New("it went on before its peer had shown block 9")
+		}
+	})
+	openbug.Shows(t, "A backup made just after a vouch passes for the latest data for an hour", wrong)
+}
