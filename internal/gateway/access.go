@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +48,8 @@ type grant struct {
 	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
+	// reads has one for each of its reads in turn.
+	reads chan struct{}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -61,7 +62,10 @@ func (g *gateway) replace(r *registry.Registry) {
 	for _, token := range r.Tokens {
 		t := next.grants[token.Hash]
 		if t == nil {
-			t = &grant{ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads)}
+			t = &grant{
+				ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads),
+				reads: make(chan struct{}, maxTokenReads),
+			}
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Hash] = t
 		}
@@ -172,14 +176,15 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer context.AfterFunc(t.life, cancel)()
 
 		body := ctx.Value(uploadKey{}).(*upload)
-		err := next(ctx, spec, meteredStream{stream, body, &t.uploads})
-		rpcErr, isRPC := errors.AsType[*connect.Error](err)
-		if connect.CodeOf(err) == connect.CodePermissionDenied {
-			// The token may have been given the service in a block that the gateway has yet to see.
-			if failure := g.levelNow(ctx); failure != nil || t.ended() != nil {
-				return cmp.Or(t.ended(), cause.Error(cmp.Or(failure, g.unreachable())))
-			}
+		stream = meteredStream{stream, body, &t.uploads}
+		if unaryReads[spec.Procedure] {
+			stream = g.recheckedStream(ctx, stream)
 		}
+		err := next(ctx, spec, stream)
+		if late := g.recheck(ctx, spec, err); late != nil {
+			return late
+		}
+		rpcErr, isRPC := errors.AsType[*connect.Error](err)
 		switch {
 		case err == nil, isRPC && len(rpcErr.Details()) > 0:
 			return err
