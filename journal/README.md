@@ -137,12 +137,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [backup-from-before-a-vouch-gets-through](bug-backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](bug-call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
 - [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
+- [calls-that-turn-slow-stall-a-worker](bug-calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](bug-calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
@@ -166,6 +168,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [duplicate-is-proposed-in-every-block](bug-duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
@@ -220,6 +223,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [old-reads-fail-during-a-move](bug-old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
+- [old-watermark-waits-for-every-peer](bug-old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
+- [one-apps-reads-stop-every-app](bug-one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
@@ -231,6 +236,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
 - [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
+- [program-that-works-before-main-loses-its-queries](bug-program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
+- [put-back-ledger-does-not-ask-a-retired-peer](bug-put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
 - [put-back-ledger-ignores-archive](bug-put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
 - [put-back-ledger-ignores-its-own-trace](bug-put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
 - [put-back-ledger-outruns-paused-peer](bug-put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
@@ -269,6 +276,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
@@ -305,6 +313,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](bug-verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [vouch-fails-on-a-ledger-that-is-ahead](bug-vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
 - [waiting-gateway-exits-when-added](bug-waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
 - [woken-gateway-offers-calls-to-a-revoked-token](bug-woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-never-recovers-from-backlog](bug-worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.

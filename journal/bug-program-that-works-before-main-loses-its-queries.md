@@ -9,7 +9,8 @@ A child cannot skip that part, since `main` is where the contracts come from. So
 third release did: two at a time for each service, and an overflow ends the node. Unlike that release, it does not remember the fatal input. Once a child has started, a later failure is taken for the machine's,
 and the node keeps trying, so a shortage of memory does not take the protection away.
 
-What comes before `Main` still runs again, without the node's arguments. A program that builds its contracts from its own flags must therefore take them from the environment.
+What comes before `Main` still runs again. The tester also read that a child had no arguments, so a program that builds its contracts from its own flags would answer with other settings.
+A child now gets the arguments that the program began with, and is told apart by its environment. `TestAnotherProcessHasTheProgramsArguments` fails without that.
 
 The ledger's systemd unit now has `OOMPolicy=continue`, since by default a child that is killed for memory stops the whole unit. That is from systemd's defaults, and was not run.
 

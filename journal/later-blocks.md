@@ -75,7 +75,7 @@ Each case needs a third of the disks to go back with their watermarks, on machin
   That is a founder that starts first.
 - **The keys signed on another machine,** and the old one starts again without having booted, while no witness answers. Its trace is as true as its disk. To
   distrust it would give up the restart above.
-- **A backup made just after a vouch is put back within the hour,** and the machines have booted. That is the start for which the operator vouched.
+- **A backup made just after a vouch is put back within the hour,** in a new container on a machine that has not booted. That is the start for which the operator vouched.
 - **The peer lost its last second of sightings on all its nodes,** the data is from within that second, and another peer answers. The first peer still says what it took,
   but to obey that is to let a liar stop the ledger.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ type memory struct {
 	// FirstMs is when the data was found to be the first of two histories. It has grown younger than the second since.
 	FirstMs int64 `json:"first_ms,omitempty"`
 	watermark.Word
+	// Boot is the machine's when that word was given.
+	Boot string `json:"vouched_boot,omitempty"`
 }
 
 // recall returns an empty memory if there is no file.
@@ -90,11 +93,19 @@ func (s *Search) Word() watermark.Word { return s.word }
 // The watermark tells whether a block has been made since, for block time may be ahead of the operator's clock.
 func (s *Search) isVouchedFor(tip Tip) bool {
 	return tip.Continuity != watermark.WentBack && tip.Marked == s.word.Marked && s.word.TimeMs > tip.GenesisMs &&
-		s.opened.Sub(time.UnixMilli(s.word.TimeMs)) < vouchLife
+		s.opened.Sub(time.UnixMilli(s.word.TimeMs)) < vouchLife && s.sameBoot
+}
+
+// bootID changes when the machine boots, which is also when it loses its trace. Only Linux has one.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
 }
 
 // Vouch records an operator's word that a stopped node's data is the latest. No block made so far counts against it,
-// and if it starts within vouchLife, it waits for no peer until it has made another. marked is its watermark.
+// and if it starts within vouchLife and before a boot, it waits for no peer until it has made another. marked is its
+// watermark.
 func Vouch(disk vfs.FS, dir string, marked uint64) error {
-	return memory{Word: watermark.Word{TimeMs: time.Now().UnixMilli(), Marked: marked}}.store(disk, dir)
+	word := watermark.Word{TimeMs: time.Now().UnixMilli(), Marked: marked}
+	return memory{Word: word, Boot: bootID()}.store(disk, dir)
 }

@@ -65,6 +65,8 @@ type Search struct {
 	dir       string
 	word      watermark.Word
 	opened    time.Time
+	// sameBoot says that the machine has not booted since the word.
+	sameBoot bool
 
 	mu     sync.Mutex
 	memory memory
@@ -80,7 +82,7 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 	recalled, err := recall(disk, dir)
 	return &Search{
 		verifiers: verifiers, sources: sources, disk: disk, dir: dir, word: recalled.Word,
-		opened: time.Now(), memory: recalled, overdue: map[string]bool{},
+		opened: time.Now(), sameBoot: recalled.Boot == bootID(), memory: recalled, overdue: map[string]bool{},
 	}, err
 }
 

@@ -235,6 +235,12 @@ func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
 	for name, putBack := range map[string]func(*node){
 		"the machine remembers a later block": func(n *node) { n.tip.Continuity = watermark.WentBack },
 		"it has booted, and an hour has gone": func(*node) { time.Sleep(time.Hour) },
+		"it has booted since the word": func(n *node) {
+			word, err := recall(n.disk, "/")
+			n.check(err)
+			word.Boot = "an earlier one"
+			n.check(word.store(n.disk, "/"))
+		},
 	} {
 		onNode(t, func(n *node) {
 			n.check(Vouch(n.disk, "/", n.tip.Marked))
@@ -304,5 +310,5 @@ func TestAnOperatorsWordDoesNotCoverABackupThatIsPutBackWithinTheHour(t *testing
 			wrong = errors.New("it went on before its peer had shown block 9")
 		}
 	})
-	openbug.Shows(t, "A backup made just after a vouch passes for the latest data for an hour", wrong)
+	openbug.Shows(t, "A backup made just after a vouch passes for the latest data in a new container", wrong)
 }

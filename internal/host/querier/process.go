@@ -96,7 +96,9 @@ func start() (*process, error) {
 	defer theirIn.Close()
 	defer theirOut.Close()
 	cmd := &exec.Cmd{
-		Path: path, Args: []string{os.Args[0], command}, Stdout: os.Stderr, Stderr: os.Stderr,
+		// The name tells it from its node in a list of processes.
+		Path: path, Args: append([]string{arguments[0] + ":queries"}, arguments[1:]...),
+		Env: append(os.Environ(), marker+"=1"), Stdout: os.Stderr, Stderr: os.Stderr,
 		ExtraFiles: []*os.File{theirIn, theirOut},
 	}
 	// cmd keeps this open until the process has ended.

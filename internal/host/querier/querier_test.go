@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -23,6 +24,8 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 	switch string(input) {
 	case "pid":
 		return strconv.AppendInt(nil, int64(os.Getpid()), 10), nil
+	case "arguments":
+		return []byte(strings.Join(os.Args[1:], " ")), nil
 	case "refuse":
 		return nil, errors.New("refused")
 	case "panic":
@@ -75,6 +78,14 @@ func TestAnotherProcessAnswersAsThisOneWould(t *testing.T) {
 	}
 	if _, err := ask(t, l.State, "mute", ""); !errors.Is(err, broker.ErrNoQuery) {
 		t.Errorf("a service with no handler gave %v", err)
+	}
+}
+
+// A program may build its contracts from flags of its own.
+func TestAnotherProcessHasTheProgramsArguments(t *testing.T) {
+	want := strings.Join(os.Args[1:], " ")
+	if got, err := ask(t, newLedger(t).State, "app", "arguments"); string(got) != want || err != nil {
+		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"tidewater.example/ferry/broker"
@@ -17,8 +18,11 @@ import (
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
-// command is the only argument of such a process. Its link is on descriptors 3 and 4, since a handler may print.
-const command = "answer-queries"
+// marker is in the environment of such a process. Its link is on descriptors 3 and 4, since a handler may print.
+const marker = "FERRY_ANSWER_QUERIES"
+
+// arguments are the program's before its main could take any out. Its contracts may depend on those.
+var arguments = slices.Clone(os.Args)
 
 // toQuerier starts a run, or answers its read.
 type toQuerier struct {
@@ -39,7 +43,7 @@ type toNode struct {
 // Main must come first in a program that hosts contracts. It does not return in a process that a node has started
 // for its queries. In any other, it lets nodes start those.
 func Main(contracts map[string]contract.Contract) {
-	if len(os.Args) != 2 || os.Args[1] != command {
+	if os.Getenv(marker) == "" {
 		program.Store(untried)
 		return
 	}

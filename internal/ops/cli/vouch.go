@@ -34,7 +34,7 @@ freeze the ledger.`,
 				if len(done.Elsewhere) > 0 {
 					fmt.Fprintf(w, "Run this on the machines of %s too.\n", strings.Join(done.Elsewhere, ", "))
 				}
-				fmt.Fprintln(w, "Then start every node within an hour.")
+				fmt.Fprintln(w, "Then start every node within an hour, and before its machine boots.")
 			})
 		}),
 	}
