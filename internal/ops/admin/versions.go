@@ -71,6 +71,9 @@ type UpgradeRequest struct {
 // ErrNotOnEveryNode marks an upgrade that was not sent, because some node did not report its versions.
 var ErrNotOnEveryNode = errors.New("nothing was sent")
 
+// ErrPlannedOtherwise marks an upgrade that was not sent, because the ledger has it planned for another height.
+var ErrPlannedOtherwise = errors.New("that upgrade is still planned")
+
 // Upgrade plans an upgrade once the nodes report that they have it. It returns the plan, and the height
 // at which that is final, or zero if the ledger had the versions or the plan already.
 func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.Upgrade, uint64, error) {
@@ -91,8 +94,11 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		return plan, 0, err
 	}
 	wanted := inForce.With(plan.Versions).String()
-	if planned := current.Upgrade; planned != nil && wanted == inForce.With(planned.Versions).String() &&
-		(plan.Height == 0 || plan.Height == planned.Height) {
+	if planned := current.Upgrade; planned != nil && wanted == inForce.With(planned.Versions).String() {
+		// A plan for the next block has taken effect by now, since Latest waits for one.
+		if plan.Height != planned.Height {
+			return *planned, 0, fmt.Errorf("%w for block %d", ErrPlannedOtherwise, planned.Height)
+		}
 		return *planned, 0, nil
 	}
 	if wanted == inForce.String() {

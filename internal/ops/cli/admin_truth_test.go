@@ -36,6 +36,7 @@ func TestCallingOffAnUpgradeCanBeRepeatedButNotOnceItIsInForce(t *testing.T) {
 	o.Must(network.Write(o.Layout.File))
 	o.Start()
 	o.Expect("admin upgrade port --at 1000000", 0)
+	o.Expect("admin upgrade port", 1, "still planned for block 1000000", "--cancel")
 	o.Expect("admin upgrade port --cancel", 0, "final at height")
 	o.Expect("admin upgrade port --cancel", 0, "already so")
 	o.Expect("admin upgrade port", 0)

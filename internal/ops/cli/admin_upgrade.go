@@ -73,5 +73,8 @@ func adviseUpgrade(err error, ledger string) error {
 			"install the new build on those nodes, one at a time, or leave them behind with `ferry admin upgrade %s "+
 				"--without NODE`", ledger)
 	}
+	if errors.Is(err, admin.ErrPlannedOtherwise) {
+		return hint.Next(err, "wait for that block, or first run `ferry admin upgrade %s --cancel`", ledger)
+	}
 	return err
 }
