@@ -57,7 +57,7 @@ func (a *app) upCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var group launch.Group
+			group := launch.Group{Withdrawn: func(spec launch.Spec) bool { return a.isWithdrawn(host, spec.Name) }}
 			defer func() { err = errors.Join(err, group.Stop(), closeConsole()) }()
 			starting, cancel := context.WithTimeout(ctx, startLimit)
 			defer cancel()
@@ -114,6 +114,16 @@ func (a *app) newcomers(ctx context.Context, host string, running []netfile.Proc
 			}
 		}
 	}
+}
+
+// isWithdrawn reports whether the network file can be read, and leaves a process out of this machine's share.
+func (a *app) isWithdrawn(host, name string) bool {
+	network, err := a.network()
+	if err != nil {
+		return false
+	}
+	mine, _ := a.share(network, host) // It fails only when there are none.
+	return !slices.ContainsFunc(mine, func(p netfile.Process) bool { return p.Name == name })
 }
 
 // share lists the processes that this machine is to run.

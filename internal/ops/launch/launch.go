@@ -84,6 +84,8 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 type Group struct {
 	// Exited, if set, is called when a process ends that was not told to by Stop or Kill.
 	Exited func(*Process)
+	// Withdrawn, if set, reports whether a process that has ended is to stay so for now. It is called concurrently.
+	Withdrawn func(Spec) bool
 
 	mu        sync.Mutex
 	processes map[string]*Process

@@ -52,7 +52,7 @@ func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report 
 		if time.Since(began) > lastRestartWait {
 			wait = firstRestartWait
 		}
-		if !wake.Sleep(ctx, wait) {
+		if !wake.Sleep(ctx, wait) || !g.awaitWanted(ctx, p.Spec, report) {
 			return
 		}
 		next, err := g.Start(p.Spec)
@@ -63,4 +63,17 @@ func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report 
 		p = next
 		report(fmt.Sprintf("%s started again with pid %d", p.Name, p.Pid()))
 	}
+}
+
+// awaitWanted returns false if ctx ends while a process is withdrawn.
+func (g *Group) awaitWanted(ctx context.Context, spec Spec, report func(string)) bool {
+	for said := false; g.Withdrawn != nil && g.Withdrawn(spec); said = true {
+		if !said {
+			report(spec.Name + " is no longer this machine's to run")
+		}
+		if !wake.Sleep(ctx, firstRestartWait) {
+			return false
+		}
+	}
+	return true
 }
