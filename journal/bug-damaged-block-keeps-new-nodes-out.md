@@ -5,5 +5,5 @@ An independent tester, a model, restored a ledger from data with one flipped bit
 It must copy all the history first, and a peer failed a whole batch for one block. A batch now ends before such a block. If f + 1 peers say that the next is damaged, the node stores a
 frame that fails its checksum, and reads that block as they do: from a sibling or the archive. An empty record would have passed for a block with no calls in an earlier release.
 
-The copy still stops at a damaged block that holds a rotation, if no node has kept its proof, since nothing then verifies the later ones.
+That had two faults of its own: it could [replace a sound block](bug-hole-replaces-a-sound-block.md), and it [stopped at a rotation](bug-damaged-rotation.md).
 `TestAnEmptyNodeCopiesTheHistoryPastDamagedBlocks` shows the fix.

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
@@ -39,9 +42,10 @@ func (h *Host) setKey(key broker.OwnKey) {
 type announcer struct {
 	mu    sync.Mutex
 	boxes map[*outbox]struct{}
-	// current is the announcement of key.
+	// current is the announcement of key. While it is short of a rotation that is lost, it is made again at each block.
 	key     route.Key
 	current []byte
+	short   bool
 }
 
 // announceTo has the announcement go with a stream's first response, and each later one when it is final.
@@ -72,12 +76,15 @@ func (h *Host) announceKey() {
 // renewAnnouncement needs the announcer's lock.
 func (h *Host) renewAnnouncement() {
 	a, latest := &h.announcer, h.chain.latest.Load()
-	if latest.key.Key == a.key {
+	if latest.key.Key == a.key && !a.short {
 		return
 	}
-	announcement, err := h.proveKey(latest)
+	announcement, short, err := h.proveKey(latest)
 	if err != nil {
 		h.config.Logger.Error("cannot announce the ledger's encryption key", "error", err)
+		return
+	}
+	if a.short = short; bytes.Equal(announcement, a.current) {
 		return
 	}
 	a.key, a.current = latest.key.Key, announcement
@@ -88,23 +95,26 @@ func (h *Host) renewAnnouncement() {
 }
 
 // proveKey makes the announcement of a publication's key. The rotations let a peer check it even though the segments
-// that tell it of them wait for this very key.
-func (h *Host) proveKey(p *Publication) ([]byte, error) {
+// that tell it of them wait for this very key. If one is lost it is short, and serves the peers that took that one.
+func (h *Host) proveKey(p *Publication) (announcement []byte, short bool, err error) {
 	heights := p.roles.registry.Rotations
 	before, _ := slices.BinarySearch(heights, p.key.Height)
 	var rotations [][]byte
 	for _, height := range heights[max(0, before-limit.AnnouncedRotations):before] {
-		rotation, err := h.proveClaim(p, height, route.RotationTopic)
-		if err != nil {
-			return nil, err
+		switch rotation, err := h.proveClaim(p, height, route.RotationTopic); {
+		case errors.Is(err, history.ErrProofLost):
+			rotations, short = nil, true
+		case err != nil:
+			return nil, false, err
+		default:
+			rotations = append(rotations, rotation)
 		}
-		rotations = append(rotations, rotation)
 	}
 	proof, err := h.proveClaim(p, p.key.Height, route.KeyTopic)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return route.EncodeAnnouncement(rotations, proof), nil
+	return route.EncodeAnnouncement(rotations, proof), short, nil
 }
 
 func (h *Host) proveClaim(p *Publication, height uint64, topic route.Topic) ([]byte, error) {

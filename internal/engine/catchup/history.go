@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 
 	"connectrpc.com/connect/v2"
 
@@ -47,17 +48,19 @@ func (n *Node) Backfill(ctx context.Context) error {
 	})
 }
 
-// pastDamage follows the failure of a batch. If enough peers have its first block damaged, this node takes it as
-// damaged too, and reads it from wherever they do.
+// pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
+// ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
 func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
-	_, err := askAll(ctx, s.links, s.witnesses(), func(ctx context.Context, peer *link) (struct{}, error) {
-		_, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
-		if connect.CodeOf(err) != connect.CodeDataLoss {
-			return struct{}{}, errors.New("it does not say that the block is damaged")
+	enough := max(s.witnesses(), len(s.links)-s.witnesses()+1)
+	without, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (damaged bool, err error) {
+		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
+		if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
+			return code == connect.CodeDataLoss, nil
 		}
-		return struct{}{}, nil
+		return false, errors.New("it may have the block")
 	})
-	if err != nil {
+	maps.DeleteFunc(without, func(_ *link, damaged bool) bool { return !damaged })
+	if len(without) < s.witnesses() {
 		return nil, failure
 	}
 	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
@@ -86,12 +89,24 @@ func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.
 		}}); err != nil {
 			return nil, err
 		}
+		if len(response.GetRoot()) == 0 {
+			return records, checkHeights(first, records) // Nobody can check their attestations any more.
+		}
 		root, err := route.DecodeTrustRoot(response.GetRoot())
 		if err != nil {
 			return nil, err
 		}
 		return records, s.verify(root, first, records)
 	})
+}
+
+func checkHeights(first uint64, untrusted []*ledgerv1.Block) error {
+	for i, record := range untrusted {
+		if height := first + uint64(i); record.GetHeight() != height {
+			return fmt.Errorf("it gave block %d for block %d", record.GetHeight(), height)
+		}
+	}
+	return nil
 }
 
 // historyDigest covers a trust root and then what all nodes have alike of each record. Which validators

@@ -9,7 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // scratch overwrites the last bytes of an old block on a node's disk.
@@ -44,6 +48,50 @@ func TestAnEmptyNodeCopiesTheHistoryPastDamagedBlocks(t *testing.T) {
 		_, err := nodes[0].store.Block(height)
 		if height == everywhere && !errors.Is(err, store.ErrCorrupt) || height != everywhere && err != nil {
 			t.Errorf("block %d gave %v", height, err)
+		}
+	}
+}
+
+func TestAnEmptyNodeWaitsForAPeerThatMayHaveADamagedBlock(t *testing.T) {
+	const damaged = 12
+	nodes := newLedger(t, newChain(), 3)
+	advance(100, nodes[1:]...)
+	nodes[1].scratch(damaged)
+	nodes[2].stop()
+	must(t, nodes[0].Level(t.Context(), 100))
+	must(t, nodes[0].persist(t.Context(), "test", func(s *session) error {
+		if hole, err := s.pastDamage(t.Context(), damaged, errors.New("the batch failed")); err == nil {
+			t.Errorf("it takes %v while a peer is away", hole)
+		}
+		return nil
+	}))
+	nodes[2].restart()
+	must(t, nodes[0].Backfill(t.Context()))
+	_, err := nodes[0].store.Block(damaged)
+	must(t, err)
+}
+
+func TestAnEmptyNodeCopiesTheBlocksAfterALostRotation(t *testing.T) {
+	c := newChain()
+	nodes := newLedger(t, c, 4)
+	advance(100, nodes[1:]...)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	must(t, nodes[0].Level(ctx, 100))
+	for _, peer := range nodes[1:] {
+		// A later rotation makes the present root of no use.
+		peer.config.RegistryOf = func(kv.Reader) *registry.Registry {
+			return &registry.Registry{Root: c.root(1), Rotations: []uint64{rotationHeight, 100}}
+		}
+		peer.config.Kept = func(uint64) (*ledgerv1.Block, error) { return nil, history.ErrProofLost }
+		peer.restart()
+		peer.scratch(rotationHeight)
+	}
+	must(t, nodes[0].Backfill(ctx))
+	for height := uint64(rotationHeight + 1); height <= 100; height++ {
+		got, err := nodes[0].store.Block(height)
+		if want, _ := nodes[1].store.Block(height); err != nil || commitmentOf(got) != commitmentOf(want) {
+			t.Errorf("block %d is %v: %v", height, got, err)
 		}
 	}
 }

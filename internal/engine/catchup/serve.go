@@ -10,9 +10,11 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Register adds the CatchUpService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
@@ -108,11 +110,13 @@ func (s service) ReadHistory(
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d",
 			batchBlocks, first, last)
 	}
-	root, err := s.RootAt(first)
-	if err != nil {
+	response := new(catchupv1.ReadHistoryResponse)
+	if root, err := s.RootAt(first); err == nil {
+		response.Root = root.Encode()
+	} else if !errors.Is(err, history.ErrProofLost) {
 		return nil, coded(err)
 	}
-	response, digest := &catchupv1.ReadHistoryResponse{Root: root.Encode()}, newHistoryDigest(root.Encode())
+	digest := newHistoryDigest(response.Root)
 	// A digest is asked for what another node gave in one batch, with attestations that may have been shorter.
 	batch := s.config.batchBytes
 	if request.GetDigestOnly() {
@@ -132,6 +136,9 @@ func (s service) ReadHistory(
 			digest.add(record)
 		} else {
 			response.Records = append(response.Records, record)
+		}
+		if response.Root == nil && slices.ContainsFunc(record.GetStatements(), route.RotationTopic.Matches) {
+			break // The next batch has a root again.
 		}
 	}
 	if request.GetDigestOnly() {

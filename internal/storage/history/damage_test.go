@@ -2,12 +2,15 @@ package history
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 const damagedHeight = 3
@@ -138,4 +141,104 @@ func TestNodesArchivePastABlockOnlyIfAllHaveItDamaged(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostRotationHidesNoOtherArchivedBlock(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	d := &disk{blocks: blocks}
+	var n *node
+	n = startOn(t, Config{Archive: openArchive(t, t.TempDir()), Verify: func(*ledgerv1.Block) error {
+		_, err := n.Keep(damagedHeight)
+		return err
+	}}, scratched{d}, nil)
+	n.Published(blocks[chainBlocks])
+	awaitForgotten(t, n, d)
+	until(t, "the next block can be read", func() bool {
+		got, err := n.Block(t.Context(), damagedHeight+1)
+		return err == nil && alike(got, blocks[damagedHeight+1])
+	})
+}
+
+// copying is a scratched disk that has yet to copy the rest of its first span.
+type copying struct {
+	scratched
+	copied atomic.Bool
+}
+
+func (d *copying) Block(height uint64) (*ledgerv1.Block, error) {
+	if height > damagedHeight && height <= SpanBlocks && !d.copied.Load() {
+		return nil, store.ErrNoBlock
+	}
+	return d.scratched.Block(height)
+}
+
+func TestAHoleIsNotDatedByABlockBeyondAGap(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	d := &copying{scratched: scratched{&disk{blocks: blocks}}}
+	n := startOn(t, Config{}, d, nil)
+	n.latest.Store(blocks[chainBlocks])
+	must(t, n.indexPublished(t.Context()))
+	d.copied.Store(true)
+	n.Published(blocks[chainBlocks])
+	n.awaitIndex(t)
+	found := n.Find(&ledgerv1.FindRequest{
+		From: 1, To: chainBlocks, Services: []string{"none"}, SinceUnixMs: blocks[SpanBlocks/2].GetTimeUnixMs(),
+	})
+	if len(found.GetHeights()) > 0 {
+		t.Errorf("a much later listing needs the blocks %v", found.GetHeights())
+	}
+}
+
+func TestALoneNodeWithoutPinsReadsBackPastAHole(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	dir, d := t.TempDir(), &disk{blocks: blocks}
+	n := startOn(t, Config{Archive: openArchive(t, dir)}, scratched{d}, blocks[chainBlocks])
+	awaitForgotten(t, n, d)
+	n.stop()
+	n = start(t, Config{Archive: openArchive(t, dir), Follows: func(previous, block *ledgerv1.Block) error {
+		if previous.GetHeight()+1 != block.GetHeight() {
+			return errors.New("it follows another")
+		}
+		return nil
+	}}, d)
+	for _, height := range []uint64{damagedHeight - 1, damagedHeight + 1} {
+		if got, err := n.Block(t.Context(), height); err != nil || !alike(got, blocks[height]) {
+			t.Errorf("block %d came back as %v: %v", height, got, err)
+		}
+	}
+}
+
+func TestNodesWithoutPinsReadBackPastAHole(t *testing.T) {
+	g := newGroup(t)
+	g.needed.Store(new([]uint64))
+	d := &disk{blocks: g.blocks}
+	writer := startOn(t, Config{Archive: g.archiveOf(0)}, scratched{d}, g.blocks[chainBlocks])
+	awaitForgotten(t, writer, d)
+	writer.stop()
+	var n *node
+	for rank := range 4 {
+		n, _ = g.start(rank, forgettable)
+	}
+	var err error
+	until(t, "it has an answer", func() bool {
+		_, err = n.Block(t.Context(), damagedHeight+1)
+		return err == nil || errors.Is(err, ErrLost)
+	})
+	openbug.Shows(t, "Nodes that all lose their pins cannot read an archive that has a hole", err)
+}
+
+func TestALoneNodeWithoutPinsArchivesPastALostManifest(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	dir, d := t.TempDir(), &disk{blocks: blocks}
+	n := start(t, Config{Archive: openArchive(t, dir)}, d)
+	awaitForgotten(t, n, d)
+	n.stop()
+	must(t, os.Remove(objects(dir, "manifest")[0]))
+	n = startOn(t, Config{Archive: openArchive(t, dir)}, d, nil)
+	n.latest.Store(blocks[chainBlocks])
+	var wrong error
+	if err := newArchiver(n.History).run(t.Context()); n.archived.Load() < chainBlocks/SpanBlocks {
+		wrong = fmt.Errorf("it stops after %d spans: %w", n.archived.Load(), err)
+	}
+	openbug.Shows(t, "A one-node ledger that loses its pins and a manifest archives no more", wrong)
 }

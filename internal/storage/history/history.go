@@ -110,8 +110,8 @@ type History struct {
 	tending tending
 	// unmovedFrom, unless 0, starts a span that is whole neither in the archive nor in its former place.
 	unmovedFrom atomic.Uint64
-	// wanted has the heights that Keep waits for.
-	wanted sync.Map
+	// wanted has the heights that Keep waits for, and unfound those whose blocks have proved to be lost.
+	wanted, unfound sync.Map
 
 	// Only the indexer changes these.
 	mu sync.Mutex

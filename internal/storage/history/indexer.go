@@ -68,7 +68,6 @@ func (h *History) indexArchived(ctx context.Context, height uint64) error {
 
 // passOver indexes a damaged block as one that may answer any question, at the latest time that it can have.
 func (h *History) passOver(ctx context.Context, height uint64, damage error) error {
-	h.logger.Error("an old block is damaged on this node", "height", height, "error", damage)
 	later := h.latest.Load()
 	for next := height + 1; next < later.GetHeight(); next++ {
 		block, err := h.local.Block(next)
@@ -79,8 +78,11 @@ func (h *History) passOver(ctx context.Context, height uint64, damage error) err
 		}
 		if err == nil {
 			later = block
+		} else if errors.Is(err, store.ErrNoBlock) {
+			return err // It is yet to be copied, and the first block after the gap may be years later.
 		}
 	}
+	h.logger.Error("an old block is damaged on this node", "height", height, "error", damage)
 	if err := h.index.set(key(unreadKind, nil, height), nil); err != nil {
 		return err
 	}

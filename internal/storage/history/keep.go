@@ -17,7 +17,11 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-var errFetching = errors.New("is being fetched")
+var (
+	errFetching = errors.New("is being fetched")
+	// ErrProofLost means that the last search for a block's proof found no sound copy anywhere.
+	ErrProofLost = errors.New("is lost")
+)
 
 // Keep returns the proof of a block that Config.Needed names: its statements and attestation. It never waits. If
 // the node lacks the proof it fails, and has it fetched for a later call.
@@ -25,6 +29,9 @@ func (h *History) Keep(height uint64) (*ledgerv1.Block, error) {
 	block, err := h.ownProof(height)
 	if h.archive != nil && errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt) {
 		h.want(height)
+		if _, lost := h.unfound.Load(height); lost {
+			return nil, fmt.Errorf("the proof of block %d %w", height, ErrProofLost)
+		}
 		return nil, fmt.Errorf("the proof of block %d %w", height, errFetching)
 	}
 	return block, err
@@ -129,6 +136,8 @@ func (h *History) fetchWanted(ctx context.Context) (failure error) {
 			block, err := h.Block(ctx, height)
 			if err == nil {
 				err = h.keep(block)
+			} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
+				h.unfound.Store(height, true)
 			}
 			if err != nil {
 				failure = err

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 )
@@ -86,7 +88,7 @@ func (h *History) stepBack(ctx context.Context, span uint64) error {
 	var heirs []*ledgerv1.Block
 	failure := archive.ErrMissing
 	for _, manifest := range copies {
-		first, err := h.leadsOn(ctx, span, manifest)
+		first, err := h.leadsOn(ctx, span, manifest, len(h.links) == 0 && len(copies) == 1)
 		if err == nil {
 			sound, heirs = append(sound, manifest), append(heirs, first)
 		} else if failure = err; !archive.IsLoss(err) {
@@ -100,21 +102,33 @@ func (h *History) stepBack(ctx context.Context, span uint64) error {
 	return nil
 }
 
-// leadsOn returns the first block of a copy whose blocks follow each other, and are followed by an heir.
-func (h *History) leadsOn(ctx context.Context, span uint64, manifest archive.Manifest) (*ledgerv1.Block, error) {
+// leadsOn returns the first block of a copy whose blocks follow each other, and are followed by an heir. Nothing shows
+// what came before a hole, so the walk crosses one only in a sole copy: the only one, of a ledger with one node.
+func (h *History) leadsOn(ctx context.Context, span uint64, m archive.Manifest, sole bool) (*ledgerv1.Block, error) {
 	next := h.lineage.heirs
 	for height := lastOf(span); height >= firstOf(span); height-- {
-		block, err := h.unpinnedBlock(ctx, manifest, height)
-		if err != nil {
-			return nil, err
+		block, err := h.unpinnedBlock(ctx, m, height)
+		follows := func(heir *ledgerv1.Block) bool {
+			if proto.Equal(heir, holeAt(height+1)) {
+				return sole
+			}
+			return h.config.Follows(block, heir) == nil
 		}
-		if !slices.ContainsFunc(next, func(heir *ledgerv1.Block) bool { return h.config.Follows(block, heir) == nil }) {
+		switch {
+		case sole && errors.Is(err, archive.ErrHole):
+			block = holeAt(height)
+		case err != nil:
+			return nil, err
+		case !slices.ContainsFunc(next, follows):
 			return nil, errForeign
 		}
 		next = []*ledgerv1.Block{block}
 	}
 	return next[0], nil
 }
+
+// holeAt stands in for a block that is damaged everywhere.
+func holeAt(height uint64) *ledgerv1.Block { return &ledgerv1.Block{Height: height} }
 
 // copiesOf lists the siblings' pins of a span and the archive's manifests, the latest first, since a later one was
 // written because the first is wrong.

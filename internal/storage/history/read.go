@@ -117,5 +117,9 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 	} else if err != nil {
 		return nil, err
 	}
-	return block, h.verify(block)
+	// If the rotation to the block's validators is lost, the manifest's digests must do.
+	if err := h.verify(block); err != nil && !errors.Is(err, ErrProofLost) {
+		return nil, err
+	}
+	return block, nil
 }

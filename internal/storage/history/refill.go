@@ -49,6 +49,15 @@ func (h *History) refill(ctx context.Context, disk refillable) error {
 	if disk.Lacking(1) > covered {
 		return h.pins.flush()
 	}
+	// A disk that has come back empty covers nothing until it has a later block.
+	for h.latest.Load().GetHeight() <= covered {
+		if !wake.Sleep(ctx, settleTime) {
+			return ctx.Err()
+		}
+	}
+	if _, err := h.local.Cover(covered); err != nil {
+		return err
+	}
 	// The first block that comes back opens a gap, which a restart must find covered.
 	if err := h.pins.sync(); err != nil {
 		return err
@@ -74,7 +83,7 @@ func (h *History) refillBlocks(ctx context.Context, disk refillable, from, to ui
 	for height := from; height <= to && err == nil; height = disk.Lacking(height + 1) {
 		block, errRead := h.archivedBlock(ctx, height)
 		if errors.Is(errRead, archive.ErrHole) {
-			block = &ledgerv1.Block{Height: height}
+			block = holeAt(height)
 		} else if errRead != nil {
 			return errors.Join(errRead, disk.Refill(blocks))
 		}

@@ -3,7 +3,9 @@ package history
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 )
@@ -83,5 +85,42 @@ func TestALostObjectKeepsOnlyItsOwnBlocksFromComingBack(t *testing.T) {
 		t.Errorf("it lacks block %d", lacking)
 	}
 	must(t, os.Rename(lost+".version", lost))
+	until(t, "it has every block", func() bool { return d.Lacking(1) > chainBlocks })
+}
+
+// emptied is a disk that covers nothing until it has copied the state.
+type emptied struct {
+	roomy
+	looked, level atomic.Bool
+}
+
+func (d *emptied) Lacking(from uint64) uint64 {
+	d.looked.Store(true)
+	return d.roomy.Lacking(from)
+}
+
+func (d *emptied) Cover(height uint64) (uint64, error) {
+	if !d.level.Load() {
+		return 0, nil
+	}
+	return d.roomy.Cover(height)
+}
+
+func TestANodeThatKeptOnlyItsPinsTakesEveryBlockBack(t *testing.T) {
+	g := newGroup(t)
+	config := Config{PinDir: t.TempDir(), Archive: g.archiveOf(0), Key: g.keys[0]}
+	first := &disk{blocks: g.blocks}
+	n := start(t, config, first)
+	awaitForgotten(t, n, first)
+	n.stop()
+
+	config.Siblings = g.places[1:2]
+	must(t, g.listeners[1].Close())
+	d := &emptied{roomy: roomy{disk: &disk{blocks: g.blocks, forgotten: forgettable}}}
+	n = startOn(t, config, d, nil)
+	until(t, "it has looked for blocks to take back", d.looked.Load)
+	time.Sleep(5 * settleTime) // A pass that takes nothing back would be over by now.
+	d.level.Store(true)
+	n.Published(g.blocks[chainBlocks])
 	until(t, "it has every block", func() bool { return d.Lacking(1) > chainBlocks })
 }

@@ -168,7 +168,7 @@ func (h *History) verify(block *ledgerv1.Block) error {
 		return nil
 	}
 	err := h.config.Verify(block)
-	if err == nil || errors.Is(err, errFetching) {
+	if err == nil || errors.Is(err, errFetching) || errors.Is(err, ErrProofLost) {
 		return err
 	}
 	return fmt.Errorf("%w attestation than the validators': %w", errFalse, err)

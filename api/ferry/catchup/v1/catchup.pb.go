@@ -433,7 +433,7 @@ func (x *ReadHistoryRequest) GetDigestOnly() bool {
 type ReadHistoryResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*v1.Block            `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// The encoded trust root that attests the first.
+	// The encoded trust root that attests the first. Empty if the block that made it is lost.
 	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
