@@ -46,7 +46,8 @@ func (h *History) coverForgotten() error {
 // release, or while the archive kept versions. A span that the archive has lost holds up no other.
 func (h *History) refill(ctx context.Context, disk refillable) error {
 	covered, began := h.covered.Load(), time.Now()
-	if disk.Lacking(1) > covered {
+	// A block that came back now would hide from coverForgotten where the node's own begin.
+	if disk.Lacking(1) > covered || disk.First() > covered+1 {
 		return h.pins.flush()
 	}
 	// A disk that has come back empty covers nothing until it has a later block.

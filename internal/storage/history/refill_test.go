@@ -106,8 +106,9 @@ func (d *emptied) Cover(height uint64) (uint64, error) {
 	return d.roomy.Cover(height)
 }
 
-func TestANodeThatKeptOnlyItsPinsTakesEveryBlockBack(t *testing.T) {
-	g := newGroup(t)
+// withOldPins returns the settings of a node that keeps all, and whose pins say that it covers what it once let go of.
+func (g *group) withOldPins() Config {
+	t := g.t
 	config := Config{PinDir: t.TempDir(), Archive: g.archiveOf(0), Key: g.keys[0]}
 	first := &disk{blocks: g.blocks}
 	n := start(t, config, first)
@@ -116,8 +117,25 @@ func TestANodeThatKeptOnlyItsPinsTakesEveryBlockBack(t *testing.T) {
 
 	config.Siblings = g.places[1:2]
 	must(t, g.listeners[1].Close())
+	return config
+}
+
+func TestNoBlockComesBackBeforeAllThatWereDroppedAreCovered(t *testing.T) {
+	g := newGroup(t)
+	d := &roomy{disk: &disk{blocks: g.blocks, forgotten: forgettable + 10}}
+	n := startOn(t, g.withOldPins(), d, nil)
+	n.latest.Store(g.blocks[chainBlocks])
+	if must(t, n.refill(t.Context(), d)); d.Lacking(1) > 1 {
+		t.Error("it has opened a gap that nothing covers")
+	}
+	n.Published(g.blocks[chainBlocks])
+	until(t, "it has every block", func() bool { return d.Lacking(1) > chainBlocks })
+}
+
+func TestANodeThatKeptOnlyItsPinsTakesEveryBlockBack(t *testing.T) {
+	g := newGroup(t)
 	d := &emptied{roomy: roomy{disk: &disk{blocks: g.blocks, forgotten: forgettable}}}
-	n = startOn(t, config, d, nil)
+	n := startOn(t, g.withOldPins(), d, nil)
 	until(t, "it has looked for blocks to take back", d.looked.Load)
 	time.Sleep(5 * settleTime) // A pass that takes nothing back would be over by now.
 	d.level.Store(true)
