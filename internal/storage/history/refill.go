@@ -46,8 +46,18 @@ func (h *History) coverForgotten() error {
 // release, or while the archive kept versions. A span that the archive has lost holds up no other.
 func (h *History) refill(ctx context.Context, disk refillable) error {
 	covered, began := h.covered.Load(), time.Now()
-	if disk.Lacking(1) > covered {
+	// A block that came back now would hide from coverForgotten where the node's own begin.
+	if disk.Lacking(1) > covered || disk.First() > covered+1 {
 		return h.pins.flush()
+	}
+	// A disk that has come back empty covers nothing until it has a later block.
+	for h.latest.Load().GetHeight() <= covered {
+		if !wake.Sleep(ctx, settleTime) {
+			return ctx.Err()
+		}
+	}
+	if _, err := h.local.Cover(covered); err != nil {
+		return err
 	}
 	// The first block that comes back opens a gap, which a restart must find covered.
 	if err := h.pins.sync(); err != nil {
@@ -74,7 +84,7 @@ func (h *History) refillBlocks(ctx context.Context, disk refillable, from, to ui
 	for height := from; height <= to && err == nil; height = disk.Lacking(height + 1) {
 		block, errRead := h.archivedBlock(ctx, height)
 		if errors.Is(errRead, archive.ErrHole) {
-			block = &ledgerv1.Block{Height: height}
+			block = holeAt(height)
 		} else if errRead != nil {
 			return errors.Join(errRead, disk.Refill(blocks))
 		}
