@@ -158,6 +158,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
+- [damaged-rotation](bug-damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
 - [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
 - [damaged-salt-erases-the-log](bug-damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
 - [damaged-secret-is-deleted](bug-damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
@@ -189,6 +190,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
+- [hole-fails-later-listings](bug-hole-fails-later-listings.md): A hole failed listings that began long after it.
+- [hole-replaces-a-sound-block](bug-hole-replaces-a-sound-block.md): A hole took the place of a sound block.
 - [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
@@ -196,6 +199,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
+- [kept-pins-leave-a-gap](bug-kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
@@ -211,7 +215,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
+- [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
+- [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowd out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
@@ -308,7 +314,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
+- [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
