@@ -8,10 +8,11 @@ added later, and both formats.
 | Choice | Why |
 |---|---|
 | A fixed charge for each method | An answer's size is known only once it is built. |
-| Over budget, close the heaviest connection, or refuse if that is the caller's own | A refusal alone would let a relay's dead connections lock it out for a minute, and one stranger lock out all others. Waiting needs a queue, which is memory too. |
+| Over budget, close the connection with the most requests, or refuse if that is the caller's own | A refusal alone would let a relay's dead connections lock it out for a minute, and one stranger lock out all others. Waiting needs a queue, which is memory too. |
 | Gateways and the admin are not charged | The fault model trusts them. |
 | Other members' nodes and gateways are strangers | A record may list 200 keys, which would be 200 accounts. |
 
 Pongs and refusals belong to no call. A connection's reader stops once 16 KiB of them are unread.
 
-A stranger's call can be cut short by a flood of heavier ones. Every such caller retries.
+A stranger's call is cut short only by a flood that turns the whole account over while it lasts. [Going by bytes](bug-stranger-keeps-member-fetch-out.md) was worse.
+Over HTTP [the refund waits for the stream to close](bug-unread-refusals-exhaust-memory.md), and a gateway charges requests without a token too.

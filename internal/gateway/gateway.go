@@ -144,6 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
+	server.Toll = g.toll
 	server.Wrap = func(api http.Handler) http.Handler {
 		return withExpiry(server.Choose, cfg.Metrics,
 			withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api))))))

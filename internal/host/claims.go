@@ -57,6 +57,9 @@ func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Clai
 	if !listed {
 		claim = smallClaim
 	}
+	if procedure == sightingv1connect.SightingServiceAttestationsProcedure {
+		claim.Bytes = max(claim.Bytes, 2*h.sightings.AnswerBytes())
+	}
 	claim.Known = role == Relay || sibling
 	return claim
 }

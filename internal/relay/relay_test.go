@@ -326,3 +326,18 @@ func TestLeaningStandbyStepsIn(t *testing.T) {
 		}
 	}
 }
+
+// R16: half of the ledgers are paused, so no majority prompts. The relay's own turn is far off.
+func TestTwoLedgersPromptASweepOfThemselves(t *testing.T) {
+	n := newNetwork(t, 5000, "a", "b", "c", "d")
+	n.start(n.order("b")[2500])
+	n.do(func() { n.ledgers["a"].seal("b", []byte("call")) })
+	n.await("the route is adopted", func() bool {
+		for _, name := range []string{"a", "b"} {
+			for s := range n.ledgers[name].streams {
+				n.ledgers[name].respond(s, &ledgerv1.CarryResponse{Sweep: true})
+			}
+		}
+		return n.ledgers["b"].receiver("a").Cursor.Segment == 1
+	})
+}

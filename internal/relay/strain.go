@@ -68,8 +68,12 @@ func (e ends) delay(now time.Duration) time.Duration {
 
 // prompt returns the view without its late links.
 func (v *view) prompt(now time.Duration) *view {
+	return v.only(func(l *link) bool { return l.delay.faded(now) < leastStrain })
+}
+
+func (v *view) only(keep func(*link) bool) *view {
 	links := maps.Clone(v.links)
-	maps.DeleteFunc(links, func(_ string, l *link) bool { return l.delay.faded(now) >= leastStrain })
+	maps.DeleteFunc(links, func(_ string, l *link) bool { return !keep(l) })
 	return &view{v.roster, v.place, links}
 }
 

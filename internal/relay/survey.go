@@ -61,9 +61,13 @@ func (r *relay) sweepForEver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case ledger := <-r.prompts:
-			if prompts.Add(r.now(), ledger, r.view.Load().reached()) {
+			v, few := r.view.Load(), prompts.Repeated(r.now(), ledger)
+			if prompts.Add(r.now(), ledger, v.reached()) {
 				start()
 				plan()
+			} else if v = v.prompt(r.now()).only(func(l *link) bool { return few[l.name] }); v.place >= 0 &&
+				len(v.links) >= 2 {
+				r.workers.Go(func() { r.sweep(ctx, v) })
 			}
 		case <-r.hurry:
 			if now := r.now(); now >= mayHurryAt {
@@ -125,7 +129,7 @@ func (r *relay) sweep(ctx context.Context, v *view) {
 		rechecks.Go(func() { r.recheck(ctx, v, l, queue) })
 	}
 	for name, l := range v.links {
-		v.spreadKey(l)
+		r.view.Load().spreadKey(l)
 		// In a large fleet, some relay that uses sound nodes soon sweeps. In a small one there may be none.
 		if sweep.Period(v.roster.Len()) <= maxDoubtRest {
 			l.audit()

@@ -18,6 +18,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,10 @@ type Book struct {
 
 	// keeping is held while a list of handovers is replaced.
 	keeping sync.Mutex
+	// longest is the size of the longest list so far.
+	longest atomic.Int64
+	// reading has a semaphore for each ledger, which is held while its lists are read.
+	reading sync.Map
 }
 
 // entry is the attestation of the last segment that was seen under one trust root.
@@ -95,6 +100,7 @@ func Open(config Config, logger *slog.Logger) *Book {
 	if err != nil || b.byPeer == nil {
 		b.byPeer = map[string][]entry{}
 	}
+	b.measureLists()
 	return b
 }
 

@@ -83,7 +83,9 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 	}
 	expect := func(from uint64, want string) {
 		t.Helper()
-		if got := fmt.Sprintf("%s", book.handoversFrom("port", from)); got != want {
+		handovers, err := book.handoversFrom(t.Context(), "port", from)
+		must(t, err)
+		if got := fmt.Sprintf("%s", handovers); got != want {
 			t.Errorf("from block %d: got %.80s, want %s", from, got, want)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -125,6 +126,7 @@ func (b *Book) keep(peer string, node identity.PublicKey, untrusted *sightingv1.
 	}
 	b.keeping.Lock()
 	defer b.keeping.Unlock()
+	b.longest.Store(max(b.longest.Load(), int64(len(encoded))))
 	path := filepath.Join(b.listsOf(peer), node.String())
 	if lastHeight(untrusted) <= lastHeight(readList(path)) {
 		return nil
@@ -145,8 +147,15 @@ func (b *Book) keep(peer string, node identity.PublicKey, untrusted *sightingv1.
 		files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
 }
 
-// handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left.
-func (b *Book) handoversFrom(peer string, height uint64) (untrusted [][]byte) {
+// handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left, until an
+// answer is full. A ledger chooses how many lists it has and how long they are, so its questions take turns.
+func (b *Book) handoversFrom(ctx context.Context, peer string, height uint64) (untrusted [][]byte, _ error) {
+	stored, _ := b.reading.LoadOrStore(peer, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer turn.Release(1)
 	lists, err := os.ReadDir(b.listsOf(peer))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		b.logger.Warn("cannot read the handovers of a ledger", "peer", peer, "error", err)
@@ -157,8 +166,25 @@ func (b *Book) handoversFrom(peer string, height uint64) (untrusted [][]byte) {
 		if at >= 0 && len(handovers[at].GetAttestation()) <= limit.AttestationBytes {
 			untrusted = append(untrusted, handovers[at].GetAttestation())
 		}
+		if len(untrusted) == mostAttestations {
+			break
+		}
 	}
-	return untrusted
+	return untrusted, nil
+}
+
+// AnswerBytes bounds the handovers in one answer. It is small unless a node has left a long list. It does not block.
+func (b *Book) AnswerBytes() int {
+	return mostAttestations * int(min(b.longest.Load(), limit.AttestationBytes))
+}
+
+func (b *Book) measureLists() {
+	paths, _ := filepath.Glob(filepath.Join(b.listsOf("*"), "*")) // At worst the answers are charged too little.
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			b.longest.Store(max(b.longest.Load(), info.Size()))
+		}
+	}
 }
 
 func (b *Book) listsOf(peer string) string {

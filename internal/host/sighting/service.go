@@ -70,7 +70,11 @@ func (s service) Attestations(
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)
 	}
 	for _, subject := range subjects {
-		response.Attestations = append(response.Attestations, s.handoversFrom(subject, request.GetNext())...)
+		handovers, err := s.handoversFrom(ctx, subject, request.GetNext())
+		if err != nil {
+			return nil, err
+		}
+		response.Attestations = append(response.Attestations, handovers...)
 	}
 	response.Attestations = bounded(response.GetAttestations())
 	return response, nil

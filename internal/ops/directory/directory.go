@@ -15,65 +15,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
-	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
 )
-
-// patience is how long a node has to answer.
-const patience = 4 * time.Second
-
-// Link is a connection to one node's MemberService.
-type Link struct {
-	memberv1connect.MemberServiceClient
-	Close func()
-}
-
-// Dial returns a link, on which the caller is known by key. A node with no key is not pinned. It does no I/O.
-func Dial(node netfile.Node, key ed25519.PrivateKey) (*Link, error) {
-	client, err := rpc.NewMuxClient(rpc.ClientConfig{
-		Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &Link{memberv1connect.NewMemberServiceClient(client.Client), client.Close}, nil
-}
-
-// AskEach puts one question to all the nodes at once. A node that gives no answer has nil in its place, and
-// its failure in the error.
-func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey,
-	ask func(context.Context, *Link) (*Answer, error),
-) ([]*Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	answers, failures := make([]*Answer, len(nodes)), make([]error, len(nodes))
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		asking.Go(func() {
-			link, err := Dial(node, key)
-			if err == nil {
-				defer link.Close()
-				answers[i], err = ask(ctx, link)
-			}
-			if err != nil {
-				answers[i], failures[i] = nil, fmt.Errorf("%s: %w", cmp.Or(node.Name, node.Address), err)
-			}
-		})
-	}
-	asking.Wait()
-	return answers, errors.Join(failures...)
-}
 
 // Answers is what some of a ledger's nodes said.
 type Answers struct {
@@ -85,8 +35,13 @@ type Answers struct {
 func Exchange(
 	ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
 ) (Answers, error) {
+	var kept keptAnswers
 	all, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
-		return link.Exchange(ctx, request)
+		answer, err := link.Exchange(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return kept.add(answer)
 	})
 	answers := Answers{
 		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes),

@@ -7,14 +7,16 @@ package listen
 
 import (
 	"container/list"
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // maxIdle bounds the memory of connections that do nothing.
 const maxIdle = 8192
 
-// Limit returns a listener that keeps at most so many of a TCP listener's connections, each a *Conn.
+// Limit returns a listener that keeps at most so many of a listener's connections, each a *Conn.
 func Limit(tcp net.Listener, connections int) net.Listener {
 	return &listener{Listener: tcp, limit: connections}
 }
@@ -31,7 +33,7 @@ type listener struct {
 
 // Conn is a connection of a bounded listener.
 type Conn struct {
-	*net.TCPConn
+	net.Conn
 	owner *listener
 
 	// The rest is guarded by the owner's mutex. place is nil while the connection is held, and once it is closed.
@@ -46,10 +48,10 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn := &Conn{TCPConn: raw.(*net.TCPConn), owner: l}
+		conn := &Conn{Conn: raw, owner: l}
 		surplus := l.add(conn)
 		if surplus != nil {
-			_ = surplus.TCPConn.Close()
+			_ = surplus.Conn.Close()
 		}
 		if surplus != conn {
 			return conn, nil
@@ -68,6 +70,14 @@ func (l *listener) add(conn *Conn) (surplus *Conn) {
 		surplus.forget()
 	}
 	return surplus
+}
+
+// SyscallConn gives the socket, if there is one.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // Hold keeps the connection from being closed for another, until Release.
@@ -93,7 +103,7 @@ func (c *Conn) Close() error {
 	c.owner.mu.Lock()
 	c.forget()
 	c.owner.mu.Unlock()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }
 
 func (c *Conn) forget() {

@@ -84,7 +84,8 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 		defer cancel()
-		secure := tls.Client(socket.Tune(raw), tlsConfig)
+		tuned := socket.Tune(raw)
+		secure := tls.Client(tuned, socket.BoundHandshake(tuned, tlsConfig))
 		if err := secure.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", config.Address, err)

@@ -1,16 +1,15 @@
 package rpcserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"sync"
 
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // AccountBytes is what one caller's requests may take of a server's memory at once. All strangers share one account.
@@ -32,11 +31,19 @@ type accounts struct {
 
 	mu    sync.Mutex
 	byKey map[identity.PublicKey]*account
+	// serial counts the charges.
+	serial uint64
 }
 
 type account struct {
 	bytes  int
-	byConn map[*payer]int
+	byConn map[*payer]debt
+}
+
+// A debt is what one connection owes. began is the serial of its first charge since it last owed nothing.
+type debt struct {
+	bytes, requests int
+	began           uint64
 }
 
 // A payer is a connection. The lock of the accounts guards evicted.
@@ -54,97 +61,91 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 
 var errOverdrawn = connect.NewError(connect.CodeUnavailable, "this caller has too many requests in progress")
 
-// admit takes a request, or refuses it. least is the fewest bytes to charge unless it is free.
-func (a *accounts) admit(
-	ctx context.Context, state *tls.ConnectionState, procedure string, least int,
-) (requestBytes int, release func(), _ error) {
-	conn := ctx.Value(payerKey{}).(*payer)
+// claimOf returns what a caller with a TLS key, or none, may ask.
+func (a *accounts) claimOf(state *tls.ConnectionState, procedure string) (identity.PublicKey, Claim) {
 	caller, _ := identity.PeerKey(state)
-	claim := Claim{Known: true}
-	if a.claim != nil {
-		claim = a.claim(caller, procedure)
+	if a.claim == nil {
+		return caller, Claim{Known: true}
 	}
+	return caller, a.claim(caller, procedure)
+}
+
+// admit takes a request, or refuses it.
+func (a *accounts) admit(ctx context.Context, caller identity.PublicKey, claim Claim) (release func(), _ error) {
+	conn := ctx.Value(payerKey{}).(*payer)
 	if !claim.Known {
 		caller = identity.PublicKey{}
 	}
-	bytes := claim.Bytes
-	if bytes > 0 {
-		bytes = max(bytes, least)
-		if !a.charge(caller, conn, bytes) {
-			return 0, nil, errOverdrawn
-		}
+	if claim.Bytes > 0 && !a.charge(caller, conn, claim.Bytes) {
+		return nil, errOverdrawn
 	}
 	unhold := func() {}
 	if claim.Known {
 		unhold = Hold(ctx)
 	}
-	return claim.RequestBytes, func() {
+	return func() {
 		unhold()
-		if bytes > 0 {
-			a.refund(caller, conn, bytes)
+		if claim.Bytes > 0 {
+			a.refund(caller, conn, claim.Bytes)
 		}
 	}, nil
 }
 
-// charge makes room by closing the account's connections that owe more than this one, so that neither a caller's
-// dead connections nor a greedy stranger's keep anybody out.
+// charge makes room by closing the account's connections that have more requests in progress than this one, so that
+// neither a caller's dead connections nor a greedy stranger's keep anybody out.
 func (a *accounts) charge(key identity.PublicKey, conn *payer, bytes int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if conn.evicted {
+		return false
+	}
 	own := a.byKey[key]
 	if own == nil {
-		own = &account{byConn: map[*payer]int{}}
+		own = &account{byConn: map[*payer]debt{}}
 		a.byKey[key] = own
 	}
+	owed := own.byConn[conn]
 	for own.bytes+bytes > AccountBytes {
-		heaviest := conn
-		for other, owed := range own.byConn {
-			if owed > own.byConn[heaviest] {
-				heaviest = other
-			}
-		}
-		if heaviest == conn {
+		greediest := own.greediest()
+		if own.byConn[greediest].requests <= owed.requests {
 			return false
 		}
-		own.bytes -= own.byConn[heaviest]
-		delete(own.byConn, heaviest)
-		heaviest.evicted = true
-		_ = heaviest.Close()
+		own.bytes -= own.byConn[greediest].bytes
+		delete(own.byConn, greediest)
+		greediest.evicted = true
+		_ = greediest.Close()
 	}
-	if !conn.evicted {
-		own.bytes, own.byConn[conn] = own.bytes+bytes, own.byConn[conn]+bytes
+	a.serial++
+	own.bytes += bytes
+	own.byConn[conn] = debt{owed.bytes + bytes, owed.requests + 1, cmp.Or(owed.began, a.serial)}
+	return true
+}
+
+// greediest is the connection with the most requests, and of those the one that has owed longest. An honest stranger
+// makes one short request, which may well be the largest.
+func (own *account) greediest() (conn *payer) {
+	var most debt
+	for other, owed := range own.byConn {
+		if owed.requests > most.requests || owed.requests == most.requests && owed.began < most.began {
+			conn, most = other, owed
+		}
 	}
-	return !conn.evicted
+	return conn
 }
 
 func (a *accounts) refund(key identity.PublicKey, conn *payer, bytes int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own := a.byKey[key]
-	if own == nil || own.byConn[conn] == 0 {
+	if own == nil || own.byConn[conn].requests == 0 {
 		return
 	}
-	own.bytes, own.byConn[conn] = own.bytes-bytes, own.byConn[conn]-bytes
-	if own.byConn[conn] == 0 {
+	owed := own.byConn[conn]
+	own.bytes, own.byConn[conn] = own.bytes-bytes, debt{owed.bytes - bytes, owed.requests - 1, owed.began}
+	if owed.requests == 1 {
 		delete(own.byConn, conn)
 	}
 	if own.bytes == 0 {
 		delete(a.byKey, key)
 	}
-}
-
-// over admits the requests that come by HTTP, where each may also fill a stream's window.
-func (a *accounts) over(next http.Handler, streams map[string]bool) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		limit, release, err := a.admit(r.Context(), r.TLS, r.URL.Path, rpc.StreamWindowBytes)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		defer release()
-		if limit > 0 && !streams[r.URL.Path] {
-			r.Body = http.MaxBytesReader(w, r.Body, int64(limit+envelopeBytes))
-		}
-		next.ServeHTTP(w, r)
-	})
 }

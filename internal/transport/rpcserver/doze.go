@@ -90,7 +90,7 @@ func (c *dozingConn) doze(length time.Duration) {
 // cut when it next sends or pings.
 func (c *dozingConn) stopProbing() {
 	if c != nil {
-		_ = c.slot.SetKeepAlive(false) // a failure costs only packets
+		_ = c.slot.Conn.(*net.TCPConn).SetKeepAlive(false) // a failure costs only packets
 	}
 }
 

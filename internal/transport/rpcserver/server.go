@@ -47,6 +47,9 @@ type ServerConfig struct {
 	MaxMessageBytes int
 	// Claim, if set, says what each request may cost. The key is zero if the caller showed none. It must not block.
 	Claim func(caller identity.PublicKey, procedure string) Claim
+	// Toll, if set, is an anonymous server's charge for a request, which is zero if it knows the caller. It must not
+	// block. Below rpc.StreamWindowBytes, the request's body ends when its answer begins.
+	Toll func(*http.Request) (bytes int)
 	// Options are for HTTP. They follow the standard ones, which allow binary protobuf alone, and so override them.
 	Options []connecthttp.Option
 	// Choose, if set, may pick another certificate than the key's own, for which it returns nil.
@@ -126,10 +129,17 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		streams[spec.Procedure] = spec.StreamType&connect.StreamTypeClient != 0
 	}
 	accounts := &accounts{claim: config.Claim, byKey: map[identity.PublicKey]*account{}}
-	if !config.Anonymous {
-		handler = accounts.over(handler, streams)
-	}
 	handler = withDeadlines(handler, streams)
+	if !config.Anonymous {
+		handler = accounts.over(handler, streams, accounts.claimOverHTTP)
+	} else if config.Toll != nil {
+		handler = accounts.over(handler, streams, func(r *http.Request) (identity.PublicKey, Claim) {
+			if r.ProtoMajor == 1 {
+				return identity.PublicKey{}, Claim{} // It has a connection to itself, and those are bounded.
+			}
+			return identity.PublicKey{}, Claim{Bytes: config.Toll(r)}
+		})
+	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -172,7 +182,14 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 			},
 			Services: services, Logger: logger,
 		}
-		tlsConfig.NextProtos = []string{mux.Protocol}
+		tlsConfig.NextProtos = []string{mux.Protocol, "h2"}
+		server.TLSConfig = tlsConfig.Clone()
+		server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if conn, tuned := hello.Conn.(*dozingConn); tuned {
+				return socket.BoundHandshake(conn.Conn, tlsConfig), nil
+			}
+			return tlsConfig, nil
+		}
 		server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if handlers.TryRLock() {
@@ -181,7 +198,9 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 					dozerOf(ctx).stopProbing()
 					framed, state := framed, conn.ConnectionState()
 					framed.Admit = func(procedure string) (int, func(), error) {
-						return accounts.admit(ctx, &state, procedure, 0)
+						caller, claim := accounts.claimOf(&state, procedure)
+						release, err := accounts.admit(ctx, caller, claim)
+						return claim.RequestBytes, release, err
 					}
 					framed.Serve(ctx, conn)
 				}

@@ -20,6 +20,8 @@ const (
 // the largest payload. A full record all but always has another behind it, so it waits for that one.
 type gatheringConn struct {
 	net.Conn
+	// unproven, unless nil, is what may still be read of a handshake.
+	unproven *int
 
 	mu sync.Mutex
 	// held is nil unless records wait, and then timer runs.

@@ -1,6 +1,9 @@
 package sweep
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // An idle relay cannot tell that the rest of the fleet is gone, but a ledger can: the surveys stop.
 // It then prompts relays to sweep out of turn, in waves, until one does. See journal/sweep-prompts.md.
@@ -21,6 +24,8 @@ type Prompts struct {
 	ledgers map[string]bool
 	// restUntil keeps prompted rounds apart.
 	restUntil time.Duration
+	// fewRestUntil does so for rounds among a few.
+	fewRestUntil time.Duration
 }
 
 // Add records a prompt, and reports whether to sweep now. That takes most of the ledgers that the relay
@@ -33,6 +38,16 @@ func (p *Prompts) Add(now time.Duration, ledger string, reached int) bool {
 		p.ledgers[ledger] = true
 	}
 	return 2*len(p.ledgers) > reached
+}
+
+// Repeated comes before Add. If a ledger prompts again, most may be paused or cut off, and never will. It then returns
+// those that have prompted, for a round among them alone, which costs the others nothing. It is no round for Swept.
+func (p *Prompts) Repeated(now time.Duration, ledger string) (few map[string]bool) {
+	if !p.ledgers[ledger] || len(p.ledgers) < 2 || now < p.fewRestUntil {
+		return nil
+	}
+	p.fewRestUntil = now + minPeriod
+	return maps.Clone(p.ledgers)
 }
 
 // Swept records the start of a round. Prompts that cross with its surveys do not count.

@@ -36,3 +36,19 @@ func TestWavesStartWithOneRelayAndReachAll(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestLedgersThatPromptAgainGetARoundOfTheirOwn(t *testing.T) {
+	var prompts sweep.Prompts
+	for i, step := range []struct {
+		at     time.Duration
+		ledger string
+		few    int
+	}{
+		{0, "liar", 0}, {0, "liar", 0}, {0, "a", 0}, {0, "a", 2}, {time.Millisecond, "liar", 0},
+		{sweep.Silence, "b", 0}, {sweep.Silence, "b", 3},
+	} {
+		if few := prompts.Repeated(step.at, step.ledger); len(few) != step.few || prompts.Add(step.at, step.ledger, 8) {
+			t.Fatalf("prompt %d starts a round among %v", i, few)
+		}
+	}
+}

@@ -22,9 +22,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/socket"
 )
 
@@ -32,8 +31,8 @@ const (
 	redialAfter = 250 * time.Millisecond
 	// greetedAtOnce is how many peers a node that is short of CPU can shake hands with in maxSilence.
 	greetedAtOnce = 12
-	// spareConnections is how many strangers may be shaking hands at once.
-	spareConnections = 64
+	// One in spareShare of the process's descriptors may be shaking hands. A newcomer takes the place of the oldest.
+	spareShare = 8
 )
 
 // Peer is another node of the ledger.
@@ -111,27 +110,16 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			}
 		}
 	}
-	listener := netutil.LimitListener(tunedListener{cfg.Listener}, len(cfg.Peers)*len(cfg.Lanes)+spareConnections)
+	listener := listen.Limit(cfg.Listener, len(cfg.Peers)*len(cfg.Lanes)+listen.Descriptors()/spareShare)
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for ctx.Err() == nil {
 		if conn, err := listener.Accept(); err == nil {
-			running.Go(func() { m.answer(ctx, conn) })
+			running.Go(func() { m.answer(ctx, conn.(*listen.Conn)) })
 		} else {
 			rest(ctx) // descriptors may have run out, which passes
 		}
 	}
 	return nil
-}
-
-// tunedListener goes beneath the limit, whose connections hide their sockets.
-type tunedListener struct{ net.Listener }
-
-func (l tunedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return socket.Tune(conn), nil
 }
 
 // greetWithin grows with the ledger, since a handshake that is given up has to be paid for again.
@@ -172,10 +160,11 @@ func (m *mesh) dial(ctx context.Context, client *tls.Config, peer, lane int) err
 	return nil
 }
 
-func (m *mesh) answer(ctx context.Context, raw net.Conn) {
+func (m *mesh) answer(ctx context.Context, raw *listen.Conn) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	conn := tls.Server(raw, m.server)
+	tuned := socket.Tune(raw)
+	conn := tls.Server(tuned, socket.BoundHandshake(tuned, m.server))
 	if conn.SetDeadline(time.Now().Add(m.greetWithin())) != nil || conn.Handshake() != nil {
 		return
 	}
@@ -185,6 +174,7 @@ func (m *mesh) answer(ctx context.Context, raw net.Conn) {
 		return
 	}
 	if lane, err := m.greet(conn, 0); err == nil && lane < len(m.Lanes) {
+		raw.Hold()
 		m.serve(ctx, conn, peer, lane)
 	}
 }

@@ -138,3 +138,19 @@ func TestAPeerThatComesBackReplacesItsOldLink(t *testing.T) {
 		t.Errorf("a link with too much to send ended with %v", err)
 	}
 }
+
+func TestIdleConnectionsKeepNoPeerOut(t *testing.T) {
+	n := start(t)
+	first := must(net.Dial("tcp", n.address))
+	defer first.Close()
+	for range 100 {
+		idle := must(net.Dial("tcp", n.address))
+		t.Cleanup(func() { _ = idle.Close() })
+	}
+	n.dial(t, n.peer, 0, 0)
+	<-n.links
+	// The peer is in before the strangers' time to greet is up.
+	if err := tls.Client(first, must(identity.ClientTLS(nil, n.key))).Handshake(); err != nil {
+		t.Errorf("the peer had to wait for a stranger to be dropped: %v", err)
+	}
+}
