@@ -19,6 +19,7 @@ import (
 type quietConn struct {
 	net.Conn
 	in, out direction
+	window  windowWatch
 }
 
 // quieten returns a connection whose reads and writes are raw system calls, if it has a socket.
@@ -31,7 +32,7 @@ func quieten(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	c := &quietConn{Conn: conn}
+	c := &quietConn{Conn: conn, window: windowWatch{socket: raw, room: firstWindowBytes}}
 	c.in = direction{name: "read", trap: syscall.SYS_READ, wait: raw.Read, try: c.in.call}
 	c.out = direction{name: "write", trap: syscall.SYS_WRITE, wait: raw.Write, try: c.out.call}
 	return c
@@ -95,6 +96,7 @@ func (c *quietConn) Write(buffer []byte) (written int, err error) {
 		var count int
 		count, err = c.transfer(&c.out, buffer[written:])
 		written += count
+		c.window.wrote(count)
 	}
 	return written, err
 }
