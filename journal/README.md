@@ -137,12 +137,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [backup-from-before-a-vouch-gets-through](bug-backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](bug-call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
 - [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
+- [calls-that-turn-slow-stall-a-worker](bug-calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](bug-calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
@@ -156,6 +158,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
+- [damaged-rotation](bug-damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
 - [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
 - [damaged-salt-erases-the-log](bug-damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
 - [damaged-secret-is-deleted](bug-damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
@@ -166,6 +169,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [duplicate-is-proposed-in-every-block](bug-duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
@@ -186,6 +190,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
+- [hole-fails-later-listings](bug-hole-fails-later-listings.md): A hole failed listings that began long after it.
+- [hole-replaces-a-sound-block](bug-hole-replaces-a-sound-block.md): A hole took the place of a sound block.
 - [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
@@ -193,6 +199,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
+- [kept-pins-leave-a-gap](bug-kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
@@ -205,9 +212,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
+- [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
+- [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
+- [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowd out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
@@ -219,6 +229,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [old-reads-fail-during-a-move](bug-old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
+- [old-watermark-waits-for-every-peer](bug-old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
+- [one-apps-reads-stop-every-app](bug-one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
@@ -230,6 +242,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
 - [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
+- [program-that-works-before-main-loses-its-queries](bug-program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
+- [put-back-ledger-does-not-ask-a-retired-peer](bug-put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
 - [put-back-ledger-ignores-archive](bug-put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
 - [put-back-ledger-ignores-its-own-trace](bug-put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
 - [put-back-ledger-outruns-paused-peer](bug-put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
@@ -256,6 +270,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
+- [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
 - [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-with-one-down-silences-ledger](bug-restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
@@ -267,6 +282,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
@@ -275,6 +291,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
+- [skip-with-a-high-height-is-denied](bug-skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
@@ -297,11 +314,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
+- [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](bug-verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [vouch-fails-on-a-ledger-that-is-ahead](bug-vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
 - [waiting-gateway-exits-when-added](bug-waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
 - [woken-gateway-offers-calls-to-a-revoked-token](bug-woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-never-recovers-from-backlog](bug-worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.

@@ -63,8 +63,10 @@ type Search struct {
 	sources   Sources
 	disk      vfs.FS
 	dir       string
-	vouchedMs int64
+	word      watermark.Word
 	opened    time.Time
+	// sameBoot says that the machine has not booted since the word.
+	sameBoot bool
 
 	mu     sync.Mutex
 	memory memory
@@ -79,8 +81,8 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 	}
 	recalled, err := recall(disk, dir)
 	return &Search{
-		verifiers: verifiers, sources: sources, disk: disk, dir: dir, vouchedMs: recalled.VouchedMs,
-		opened: time.Now(), memory: recalled, overdue: map[string]bool{},
+		verifiers: verifiers, sources: sources, disk: disk, dir: dir, word: recalled.Word,
+		opened: time.Now(), sameBoot: recalled.Boot == bootID(), memory: recalled, overdue: map[string]bool{},
 	}, err
 }
 
@@ -203,7 +205,7 @@ func (s *Search) awaited(tip Tip, sources []Source, unknown map[string]error) st
 			}
 		}
 	}
-	wentBack := tip.Continuity == watermark.WentBack
+	wentBack := tip.lacksTraced()
 	founding := tip.GenesisMs == 0 || time.Since(time.UnixMilli(tip.GenesisMs)) < foundingWithin
 	// Empty data cannot tell whom the ledger has met, unless it is new.
 	metAll := tip.Height == 0 && (wentBack || !founding)
