@@ -70,6 +70,14 @@ At 2 Mbit/s, with 5 MB each way and four CometBFT nodes:
 
 The two standbys still add their copies, because making them wait would slow every takeover. `TestAStandbyAddsNoCopyToASlowLink` shows that.
 
-Behind a proxy each connection's share falls so low that the proxy's window stays shut for 5 s. Linux counts that against the timeout that
-finds a cut, and ends the link. A longer timeout would find cuts later than is promised. Pacing writes by receipts should do, and was not
-built. `TestALinkLastsWhileAProxyKeepsReading` shows it.
+With a backlog both ways at once it is worse. A tester, a model, saved 4 MB of calls in all during a cut of a kernel link of 2 Mbit/s, on a
+busy machine. One relay settled them in 32 s, three in 60 to 85 s, and twenty in 234 s; in two more runs a quarter were left after 242 s.
+Most of the copies were adopters': each node lets three rivals in and has a ration of its own, so four nodes fill such a link.
+
+| Tried or weighed | Result |
+|---|---|
+| A standby puts its read off by what its own last read and delivery took | Built, and dropped: 64 and 68 s with three relays, 226 and 230 s with twenty. Standbys that are carrying do not hesitate, and adopters are not touched. |
+| An adopter whose copy was wasted stays out for a minute | Not built. The last relay alive would wait that long after one failed read. |
+| The nodes divide the ration and the free rivals | Not built. One faulty relay would again hold an honest one to the ration. |
+
+Behind a proxy, links also [broke while they were moving](bug-slow-proxy-breaks-a-moving-link.md).
