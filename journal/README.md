@@ -196,6 +196,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
+- [idle-connections-keep-validators-apart](bug-idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
@@ -205,6 +206,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
 - [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
+- [large-certificates-exhaust-node-memory](bug-large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
 - [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
 - [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
@@ -220,6 +222,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowd out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
+- [members-answers-exhaust-admins-memory](bug-members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
+- [members-handovers-exhaust-node-memory](bug-members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
 - [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
 - [move-passes-over-bad-objects](bug-move-passes-over-bad-objects.md): A move took a truncated object for a copy.
 - [moved-node-strands-its-gateway](bug-moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
@@ -239,6 +243,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
 - [paused-gateway-obeys-a-revoked-token](bug-paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
+- [paused-ledgers-silence-prompts](bug-paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
 - [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
 - [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
@@ -284,6 +289,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalls calls that one copy answers in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
 - [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashes if it starts after its ledger has left rules 2.
@@ -295,6 +301,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [slow-proxy-breaks-a-moving-link](bug-slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-worker-gets-healthy-pair-refused](bug-slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [spare-cannot-be-removed-while-a-validator-is-down](bug-spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
@@ -302,6 +309,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](bug-starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
+- [stranger-keeps-member-fetch-out](bug-stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
 - [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
 - [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
@@ -313,6 +321,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
+- [unread-refusals-exhaust-memory](bug-unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
