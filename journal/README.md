@@ -183,6 +183,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
 - [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
+- [former-pin-is-published-last](bug-former-pin-is-published-last.md): A span's former manifest could be published after its new one.
 - [full-disk-is-taken-for-damage](bug-full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
 - [full-share-refuses-cancels](bug-full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.

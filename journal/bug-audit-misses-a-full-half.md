@@ -14,3 +14,5 @@ Streams are now read through the books' last entry. The failure itself was not c
 
 The `--overload` schedule of `experiments/audit-hosts` is unchanged, and still reaches its limit only by chance. Its pipeline stops at
 12,000 unanswered calls, which is also its service's share of the gateway, so the queue has little room to grow once it is late.
+
+The new service broke `hosts.py --upgrade`, whose network is planned by the released build: every ledger lacked it. That plan now gets the service before the first start.

@@ -58,7 +58,11 @@ def plan(program: str, blocks: dict[str, tuple[int, int]], archive: str) -> None
        f" -gateway-hosts {hosts(GATEWAYS)} -relay-hosts {hosts(TENTH + (RELAYS * 5)[:9])} -own-host {address(LOAD)}"
        f" -archive {archive}")
     for path in Path("net/network.toml"), Path("net/own/network.toml"):
-        parts = path.read_text().split("[[ledgers]]")
+        text = path.read_text()
+        if program == "released":  # Its plan is from before the load used this service.
+            text = re.sub(r"\[\[ledgers\.services]]\n[^[]*\['\*']\n.*\nname = 'pulse'\n.*\n\n",
+                          lambda pulse: pulse[0] + pulse[0].replace("pulse", "annex"), text)
+        parts = text.split("[[ledgers]]")
         for name, (ms, steps) in blocks.items():
             n = next(n for n, part in enumerate(parts) if f"\nname = '{name}'\n" in part)
             parts[n] = parts[n].replace("block_ms = 500\n", f"block_ms = {ms}\n")

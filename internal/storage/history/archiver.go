@@ -117,6 +117,8 @@ func (a *archiver) secure(ctx context.Context, span uint64) error {
 
 // store finds a span in the archive, or writes it there, and pins it. The node must have its blocks.
 func (a *archiver) store(ctx context.Context, span uint64) error {
+	a.publishing.Lock()
+	defer a.publishing.Unlock()
 	if a.attempts[span] == nil {
 		a.attempts[span] = &attempt{rejected: map[[sha256.Size]byte]bool{}}
 	}
@@ -132,6 +134,17 @@ func (a *archiver) store(ctx context.Context, span uint64) error {
 	a.wrote = absent
 	delete(a.attempts, span)
 	return a.pins.pin(span, manifest)
+}
+
+// publishPin makes sure that the archive has the manifest that the node now reads a span by.
+func (h *History) publishPin(ctx context.Context, span uint64) error {
+	h.publishing.Lock()
+	defer h.publishing.Unlock()
+	manifest, err := h.pins.pinned(span)
+	if err != nil {
+		return err
+	}
+	return h.archive.Publish(ctx, manifest)
 }
 
 // find returns the first true manifest of a span, or ErrMissing.

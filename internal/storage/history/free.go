@@ -133,7 +133,7 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	case err != nil:
 		return err
 	case !slices.ContainsFunc(lost, a.holds):
-		return a.archive.Publish(ctx, manifest)
+		return a.publishPin(ctx, span)
 	case a.holdsWhole(span):
 		return a.store(ctx, span)
 	}

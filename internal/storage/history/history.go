@@ -108,6 +108,8 @@ type History struct {
 	moving  atomic.Bool
 	formers []string
 	tending tending
+	// publishing is held while a span is stored or its pin published, so that no former pin is published last.
+	publishing sync.Mutex
 	// unmovedFrom, unless 0, starts a span that is whole neither in the archive nor in its former place.
 	unmovedFrom atomic.Uint64
 	// wanted has the heights that Keep waits for, and unfound those whose blocks have proved to be lost.

@@ -101,7 +101,7 @@ func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
 	}
 	switch {
 	case err == nil:
-		return a.archive.Publish(ctx, manifest)
+		return a.publishPin(ctx, span)
 	case !archive.IsLoss(err):
 		return err
 	case a.holdsWhole(span) && a.store(ctx, span) == nil:
