@@ -391,3 +391,20 @@ The first two changes below cover less than before.
 | The client's tests expect a refused key of the app's own to be withdrawn, and a resend that is invalid to be settled by its key. | Stricter. The case of a key with no attempt in doubt is kept, for keys that the client makes. |
 | The pacer's check of stale time moved to `TestFreshness`. | As strict. |
 | `TestMergeRenumbersPairs` was deleted. | With the function, which nothing else called. |
+
+## After the fixes of the fourth release
+
+One run each unless said, at 05a96a7. Queries then ran in child processes. All but the last shared 32 cores with other tests, at a load of 25 to 60.
+
+| Schedule | Calls | Result |
+|---|---|---|
+| `--liars`, `--snapshots`, `--bad-disks`, `--bucket` | 269,573; 273,171; 249,057; 281,751 | Passed. |
+| `--overload` | 276,521 | No promise broken, but failed: no gateway came to call its ledger overloaded. [Earlier runs](bug-standing-queue-is-never-limited.md) passed three of six. |
+| `--upgrade` | 262,534 | A first run could not start, for a service that the released plan lacked. The second failed: both CometBFT ledgers were silent for over 30 s after a power loss in mixed builds. That fits the wait under rules 2 that closed the double vote. |
+| none, twice; `--aimed` | 617,759; 532,032; 517,440 | Failed: the books could not be read back in time, so most checks had nothing to go by. That was seen in the first two, and the third fails the same checks. [The child processes were undone](bug-handlers-and-queries-that-never-return.md). |
+| none, on an idle machine, at 8b3b6b9 | 658,496 | The books were read. Failed on P4, R3, R4 and R5, with calls that expired or stalled without cause in block time. |
+
+The last is not settled. The examples that were kept are all calls from `sim-1`, whose clock is a minute behind for 24 s. Under R24 its deadlines then go by that clock, while the judge
+compares block times. So either the judge lacks that rule, or deadlines are shown wrongly while a ledger is ahead. P1 to P3 held. No example of P4 or R3 was kept.
+
+An independent reader, a model, also found the judge's check of long stalls unsound: it takes a pair's head to be tried in every block. That may explain one earlier failure of `--overload` on R5, and clears no broker.

@@ -3,23 +3,21 @@
 The project's journal listed it: a handler that hangs stops its ledger until the admin skips it, a `Query` that overflowed its stack ended its node, and two endless ones stopped their service's others.
 Contracts are native Go, and Go can neither end a goroutine nor recover from an overflow.
 
-## Queries: fixed
+## Queries: a fix was built, and undone
 
-A node now runs them in child processes of its own program (`internal/host/querier`), which ask it for each record. A child that overflows ends alone, and its query is refused. One that
-never returns is killed when another run needs its place, or after a minute. It also ends when its input closes, so none outlives its node. The file of fatal inputs is gone.
+Commit 344e45d ran them in child processes of the node's own program, which asked the node for each record. That ended both bugs: a child that overflowed ended alone, and an
+endless one was killed. It made new ones, for programs that had done nothing wrong.
 
-| Choice | Why |
+| New bug | What was tried |
 |---|---|
-| An overdue run is not killed at once | Its input is refused while it runs, and a run that was only starved of CPU frees its input by returning. A list of killed inputs would have refused those too. |
-| The child runs a whole broker view | It finds the contract's version in the state, and words errors as before. |
-| It is started from `/proc/self/exe` | An upgrade replaces the file while the old node runs. |
-| A tenth of a second with few reads counts for only a part | With every one counted, a network of 420 processes on two cores had a sound query blamed. Each read waits for two processes to get a core. |
-| Its replies are read by the handler's own thread | A goroutine in between made a `Get` take 120 µs in place of 20, both on a busy machine. |
+| A `Get` took 20 µs on an idle machine, where it had taken about one. A sound query of 100,000 reads was refused for good. | Reading replies on the handler's own thread had already brought it down from 120 µs. Contracts read one key at a time, so nothing can be sent ahead. |
+| On a busy machine each `Get` waited for two processes to get a core. Three runs of the audit could not read their books back in time. | Looks with few reads counted for less, which spared the query and did not make it quicker. |
+| A child [ran the user's `main` again](bug-program-that-works-before-main-loses-its-queries.md). | A fallback to the node's own process, where an overflow then ended it without limit. |
 
-**Cost:** a `Get` takes about 20 µs, so a query that reads over some tens of thousands of records no longer fits its second. The first query after an idle minute starts a process.
-A node has up to 16 of those at work, and two left behind for each service. A chain's own queries on Cosmos are the SDK's affair.
+The old bugs need a faulty contract, and are bounded. The new ones needed none, so the change was undone. Isolating only a service whose query has already ended a node or
+run over might keep both gains, and was not tried.
 
-`TestAQueryThatOverflowsItsStackLeavesItsNodeRunning` and `TestEndlessQueriesEndAtTheirNextReadOrWhenTheirPlaceIsNeeded` fail without the change.
+The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
 
 ## Handlers in blocks: open
 

@@ -7,9 +7,6 @@
 // The result has all the commands that run and administer a network. A service uses a contract by its
 // name in the map. Every node of one ledger must host the same contracts; other ledgers, gateways and
 // relays need none of them.
-//
-// Call Main first. A node starts its program again, with the same arguments, to run Query handlers apart
-// from itself, so all that comes before Main runs again.
 package node
 
 import (

@@ -1,22 +1,22 @@
 package runaway_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func query(state contract.Reader, input []byte) ([]byte, error) {
 	switch order := string(input); {
 	case strings.HasPrefix(order, "hang"):
-		fmt.Fprintln(os.Stderr, "began to", order, "in process", os.Getpid())
+		fmt.Fprintln(os.Stderr, "began to", order)
 		time.Sleep(time.Hour)
 	case order == "scan":
 		defer fmt.Fprintln(os.Stderr, "the scan has ended")
@@ -46,42 +46,64 @@ func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
 	})
 }
 
-func TestEndlessQueriesEndAtTheirNextReadOrWhenTheirPlaceIsNeeded(t *testing.T) {
+func TestEndlessQueriesTakeTwoThreadsAtMostAndEndAtTheirNextRead(t *testing.T) {
 	o := running(t, "sim")
 	node := nodes(o)[0]
 	o.Expect("query customs/desk scan", 1, "has not returned for this input")
 	until(o, "its log", func() string { return logOf(o, node) }, "the scan has ended")
-	for _, input := range []string{"hang-1", "hang-2", "hang-3", "hang-4"} {
-		o.Expect("query customs/desk "+input, 1, "has not returned for this input")
-	}
-	hanging := func() string {
-		alive := 0
-		for _, began := range regexp.MustCompile(`in process (\d+)`).FindAllStringSubmatch(logOf(o, node), -1) {
-			// One that has lost its parent may wait for ever to be reaped, and then has no command line.
-			if command, _ := os.ReadFile("/proc/" + began[1] + "/cmdline"); len(command) > 0 {
-				alive++
-			}
-		}
-		return fmt.Sprint(alive, " runs")
-	}
-	until(o, "the count of endless queries", hanging, "2 runs")
-	o.Expect("query customs/desk behave", 0, "answered")
+	o.Expect("query customs/desk hang-1", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-2", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-3", 1, "has not returned for earlier inputs")
 	o.Expect("query port/clerk behave", 0, "answered")
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
-	o.Must(node.Signal(syscall.SIGKILL))
-	until(o, "the count of endless queries", hanging, "0 runs")
+}
+
+func TestAQueryEndsItsNodeTwiceAtMostWhateverItsInputs(t *testing.T) {
+	o := running(t, "sim")
+	endNode := func(input string) {
+		o.Expect("query customs/desk "+input+" --wait 2s", 1)
+		until(o, "its node", func() string { return ending(nodes(o)[0]) }, "ended")
+		o.Start()
+		o.Eventually("query customs/desk "+input, "ended a node's process on this input")
+	}
+	endNode("overflow-at-once")
+	o.Expect("query customs/desk behave", 0, "answered")
+	endNode("overflow-late")
+	o.Expect("query customs/desk overflow-at-once", 1, "ended a node's process on this input")
+	o.Expect("query customs/desk overflow-again", 1, "takes no input until the node is restarted")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
+
+	o.Stop(nodes(o)[0].Name)
+	o.Start()
+	o.Eventually("query customs/desk behave", "answered")
 }
 
 func TestAQueryThatOverflowsItsStackLeavesItsNodeRunning(t *testing.T) {
-	onEachEngine(t, func(o *testnet.Operator) {
-		for _, input := range []string{"overflow-at-once", "overflow-late", "overflow-again", "overflow-at-once"} {
-			o.Eventually("query customs/desk "+input, "the Query handler of desk overflowed its stack")
-			o.Expect("query customs/desk behave", 0, "answered")
+	o := running(t, "sim")
+	o.Expect("query customs/desk overflow-at-once --wait 2s", 1)
+	// The query's caller may give up before the node has either died or answered.
+	var wrong error
+	until(o, "its node", func() string {
+		if ending(nodes(o)[0]) == "ended" {
+			wrong = errors.New("the node has ended")
+			return "settled"
 		}
-		for _, node := range nodes(o) {
-			if ending(node) == "ended" {
-				o.Errorf("%s has ended", node.Name)
-			}
+		_, stderr, _ := o.Try("query", "customs/desk", "overflow-at-once", "--wait", "2s")
+		if strings.Contains(stderr, "overflowed its stack") {
+			return "settled"
 		}
-	})
+		return ""
+	}, "settled")
+	openbug.Shows(t, "A Query that overflows its stack ends its node", wrong)
+}
+
+func TestEndlessQueriesLeaveTheirServiceItsOthers(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("query customs/desk hang-1", 1, "has not returned for this input")
+	o.Expect("query customs/desk hang-2", 1, "has not returned for this input")
+	var wrong error
+	if _, stderr, code := o.Try("query", "customs/desk", "behave"); code != 0 {
+		wrong = errors.New(stderr)
+	}
+	openbug.Shows(t, "Two endless queries stop their service's others", wrong)
 }

@@ -23,7 +23,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
-	"tidewater.example/ferry/internal/ops/process"
 )
 
 // Options are what a binary adds to the standard command line.
@@ -54,7 +53,6 @@ type app struct {
 // Main runs the process's command line and exits. The first SIGINT, SIGTERM or SIGHUP ends the
 // command's context; a second ends the process. Under nohup, SIGHUP stays ignored.
 func Main(options Options) {
-	process.AnswerQueries(options.Contracts)
 	stoppers := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) {
 		stoppers = append(stoppers, syscall.SIGHUP)

@@ -75,6 +75,10 @@ func keepCrashes(path, program string) (stack string, err error) {
 		_, stack, _ = strings.Cut(report, "\ngoroutine ")
 		stack, _, _ = strings.Cut(stack, "\n\n")
 	}
+	// The report then has each goroutine's labels, by which the host knows a fatal Query.
+	if err := os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",tracebacklabels=1"); err != nil {
+		return "", err
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return "", err
