@@ -394,7 +394,7 @@ The first two changes below cover less than before.
 
 ## After the fixes of the fourth release
 
-One run each unless said, at 05a96a7. Queries then ran in child processes. All but the last shared 32 cores with other tests, at a load of 25 to 60.
+One run each unless said, at 05a96a7. Until 596c80e queries ran in child processes. All but one shared 32 cores with other tests, at a load of 25 to 60.
 
 | Schedule | Calls | Result |
 |---|---|---|
@@ -403,8 +403,11 @@ One run each unless said, at 05a96a7. Queries then ran in child processes. All b
 | `--upgrade` | 262,534 | A first run could not start, for a service that the released plan lacked. The second failed: both CometBFT ledgers were silent for over 30 s after a power loss in mixed builds. That fits the wait under rules 2 that closed the double vote. |
 | none, twice; `--aimed` | 617,759; 532,032; 517,440 | Failed: the books could not be read back in time, so most checks had nothing to go by. That was seen in the first two, and the third fails the same checks. [The child processes were undone](bug-handlers-and-queries-that-never-return.md). |
 | none, on an idle machine, at 8b3b6b9 | 658,496 | The books were read. Failed on P4, R3, R4 and R5, with calls that expired or stalled without cause in block time. |
+| `--aimed`, at 596c80e, with queries in the node again, beside CI | 941,652 | Passed. |
+| none, likewise | 658,423 | The books were read. Failed on the same four promises. |
 
-The last is not settled. The examples that were kept are all calls from `sim-1`, whose clock is a minute behind for 24 s. Under R24 its deadlines then go by that clock, while the judge
-compares block times. So either the judge lacks that rule, or deadlines are shown wrongly while a ledger is ahead. P1 to P3 held. No example of P4 or R3 was kept.
+In both of those failures P1 to P3 held, and every example that was kept has `sim-1` at one end. Its clock is a minute behind for 24 s. The jump back to the right time then left its block time
+43 s ahead. Under R24 each end shows a deadline in its own block time, so the two differ, while the judge wants them equal and compares the source's with the destination's block time.
+That fits the examples of P4, R3 and R4. Those of R5 were not traced. The judge was not changed, so the schedule fails until either it learns R24, or a correction no longer puts a ledger ahead.
 
 An independent reader, a model, also found the judge's check of long stalls unsound: it takes a pair's head to be tried in every block. That may explain one earlier failure of `--overload` on R5, and clears no broker.
