@@ -79,8 +79,7 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 // bars no key, so a new Sender can send them again.
 //
 // A key that has a call already, or that is being sent elsewhere, may be sent at any place, and changes no other
-// call's turn. Before rules 4 a block saves only two of a pair's calls whose keys the app supplies, and a key that the
-// client made may be sent again only through the same Client.
+// call's turn. Before rules 4 only two of a pair's calls are saved in each wait for finality.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.
@@ -127,17 +126,10 @@ type Pending struct {
 	// follows says that the call must name the one before it on its chain, and after is what it last named.
 	follows bool
 	after   string
-	// name is the key by which its follower names it, and strict says that the follower names its after too. Only a key
-	// that the client made goes without, where the ledger would otherwise save two calls a block.
-	name   string
-	strict bool
+	// name is the key by which its follower names it.
+	name string
 	// service is the caller's name, if the key is too long for a follower to name without that.
 	service string
-	// namedInDoubt says that a gateway which the client has left may still hold a follower that names the call by its
-	// key alone. resends are the calls that the app has made under that key, and twin is what each of them repeats.
-	namedInDoubt bool
-	resends      []*Pending
-	twin         *Pending
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
 }
@@ -161,7 +153,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 // own says that the key is the app's.
 func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
-	p := &Pending{done: make(chan struct{}), name: call.Key, strict: own, call: &ferryv1.Call{
+	p := &Pending{done: make(chan struct{}), name: call.Key, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
 	}}

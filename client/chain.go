@@ -41,17 +41,13 @@ func (c *chain) inTurn(i int) bool { return i == 0 && !c.broken() }
 
 // hasSendable reports whether the next call may go out now.
 func (c *chain) hasSendable() bool {
-	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed) &&
-		!c.calls[c.next].awaitsTwin()
+	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed)
 }
-
-// awaitsTwin reports whether saving this resend could meet an after that is out of the client's hands.
-func (p *Pending) awaitsTwin() bool { return p.twin != nil && p.twin.namedInDoubt && !p.twin.finished }
 
 // link is what names the call at place i, and is met only once that call and all before it are saved.
 func (c *chain) link(i int) string {
 	p := c.calls[i]
-	if c.inTurn(i) || !p.strict && !c.broken() {
+	if c.inTurn(i) {
 		return p.name
 	}
 	return txn.StrictAfter(txn.FitKey(p.service, p.name), p.after)

@@ -25,9 +25,7 @@ type clockReading struct {
 	// ahead is the ledger's time less this machine's, at the time taken.
 	ahead time.Duration
 	taken time.Time
-	// strictAfter came with it, and says that the ledger can meet a strict after.
-	strictAfter bool
-	// services came with it too, and are those that the token covers.
+	// services came with it, and are those that the token covers.
 	services []string
 }
 
@@ -88,9 +86,7 @@ func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading := &clockReading{
-		time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetStrictAfter(), info.GetServices(),
-	}
+	reading := &clockReading{time.Until(time.UnixMilli(info.GetTimeUnixMs())), time.Now(), info.GetServices()}
 	c.clock.reading.Store(reading)
 	return reading, nil
 }

@@ -35,8 +35,6 @@ type pipeline struct {
 	mu     sync.Mutex
 	chains map[*chain]struct{}
 	ready  []*chain
-	// lax has the unanswered calls that are not strict, by key. One becomes so if the app sends its key again.
-	lax map[string]*Pending
 	// addedCalls and addedBytes count what was added since the last request.
 	addedCalls, addedBytes int
 	closed                 bool
@@ -47,7 +45,7 @@ type pipeline struct {
 func newPipeline(c *Client) *pipeline {
 	return &pipeline{
 		client: c, room: newRoom(), wake: make(chan struct{}, 1), full: make(chan struct{}, 1),
-		chains: map[*chain]struct{}{}, lax: map[string]*Pending{},
+		chains: map[*chain]struct{}{},
 	}
 }
 
@@ -63,8 +61,6 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 	p, invalid := newPending(call, own)
 	if err != nil {
 		invalid = &CallError{Err: err}
-	} else if !own {
-		p.strict = l.client.clock.reading.Load().strictAfter
 	}
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
@@ -106,12 +102,6 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 	p.place = p.chain.gone + len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
-	if twin := l.lax[p.name]; twin != nil {
-		twin.strict, p.twin = true, twin
-		twin.resends = append(slices.DeleteFunc(twin.resends, func(r *Pending) bool { return r.finished }), p)
-	} else if !p.strict && p.follows {
-		l.lax[p.name] = p
-	}
 }
 
 // reject answers a call that cannot be sent. Left unknown, it would be sent again for ever. It takes
@@ -121,7 +111,7 @@ func (l *pipeline) reject(ctx context.Context, p *Pending, sender *Sender, inval
 	p.withdrawing = true
 	if !invalid.unknown {
 		// No call has this key, which may not even be fit to send. None has a random one either.
-		p.name, p.strict = rand.Text(), false
+		p.name = rand.Text()
 	}
 	l.join(p, sender)
 	l.mu.Unlock()
@@ -294,13 +284,6 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 		return
 	}
 	p.finished, p.saved, p.err = true, saved, err
-	if l.lax[p.name] == p {
-		delete(l.lax, p.name)
-	}
-	for _, resend := range p.resends {
-		l.enqueue(resend.chain)
-	}
-	p.resends, p.twin = nil, nil
 	l.client.hear(saved.Height)
 	close(p.done)
 	if p.share != nil {
@@ -354,11 +337,6 @@ func (l *pipeline) rewind(trouble error) {
 	defer l.mu.Unlock()
 	l.trouble = trouble
 	for c := range l.chains {
-		for i, p := range c.calls {
-			if i > 0 && p.attempts > 0 && p.open > 0 {
-				c.calls[i-1].namedInDoubt = true
-			}
-		}
 		c.next = 0
 		l.enqueue(c)
 	}

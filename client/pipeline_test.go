@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,42 +35,20 @@ func TestAResendNamesNoCallThatIsKnownToBeSavedR7(t *testing.T) {
 	}
 }
 
-// Before rules 4 the gateway that the client has left may still hold the release, with the note's key as its after.
-func TestAResendMeetsNoAfterThatALostGatewayHoldsR7(t *testing.T) {
-	for _, resentFirst := range []bool{false, true} {
-		l := newPipeline(new(Client))
-		l.client.clock.reading.Store(&clockReading{taken: time.Now()})
-		add := func(key string, sender *Sender) *Pending {
-			p, err := l.add(t.Context(), Call{To: "bank/echo", Key: key}, sender)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return p
+// A gateway that the client has left may hold an attempt for any time, and anyone may save the key that it names.
+func TestAKeyAloneNamesOnlyACallThatIsInItsTurnR7(t *testing.T) {
+	l := newPipeline(new(Client))
+	l.client.clock.reading.Store(&clockReading{taken: time.Now()})
+	sender := &Sender{calls: l, chains: map[pairName]*chain{}}
+	for range 3 {
+		if _, err := sender.Send(t.Context(), Call{To: "bank/echo"}); err != nil {
+			t.Fatal(err)
 		}
-		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
-		debit, note, release := add("", sender), add("", sender), add("", sender)
-		want := func(when string, calls ...*Pending) []flight {
-			flights, _ := l.take()
-			if !slices.EqualFunc(flights, calls, func(f flight, p *Pending) bool { return f.call == p }) {
-				t.Fatalf("resent first: %v. %s, %d calls go out, want %d", resentFirst, when, len(flights), len(calls))
-			}
-			return flights
-		}
-		want("At first", debit, note, release)
-		var resend *Pending
-		if resentFirst {
-			resend = add(note.Key(), nil)
-			want("On the same stream", resend)
-		}
-		l.rewind(nil)
-		if !resentFirst {
-			resend = add(note.Key(), nil)
-		}
-		for _, f := range want("After the failover", debit, note, release)[:2] {
-			want("Before the note's answer")
-			l.answer(f, &ferryv1.Answer{Fate: ferryv1.Fate_FATE_SAVED})
-		}
-		want("After the note's answer", resend)
+	}
+	flights, _ := l.take()
+	debit, note, release := flights[0].message(), flights[1].message(), flights[2].message()
+	if note.After != debit.Key || release.After != txn.StrictAfter(note.Key, debit.Key) {
+		t.Errorf("the client sends %v, %v and %v", debit, note, release)
 	}
 }
 

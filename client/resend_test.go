@@ -161,12 +161,8 @@ func TestAKeyThatTheClientMadeMayBeSentAgainBesideItsSenderR8(t *testing.T) {
 		// The pair's window has room for all but the debit.
 		sender, note := port.NewSender(), echo("note")
 		pending := sendAll(n, sender, echo(string(make([]byte, 4096))), note)
-		resender := port
-		if info, _ := port.Info(n.Ctx); info.GetStrictAfter() {
-			resender = n.Client("port")
-		}
 		note.Key = pending[1].Key()
-		_, err = resender.Send(n.Ctx, note)
+		_, err = n.Client("port").Send(n.Ctx, note)
 		n.Must(err)
 		pending = append(pending, sendAll(n, sender, echo("release"))...)
 		refused := func() float64 {

@@ -21,7 +21,7 @@ From rules 4 a key's record keeps 8 bytes of the hash of the `after` that its ca
 It travels in the field that exists, under a prefix that no key can have, and [a long key goes by its hash](bug-long-keys-save-two-calls-a-block.md). So old gateways carry it, and older rules refuse it as unmet, which is safe. A refused follower is sent again when the calls before it
 have their answers, and names none of them then. That one path serves a used key and older rules. Such a refusal shrinks the chain's window as backpressure does.
 
-Under older rules that is two calls for each wait for finality, which no client can better: a call names one key, and only the first unanswered one is sure to be saved in its turn. That is too dear for keys that
-the client makes, which nobody else knows unless the app passes them on. So `Info` says whether the ledger knows the form. If not, those keys go plain, unless their chain is broken or the app sends one again through the same client.
+Under older rules that is two calls for each wait for finality, which no client can better: a call names one key, and only the first unanswered one is sure to be saved in its turn. Keys that
+the client makes were at first exempt, and [that broke the order](bug-made-key-reorders-a-sender-before-rules-4.md).
 
 The cost is 8 bytes in the record of each key that names an `after`, and one more wait for finality where a new key follows a used one.
