@@ -12,9 +12,11 @@ import (
 const (
 	// A clock that falls by less than this is waited for. A faulty proposer can make it seem to fall by a few seconds.
 	leastFall = 30 * time.Second
-	// Block time loses one part in so many of the clock's advance, and all that is over longestAdvance in one block.
-	slowingParts   = 16
-	longestAdvance = time.Minute
+	// Block time loses one part in so many of the clock's advance.
+	slowingParts = 16
+	// A block that is later than this by the clock counts as one interval. The clock may have been behind and been put
+	// right, and block time, which did not fall with it, must not rise with it either.
+	longestDelay = 5 * time.Second
 )
 
 // lastClockMs is the clock of the last block, if that block's time was ahead of it.
@@ -29,11 +31,14 @@ func (s *state) lastClockMs() (clockMs int64, ahead bool) {
 	return clockMs, true
 }
 
-// BlockTime is the Env.Time of the next block, given its Env.Clock and the least time that it may have.
-func (v *View) BlockTime(leastMs int64, clock time.Time) time.Time {
+// BlockTime is the Env.Time of the next block, given its Clock and Interval and the least time that it may have.
+func (v *View) BlockTime(leastMs int64, clock time.Time, interval time.Duration) time.Time {
 	if lastMs, ahead := v.lastClockMs(); ahead {
 		elapsedMs := max(0, clock.UnixMilli()-lastMs)
-		leastMs += min(elapsedMs-elapsedMs/slowingParts, longestAdvance.Milliseconds())
+		if elapsedMs > (interval + longestDelay).Milliseconds() {
+			elapsedMs = interval.Milliseconds()
+		}
+		leastMs += elapsedMs - elapsedMs/slowingParts
 	}
 	return time.UnixMilli(max(leastMs, clock.UnixMilli()))
 }

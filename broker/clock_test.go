@@ -120,16 +120,35 @@ func TestR24BlockTimeRisesUntilTheClockCatchesUp(t *testing.T) {
 
 // A proposer's clock may be off by a few seconds, and a clock that was behind jumps ahead when it is put right.
 func TestR24AClockThatGoesBackAndForthPushesNoLedgerAhead(t *testing.T) {
-	for back, most := range map[time.Duration]time.Duration{3 * time.Second: 0, 8 * time.Hour: time.Minute} {
-		f := newFixture(t, brokertest.Terms())
-		f.b.Env.Clock = f.b.Env.Time
+	const s, m, h = time.Second, time.Minute, time.Hour
+	for _, errs := range [][]time.Duration{{-3 * s}, {-31 * s}, {-m}, {-8 * h}, {-2 * m, -m}, {-8 * h, -h, -10 * s}} {
+		for _, blocks := range []int{1, 24} {
+			f := newFixture(t, brokertest.Terms())
+			right := f.b.Env.Time
+			for _, wrongBy := range append(errs, 0) {
+				for range blocks {
+					f.b.Env.Clock = right.Add(wrongBy)
+					f.b.Step()
+					right = right.Add(f.b.Env.Interval)
+					if lead := f.b.Env.Time.Sub(right); lead > 0 {
+						t.Fatalf("a clock that was off by %v has put the ledger %v ahead", errs, lead)
+					}
+				}
+			}
+			f.equal(f.b.Env.Time.UnixMilli(), right.UnixMilli())
+			f.equal(f.b.View().ClockMs(right.UnixMilli()), right.UnixMilli())
+		}
+	}
+}
+
+func TestR24BlockTimeOfALedgerThatIsAheadRisesInLateBlocks(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	leaveAhead(f.b)
+	for late, counted := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, time.Minute: 0} {
+		before := f.b.Env.Time
+		f.b.Env.Clock = f.b.Env.Clock.Add(late)
 		f.b.Step()
-		for _, by := range []time.Duration{-back, back} {
-			f.b.Env.Clock = f.b.Env.Clock.Add(by)
-			f.b.Step()
-		}
-		if lead := f.b.Env.Time.Sub(f.b.Env.Clock); lead > most {
-			t.Errorf("a clock that was %v behind has left the ledger %v ahead", back, lead)
-		}
+		f.equal(f.b.Env.Time.Sub(before).Round(10*time.Millisecond),
+			((f.b.Env.Interval + counted) * 15 / 16).Round(10*time.Millisecond))
 	}
 }

@@ -118,7 +118,7 @@ func (x *execution) begin(c *content) error {
 		}
 		x.parts, x.txs = len(c.parts), len(c.txs)
 	}
-	x.time = blockTime(x.broker.View(x.draft), c.stamp, x.last)
+	x.time = blockTime(x.broker.View(x.draft), c.stamp, x.last, x.cfg.Interval)
 	x.block = x.broker.Begin(x.draft, broker.Env{
 		Height: height, Time: x.time, Clock: c.stamp, Interval: x.cfg.Interval, Steps: x.cfg.BlockSteps,
 		Bytes: x.cfg.BlockBytes, Proposal: c.choices, Limits: c.limits,
@@ -128,8 +128,8 @@ func (x *execution) begin(c *content) error {
 }
 
 // blockTime is a block's stamp, unless that is no later than the block before, whose state is given (R24).
-func blockTime(state *broker.View, stamp time.Time, before *ledgerv1.Block) time.Time {
-	return state.BlockTime(before.GetTimeUnixMs()+1, stamp)
+func blockTime(state *broker.View, stamp time.Time, before *ledgerv1.Block, interval time.Duration) time.Time {
+	return state.BlockTime(before.GetTimeUnixMs()+1, stamp, interval)
 }
 
 // apply runs the deliveries first whatever the proposer's order, so that they keep their claim on the block (R9).

@@ -76,7 +76,7 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 	decision := recent.decision(int64(tip.Height))
 	// The time of a ledger that is ahead depends on each block in between.
 	if lastMs := last.GetTimeUnixMs(); view.ClockMs(lastMs) == lastMs {
-		tip.TimeMs = blockTime(view, decision.stamp, last).UnixMilli()
+		tip.TimeMs = blockTime(view, decision.stamp, last, 0).UnixMilli()
 	}
 	for _, raw := range recent.content(decision.height, decision.id).bodies {
 		if tx, invalid := txn.Parse(txn.Target{Network: network, Ledger: ledger}, raw); invalid == nil {

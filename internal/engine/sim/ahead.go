@@ -73,7 +73,7 @@ func (c *chain) blockFor(planned time.Time) *opened {
 	c.abandonNext()
 	// Set first, so that the draft is abandoned even if the state cannot be read.
 	c.next = &opened{planned: planned, draft: c.store.Begin(), has: map[*txn.Tx]bool{}}
-	c.next.time = c.broker.View(c.next.draft).BlockTime(c.timeMs, clock)
+	c.next.time = c.broker.View(c.next.draft).BlockTime(c.timeMs, clock, c.Schedule.Interval)
 	env := c.env(c.next.draft.Height(), c.next.time)
 	env.Clock = clock
 	c.next.execution = c.broker.Begin(c.next.draft, env)

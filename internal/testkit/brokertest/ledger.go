@@ -170,7 +170,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 		l.Env.Time = l.Env.Time.Add(l.Env.Interval)
 	} else {
 		l.Env.Clock = l.Env.Clock.Add(l.Env.Interval)
-		l.Env.Time = l.View().BlockTime(l.Env.Time.UnixMilli(), l.Env.Clock)
+		l.Env.Time = l.View().BlockTime(l.Env.Time.UnixMilli(), l.Env.Clock, l.Env.Interval)
 	}
 	root := l.View().Registry().Root
 	var written []string
